@@ -1,0 +1,55 @@
+//! What the store needs of an embedded engine: atomic checkpoints, and frozen views of them.
+
+use alloc::boxed::Box;
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use reprise_host::{DiskError, File};
+
+/// Why stored data could not be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// The disk refused. What it holds may be fine.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    /// Synced bytes are not what was written.
+    #[error("damaged data: {0}")]
+    Damaged(String),
+    /// The data is sound, but belongs to another cluster, node or format version.
+    #[error("{0}")]
+    Foreign(String),
+}
+
+/// Opens the engine in a file, with a cache of so many bytes. An empty file becomes an empty
+/// engine, which need not survive a crash until its first checkpoint has returned.
+pub type OpenEngine = fn(Arc<dyn File>, usize) -> Result<Box<dyn Engine>, StorageError>;
+
+/// A key with its new value, or `None` if it was deleted.
+pub type Change = (Bytes, Option<Bytes>);
+
+/// The one writer of an engine file. Dropping it is as safe as a crash, and writes nothing.
+pub trait Engine: Send {
+    /// Makes `changes`, which are sorted by key, and a new `summary` durable, all or none.
+    fn checkpoint(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError>;
+
+    /// The latest checkpoint.
+    fn view(&self) -> Result<Arc<dyn View>, StorageError>;
+}
+
+/// One checkpoint, which later ones do not change. Damage is an error, never a wrong answer. Once
+/// its engine is dropped, a view must not be used.
+pub trait View: Send + Sync {
+    /// The summary saved with it; empty if there has been no checkpoint.
+    fn summary(&self) -> Result<Vec<u8>, StorageError>;
+
+    /// A key's value.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Visits keys and values in key order, from `first` on, until `visit` answers false.
+    fn scan(
+        &self,
+        first: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StorageError>;
+}

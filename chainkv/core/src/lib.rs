@@ -1,0 +1,7 @@
+//! chainkv's decisions, free of IO.
+
+#![no_std]
+
+extern crate alloc;
+
+pub mod engine;

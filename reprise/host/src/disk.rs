@@ -1,0 +1,73 @@
+//! A node's data directory.
+//!
+//! Every change is volatile until synced: a file's data and length until [`File::sync`], and its
+//! creation, renaming or removal until [`Disk::sync`]. Power loss may drop, reorder or tear any
+//! volatile change, but leaves alone the bytes that no volatile write covered.
+//!
+//! Calls block. Reads and writes usually meet the page cache and suit a handler; syncs are slow,
+//! and belong in [`Host::sync`](crate::Host::sync) or a job unless they are rare.
+
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+/// Why a disk call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// No file has that name.
+    #[error("no such file")]
+    NotFound,
+    /// A read went past the end of the file.
+    #[error("read past the end of the file")]
+    PastEnd,
+    /// There is no room. Part of a write may have been made.
+    #[error("the disk is full")]
+    Full,
+    /// The device or the operating system failed.
+    #[error("disk error: {0}")]
+    Io(String),
+}
+
+/// One flat directory of files.
+pub trait Disk: Send + Sync {
+    /// Creates an empty file. A file that had the name is removed first.
+    fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError>;
+
+    /// Opens an existing file.
+    fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError>;
+
+    /// The names of all files, sorted.
+    fn list(&self) -> Result<Vec<String>, DiskError>;
+
+    /// Renames a file atomically, replacing any file called `to`. Open handles keep working.
+    fn rename(&self, from: &str, to: &str) -> Result<(), DiskError>;
+
+    /// Removes a name. Open handles keep working.
+    fn remove(&self, name: &str) -> Result<(), DiskError>;
+
+    /// Makes every creation, renaming and removal so far durable.
+    fn sync(&self) -> Result<(), DiskError>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// The length in bytes.
+    fn size(&self) -> Result<u64, DiskError>;
+
+    /// Fills `buffer` from `offset`.
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
+
+    /// Writes all of `bytes` at `offset`, growing the file if need be. Gaps read as zeros.
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError>;
+
+    /// Cuts the file short, or extends it with zeros.
+    fn resize(&self, size: u64) -> Result<(), DiskError>;
+
+    /// Makes the data and length durable. After an error the unsynced writes may be gone for
+    /// good, even if a later sync succeeds and reads still show them.
+    fn sync(&self) -> Result<(), DiskError>;
+
+    /// Forgets cached pages that have no write pending, so that reads show what the device holds.
+    /// Recovery needs this, because the cache outlives a process that saw a sync fail.
+    fn drop_cache(&self) -> Result<(), DiskError>;
+}

@@ -1,0 +1,98 @@
+//! Everything that a node can do.
+
+use crate::{ConnId, Disk, File, Instant, NodeId, Site, Span, TimerId, WallTime};
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use core::any::Any;
+use core::fmt;
+
+/// A node's world. Every call is a point at which the process may be paused or killed.
+pub trait Host: Instruments {
+    /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
+    fn now(&mut self) -> Instant;
+
+    /// The wall clock.
+    fn wall_time(&mut self) -> WallTime;
+
+    /// 64 random bits.
+    fn random(&mut self) -> u64;
+
+    /// Asks for [`Event::Timer`](crate::Event::Timer) once `after` has passed on the monotonic
+    /// clock. This replaces any earlier request for the same timer.
+    fn set_timer(&mut self, timer: TimerId, after: Span);
+
+    /// Sends a message to a peer, never to oneself. It may be lost, delayed, repeated, reordered
+    /// or corrupted, and may reach a later process on that machine.
+    fn send(&mut self, to: NodeId, bytes: &[u8]);
+
+    /// Queues bytes for a client. Ignored if the connection is gone.
+    fn write(&mut self, conn: ConnId, bytes: &[u8]);
+
+    /// Stops or resumes the flow of [`Event::Received`](crate::Event::Received), to push back on
+    /// a client that sends faster than it can be served.
+    fn set_reading(&mut self, conn: ConnId, reading: bool);
+
+    /// Closes a connection once its queued bytes are sent. No more events arrive for it.
+    fn close(&mut self, conn: ConnId);
+
+    /// The data directory.
+    fn disk(&mut self) -> Arc<dyn Disk>;
+
+    /// Syncs `file` in the background and answers with [`Event::Synced`](crate::Event::Synced).
+    /// Only changes made before this call are sure to be covered.
+    fn sync(&mut self, file: &Arc<dyn File>, token: u64);
+
+    /// Runs `job` off the event loop and answers with [`Event::JobDone`](crate::Event::JobDone).
+    fn spawn(&mut self, job: Job);
+
+    /// Ends the process on purpose, to be restarted by its supervisor. The handler runs on, but
+    /// nothing that it does from here has any effect.
+    fn exit(&mut self, reason: fmt::Arguments<'_>);
+}
+
+/// Blocking work, such as a checkpoint.
+///
+/// A job must own what it changes: move that in, and hand it back in the output. The simulator
+/// runs a job at a random moment between its spawning and its answer, and can cut it short at any
+/// disk call, but does not interleave it with handlers. Mutable state shared with them would hide
+/// races.
+pub type Job = Box<dyn FnOnce(&mut dyn JobHost) -> Box<dyn Any + Send> + Send>;
+
+/// A job's world.
+pub trait JobHost: Instruments {
+    /// The data directory.
+    fn disk(&mut self) -> Arc<dyn Disk>;
+}
+
+/// How much a log line matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    /// A change of state that an operator may want to follow.
+    Info,
+    /// Something is wrong, and the node is coping.
+    Warn,
+}
+
+/// The calls by which a node is watched and provoked. Apart from `log`, use them through
+/// [`sometimes!`](crate::sometimes), [`buggify!`](crate::buggify), [`always!`](crate::always) and
+/// [`announce!`](crate::announce). The defaults are what production does.
+pub trait Instruments {
+    /// Records a line for operators, and for the trace.
+    fn log(&mut self, level: Level, message: fmt::Arguments<'_>);
+
+    /// Counts a hit of a probe.
+    fn probe(&mut self, _site: &'static Site) {}
+
+    /// Whether a buggify site fires this time.
+    fn buggify(&mut self, _site: &'static Site) -> bool {
+        false
+    }
+
+    /// Tells the system's checks about something that the node did.
+    fn announce(&mut self, _fact: &dyn Any) {}
+
+    /// Reports a broken invariant.
+    fn violated(&mut self, invariant: &'static str) {
+        panic!("invariant broken: {invariant}");
+    }
+}

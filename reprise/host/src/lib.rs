@@ -1,0 +1,31 @@
+//! The interface between a node and its world.
+//!
+//! A [`Node`] is an event handler with no IO of its own. It is handed an [`Event`] and a [`Host`],
+//! through which it reaches the network, the disk, clocks and randomness. The same node runs
+//! under the real host, on sockets and files, and under the simulator.
+//!
+//! The crate is `no_std` so that a system written against it can be too: there, a wall-clock
+//! read, a thread or a randomly keyed map does not compile.
+
+#![no_std]
+
+extern crate alloc;
+
+mod disk;
+mod host;
+mod node;
+mod site;
+mod time;
+
+pub use disk::{Disk, DiskError, File};
+pub use host::{Host, Instruments, Job, JobHost, Level};
+pub use node::{ConnId, Event, Node, NodeId, TimerId};
+pub use site::{Site, SiteKind, sites};
+pub use time::{Instant, ParseSpanError, Span, WallTime};
+
+/// What the macros expand to. Not part of the interface.
+#[doc(hidden)]
+pub mod private {
+    pub use crate::site::SITES;
+    pub use linkme;
+}

@@ -1,0 +1,135 @@
+//! Marked places in a system's code, and the macros that mark them.
+//!
+//! The linker gathers every site into one table, so a campaign can list those that never fired.
+
+/// A `sometimes!` or `buggify!` in the source.
+#[derive(Debug)]
+pub struct Site {
+    /// Which macro it is.
+    pub kind: SiteKind,
+    /// The name that plans and reports use. Unique among sites of one kind.
+    pub name: &'static str,
+    /// The source file.
+    pub file: &'static str,
+    /// The line in that file.
+    pub line: u32,
+}
+
+/// The two kinds of site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SiteKind {
+    /// A `sometimes!`.
+    Probe,
+    /// A `buggify!`.
+    Buggify,
+}
+
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static SITES: [Site];
+
+/// Every site in the program, in an order chosen by the linker. Empty in production.
+pub fn sites() -> &'static [Site] {
+    &SITES
+}
+
+impl Site {
+    /// This site's place in [`sites`].
+    pub fn index(&'static self) -> usize {
+        sites().element_offset(self).expect("only the macros make sites")
+    }
+}
+
+/// Marks a situation that testing ought to reach: `sometimes!(host, "name")`, or with a condition,
+/// `sometimes!(host, queue.is_full(), "name")`. Faults can be set to strike when it is hit.
+///
+/// The condition is not evaluated in production, so it must have no effects.
+#[macro_export]
+macro_rules! sometimes {
+    ($host:expr, $name:literal) => {
+        $crate::sometimes!($host, true, $name)
+    };
+    ($host:expr, $condition:expr, $name:literal) => {
+        if $crate::simulating!() && $condition {
+            $host.probe($crate::site!(Probe, $name));
+        }
+    };
+}
+
+/// True when the simulator wants the code to do something unusual but legal, such as sending a
+/// short batch or timing out early. Always false in production.
+#[macro_export]
+macro_rules! buggify {
+    ($host:expr, $name:literal) => {
+        ($crate::simulating!() && $host.buggify($crate::site!(Buggify, $name)))
+    };
+}
+
+/// Asserts an invariant: `always!(host, condition, "name")`. In simulation a breach is a violation
+/// of the property `name`; in production it stops the process.
+#[macro_export]
+macro_rules! always {
+    ($host:expr, $condition:expr, $name:literal) => {
+        let holds: bool = $condition;
+        if !holds {
+            $host.violated($name);
+        }
+    };
+}
+
+/// Passes a value to the system's checks. Not evaluated in production.
+#[macro_export]
+macro_rules! announce {
+    ($host:expr, $fact:expr) => {
+        if $crate::simulating!() {
+            $host.announce(&$fact);
+        }
+    };
+}
+
+#[cfg(feature = "simulation")]
+mod simulation {
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! simulating {
+        () => {
+            true
+        };
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! site {
+        ($kind:ident, $name:literal) => {{
+            #[$crate::private::linkme::distributed_slice($crate::private::SITES)]
+            #[linkme(crate = $crate::private::linkme)]
+            static SITE: $crate::Site = $crate::Site {
+                kind: $crate::SiteKind::$kind,
+                name: $name,
+                file: file!(),
+                line: line!(),
+            };
+            &SITE
+        }};
+    }
+}
+
+/// In production the macros' arguments are still type-checked, in a branch that is never taken.
+#[cfg(not(feature = "simulation"))]
+mod production {
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! simulating {
+        () => {
+            false
+        };
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! site {
+        ($kind:ident, $name:literal) => {
+            &$crate::Site { kind: $crate::SiteKind::$kind, name: $name, file: "", line: 0 }
+        };
+    }
+}

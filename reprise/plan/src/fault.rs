@@ -1,0 +1,238 @@
+//! Faults: what goes wrong, when, to whom and for how long.
+
+use crate::{NodeId, Span};
+use serde::{Deserialize, Serialize};
+
+/// One entry of a plan's schedule.
+///
+/// ```json
+/// { "at": "12s", "on": { "probe": "log.segment_created" }, "lasts": "3s",
+///   "target": "prober", "do": "power_loss" }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// When it strikes or, if it has a trigger, when it starts to wait for that.
+    pub at: Span,
+    /// The condition that it waits for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub on: Option<Trigger>,
+    /// How long it lasts once it has struck. For a fault that ends the process, the time until
+    /// the restart.
+    #[serde(default)]
+    pub lasts: Span,
+    /// Whom it strikes, decided at that moment.
+    pub target: Target,
+    /// What it does.
+    #[serde(rename = "do")]
+    pub action: Action,
+    /// Varies this fault's own draws, such as which sectors tear or which messages are lost.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub salt: u32,
+}
+
+/// A moment inside the system's code.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trigger {
+    /// The probe whose first hit, on any node, sets the fault off.
+    pub probe: String,
+    /// Strike only once the node that hit it has made this many more host or disk calls.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub after_calls: u32,
+    /// Then wait this much longer.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub delay: Span,
+}
+
+/// The nodes that a fault strikes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// Every node.
+    All,
+    /// These nodes.
+    Nodes(Vec<NodeId>),
+    /// One node that has this role, as the system names it. If none has, nothing happens.
+    Role(String),
+    /// The node that hit the trigger's probe.
+    Prober,
+    /// Every node that any of these names.
+    AnyOf(Vec<Target>),
+    /// Every node that this does not name.
+    AllBut(Box<Target>),
+}
+
+/// A probability, in parts per million.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Chance(pub u32);
+
+impl Chance {
+    /// Every time.
+    pub const CERTAIN: Chance = Chance(1_000_000);
+}
+
+/// Which of the messages that a target sends are affected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pick {
+    /// The chance for each message.
+    pub per_million: Chance,
+    /// Only messages to these nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to: Option<Target>,
+    /// Only messages of this kind, as the system names it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<String>,
+}
+
+/// What a fault does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// The process is killed. The page cache survives.
+    Crash,
+    /// The process is killed, and unsynced changes are dropped, reordered or torn.
+    PowerLoss,
+    /// The process stops running while its clocks run on.
+    Pause,
+    /// As a pause, but the monotonic clock stops too. The wall clock runs on.
+    Suspend,
+
+    /// Messages between the target and `from` are lost.
+    Partition {
+        /// The other side. By default, every other node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        from: Option<Target>,
+        /// Only what the target sends is lost.
+        #[serde(default, skip_serializing_if = "is_default")]
+        one_way: bool,
+        /// The target's clients are cut off from it too.
+        #[serde(default, skip_serializing_if = "is_default")]
+        clients: bool,
+    },
+    /// Messages from the target are lost.
+    Loss(Pick),
+    /// Messages from the target arrive twice, the copy up to `lasts` later.
+    Duplicate(Pick),
+    /// Messages from the target are held for up to `by`, so that later ones pass them.
+    Reorder {
+        /// Which messages.
+        pick: Pick,
+        /// The longest hold.
+        by: Span,
+    },
+    /// Messages from the target arrive with damaged bytes.
+    Corrupt(Pick),
+    /// Messages from the target are held until the fault ends, and then delivered in order.
+    Clog(Pick),
+    /// Each target is clogged both ways in turn, and they are released in another order.
+    Swizzle,
+    /// The target's connections, to peers and clients, break and lose what is in flight.
+    BreakConnections,
+
+    /// The target's disk completes nothing.
+    DiskStall,
+    /// The target's next sync fails, and its dirty pages are marked clean without being written.
+    SyncFailure,
+    /// Calls that would grow the target's disk fail.
+    DiskFull,
+    /// A bit flips in the target's durable data.
+    BitRot,
+    /// The target's next write lands in the wrong place.
+    MisdirectedWrite,
+    /// The target loses power, and returns with an empty disk.
+    Wipe,
+    /// The target loses power, and returns with the disk that it had some time before `at`.
+    Rollback {
+        /// How much older.
+        by: Span,
+    },
+
+    /// The target's wall clock is off by this much. Time synchronisation keeps the sum of such
+    /// offsets and drift within the skew bound of every other clock.
+    ClockOffset {
+        /// Microseconds ahead; negative for behind.
+        micros: i64,
+    },
+    /// The target's clocks run fast or slow.
+    ClockDrift {
+        /// Parts per million fast; negative for slow.
+        per_million: i32,
+    },
+    /// The target's wall clock steps with no regard for the skew bound, and later steps back.
+    ClockBreak {
+        /// Microseconds ahead; negative for behind.
+        micros: i64,
+    },
+
+    /// A `buggify!` site fires on the target.
+    Buggify {
+        /// The site's name.
+        site: String,
+        /// The chance each time that it is reached.
+        per_million: Chance,
+    },
+}
+
+impl Action {
+    /// The name of every kind of action, as plans, profiles and reports spell it.
+    pub const KINDS: [&str; 23] = [
+        "crash",
+        "power_loss",
+        "pause",
+        "suspend",
+        "partition",
+        "loss",
+        "duplicate",
+        "reorder",
+        "corrupt",
+        "clog",
+        "swizzle",
+        "break_connections",
+        "disk_stall",
+        "sync_failure",
+        "disk_full",
+        "bit_rot",
+        "misdirected_write",
+        "wipe",
+        "rollback",
+        "clock_offset",
+        "clock_drift",
+        "clock_break",
+        "buggify",
+    ];
+
+    /// This action's entry in [`Action::KINDS`].
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Action::Crash => "crash",
+            Action::PowerLoss => "power_loss",
+            Action::Pause => "pause",
+            Action::Suspend => "suspend",
+            Action::Partition { .. } => "partition",
+            Action::Loss(_) => "loss",
+            Action::Duplicate(_) => "duplicate",
+            Action::Reorder { .. } => "reorder",
+            Action::Corrupt(_) => "corrupt",
+            Action::Clog(_) => "clog",
+            Action::Swizzle => "swizzle",
+            Action::BreakConnections => "break_connections",
+            Action::DiskStall => "disk_stall",
+            Action::SyncFailure => "sync_failure",
+            Action::DiskFull => "disk_full",
+            Action::BitRot => "bit_rot",
+            Action::MisdirectedWrite => "misdirected_write",
+            Action::Wipe => "wipe",
+            Action::Rollback { .. } => "rollback",
+            Action::ClockOffset { .. } => "clock_offset",
+            Action::ClockDrift { .. } => "clock_drift",
+            Action::ClockBreak { .. } => "clock_break",
+            Action::Buggify { .. } => "buggify",
+        }
+    }
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

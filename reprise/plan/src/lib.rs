@@ -1,0 +1,21 @@
+//! The vocabulary shared by a build and the driver: a [`Plan`] goes in, an [`Outcome`] and perhaps
+//! a trace come out. Plain data, with no knowledge of how a run is made.
+//!
+//! All times are true simulated time since the start of the run, unless a field says otherwise.
+
+mod catalog;
+mod fault;
+mod outcome;
+mod plan;
+mod seed;
+mod trace;
+mod workload;
+
+pub use catalog::{Catalog, Setting, SiteInfo};
+pub use fault::{Action, Chance, Fault, Pick, Target, Trigger};
+pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
+pub use plan::{LuckChange, Plan, PlanError};
+pub use reprise_host::{NodeId, Span};
+pub use seed::{ParseSeedError, Seed};
+pub use trace::{Actor, Effect, EventKind, TraceEvent, TraceOptions};
+pub use workload::{Burst, Window, Workload};

@@ -1,0 +1,104 @@
+//! How a run ended.
+
+use crate::{NodeId, Span};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// The result of a run that reached its end or a violation. Two runs of one plan on one build
+/// must give equal outcomes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Covers every event with its payload, disk bytes, clock readings and random draws.
+    pub trace_hash: TraceHash,
+    /// The number of events handled.
+    pub events: u64,
+    /// The time at which the run ended.
+    pub simulated: Span,
+    /// The first broken property, which ended the run.
+    pub violation: Option<Violation>,
+    /// Counts of the work done, by the simulator's and the system's names for them.
+    pub stats: BTreeMap<String, u64>,
+    /// The hits of each probe, in the order of [`Catalog::probes`](crate::Catalog::probes).
+    pub probe_hits: Vec<u32>,
+    /// When each probe was last hit. Only given with a violation, to help tell causes apart.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub probe_last_hit: Vec<Option<Span>>,
+    /// What each of the plan's faults did, in the plan's order.
+    pub faults: Vec<FaultEffect>,
+}
+
+/// A hash of a trace, or of its beginning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TraceHash(pub u64);
+
+impl fmt::Display for TraceHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl TryFrom<String> for TraceHash {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<TraceHash, Self::Error> {
+        u64::from_str_radix(&text, 16).map(TraceHash)
+    }
+}
+
+impl From<TraceHash> for String {
+    fn from(hash: TraceHash) -> String {
+        hash.to_string()
+    }
+}
+
+/// A broken property.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The property's name, such as `linearizability`.
+    pub property: String,
+    /// The way in which it broke, such as `stale read`, free of keys, node numbers and times.
+    pub symptom: String,
+    /// One sentence with the particulars.
+    pub summary: String,
+    /// A few lines that prove it, such as the operations that contradict each other.
+    pub evidence: Vec<String>,
+    /// The nodes concerned.
+    pub nodes: Vec<NodeId>,
+    /// The events at which the evidence arose, by number, from which to follow causes back.
+    pub events: Vec<u64>,
+    /// When it became visible, which may be long before a final check noticed. The simulator
+    /// fills in the present if the check leaves this out.
+    pub at: Option<Span>,
+}
+
+impl Violation {
+    /// A violation with no evidence attached yet.
+    pub fn new(property: &str, symptom: &str, summary: impl Into<String>) -> Violation {
+        Violation {
+            property: property.into(),
+            symptom: symptom.into(),
+            summary: summary.into(),
+            evidence: Vec::new(),
+            nodes: Vec::new(),
+            events: Vec::new(),
+            at: None,
+        }
+    }
+}
+
+/// What one fault did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultEffect {
+    /// The fault's entry in [`Action::KINDS`](crate::Action::KINDS), or `buggify:` and its site.
+    pub kind: String,
+    /// When it struck. `None` if its trigger never came, it found no target or the guard refused.
+    pub struck: Option<Span>,
+    /// The nodes that it struck.
+    pub nodes: Vec<NodeId>,
+    /// How often it made a difference: processes killed, messages lost, firings and so on.
+    pub count: u32,
+    /// The first and last times that it did.
+    pub between: Option<(Span, Span)>,
+}

@@ -1,0 +1,76 @@
+//! A plan: all that decides a run, apart from the build.
+
+use crate::{Fault, Seed, Span, Workload};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// One run, spelled out. A seed expands into a plan; people and the shrinker edit it.
+///
+/// A run has two phases. Faults strike until `calm_at`, when all that still last are ended and
+/// every node is started. The system then has `calm_for` to show that it has recovered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// A remark for readers. It has no effect on the run.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub note: String,
+    /// The key of every random draw in the run.
+    pub luck: Seed,
+    /// Later keys, in order of time. The run is unchanged before each, so it can branch there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub luck_changes: Vec<LuckChange>,
+    /// When faults stop.
+    pub calm_at: Span,
+    /// The length of the fault-free phase, whose end is the liveness deadline.
+    pub calm_for: Span,
+    /// The settings, of the simulator and of the system, that differ from their defaults.
+    #[serde(default)]
+    pub settings: BTreeMap<String, u64>,
+    /// What clients do.
+    pub workload: Workload,
+    /// What goes wrong. No fault's luck depends on its place in this list.
+    pub faults: Vec<Fault>,
+}
+
+/// Fresh luck from some moment on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LuckChange {
+    /// When it takes over.
+    pub at: Span,
+    /// The new key.
+    pub luck: Seed,
+}
+
+/// A plan or profile that cannot be run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("field `{field}`: {problem}")]
+pub struct PlanError {
+    /// The path to the field, such as `faults[3].at`.
+    pub field: String,
+    /// What is wrong with it, and what would be right.
+    pub problem: String,
+}
+
+impl PlanError {
+    /// An error about one field.
+    pub fn new(field: impl ToString, problem: impl ToString) -> PlanError {
+        PlanError { field: field.to_string(), problem: problem.to_string() }
+    }
+}
+
+impl Plan {
+    /// Reads a plan. Only the build can tell whether its names and numbers make sense.
+    pub fn from_json(text: &str) -> Result<Plan, PlanError> {
+        let mut json = serde_json::Deserializer::from_str(text);
+        let plan = serde_path_to_error::deserialize(&mut json)
+            .map_err(|error| PlanError::new(error.path(), error.inner()))?;
+        json.end().map_err(|error| PlanError::new(".", error))?;
+        Ok(plan)
+    }
+
+    /// Writes the plan for people to read and edit.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a plan is plain data") + "\n"
+    }
+}

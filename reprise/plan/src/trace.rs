@@ -1,0 +1,133 @@
+//! Full traces, which are regenerated on replay and never stored by a hunt.
+
+use crate::fault::is_default;
+use crate::{NodeId, Span, TraceHash, Window};
+use serde::{Deserialize, Serialize};
+
+/// One handler's run: what set it off, and all that it did. A trace file has one on each line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceEvent {
+    /// Its place in the run, from zero.
+    pub number: u64,
+    /// When it began.
+    pub at: Span,
+    /// Whose handler ran.
+    pub actor: Actor,
+    /// What kind of thing set it off.
+    pub kind: EventKind,
+    /// The message's kind, timer's name or fault's kind, free of keys, node numbers and times.
+    pub label: String,
+    /// The decoded payload.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub detail: String,
+    /// Who sent the message or bytes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub from: Option<Actor>,
+    /// The event that sent the message, set the timer or started the sync or job.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cause: Option<u64>,
+    /// Microseconds by which the node's wall clock was ahead of true time.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skew: i64,
+    /// What it did, in order.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub effects: Vec<Effect>,
+    /// The node's state afterwards, if asked for and changed since its last traced event.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub state: Option<String>,
+    /// The hash of the run up to the end of this event.
+    pub hash: TraceHash,
+}
+
+/// Something that handles events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Actor {
+    /// A node of the system.
+    Node(NodeId),
+    /// A client of the workload.
+    Client(u32),
+    /// The simulator itself, or the system's checks.
+    World,
+}
+
+impl std::fmt::Display for Actor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Actor::Node(node) => write!(f, "{node}"),
+            Actor::Client(client) => write!(f, "c{client}"),
+            Actor::World => write!(f, "world"),
+        }
+    }
+}
+
+/// What sets a handler off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    /// A process starts.
+    Boot,
+    /// A peer's message arrives.
+    Message,
+    /// A connection opens, delivers bytes or closes.
+    Connection,
+    /// A timer is due.
+    Timer,
+    /// A background sync finishes.
+    Synced,
+    /// A job runs.
+    Job,
+    /// A job's output reaches its node.
+    JobDone,
+    /// An operation arrives at a client.
+    Arrival,
+    /// A fault starts or ends.
+    Fault,
+    /// The calm begins, or the run ends.
+    Phase,
+}
+
+/// One thing that happened during a handler.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Effect {
+    /// A message or bytes were sent.
+    Sent {
+        /// The receiver.
+        to: Actor,
+        /// The message's kind.
+        label: String,
+        /// The decoded payload.
+        detail: String,
+    },
+    /// A disk call, in words, with a hash of its bytes.
+    Disk(String),
+    /// Another host call, such as a clock reading or a random draw, with its result.
+    Call(String),
+    /// A line that the node logged.
+    Log(String),
+    /// A probe was hit.
+    Probe(String),
+    /// The plan's fault with this index made a difference here.
+    Fault {
+        /// Its index in the plan.
+        index: usize,
+        /// What it did, in words.
+        what: String,
+    },
+    /// The plan's fault with this index ended.
+    FaultEnded(usize),
+    /// The process ended, for this reason. Nothing later in the handler had any effect.
+    Down(String),
+}
+
+/// Which events to trace, and in what depth. None of this changes the run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceOptions {
+    /// Only these nodes' events.
+    pub nodes: Option<Vec<NodeId>>,
+    /// Only events that begin in this window.
+    pub window: Option<Window>,
+    /// Include nodes' states.
+    pub states: bool,
+}

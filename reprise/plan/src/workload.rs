@@ -1,0 +1,69 @@
+//! The load that clients offer.
+
+use crate::Span;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// When operations arrive, and what they are.
+///
+/// Arrivals do not wait for answers, and each is a function of luck and its own time. So removing
+/// a client, an operation kind, a burst or a window leaves every other arrival as it was.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Arrivals are spread over this many clients.
+    pub clients: u32,
+    /// Clients whose arrivals are dropped.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skip_clients: Vec<u32>,
+    /// The weight of each operation kind, by the system's name for it.
+    pub mix: BTreeMap<String, u32>,
+    /// Operation kinds whose arrivals are dropped.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skip_operations: Vec<String>,
+    /// The number of distinct keys.
+    pub keys: u32,
+    /// How uneven the keys are: 1 is uniform, and `n` picks the `n`th power of a uniform fraction.
+    pub key_skew: u32,
+    /// The smallest value, in bytes.
+    pub value_bytes_min: u32,
+    /// The largest value, in bytes.
+    pub value_bytes_max: u32,
+    /// Background operations a second, over all clients.
+    pub rate: u32,
+    /// Short spells of heavy load, on top of the background.
+    #[serde(default)]
+    pub bursts: Vec<Burst>,
+    /// If present, arrivals outside these windows are dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_during: Option<Vec<Window>>,
+}
+
+/// A spell of heavy load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    /// When it starts.
+    pub at: Span,
+    /// How long it lasts.
+    pub lasts: Span,
+    /// Operations a second.
+    pub rate: u32,
+}
+
+/// A half-open stretch of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Window {
+    /// Its first moment.
+    pub from: Span,
+    /// The first moment after it.
+    pub until: Span,
+}
+
+impl Window {
+    /// Whether `time` falls inside.
+    pub fn contains(&self, time: Span) -> bool {
+        self.from <= time && time < self.until
+    }
+}

@@ -1,0 +1,95 @@
+//! The clients' side of the world. Clients never crash, and read true time.
+
+use crate::Inspector;
+use reprise_host::{ConnId, NodeId, Span};
+use std::fmt;
+
+/// Something that happened to the clients.
+#[derive(Debug)]
+pub enum ClientEvent<'a> {
+    /// The run begins.
+    Start,
+    /// The plan's workload has an operation for a client to issue.
+    Arrival(Arrival),
+    /// The next bytes from a node: in order and intact, but split anywhere.
+    Received {
+        /// The connection.
+        conn: ConnId,
+        /// At least one byte.
+        bytes: &'a [u8],
+    },
+    /// The connection was refused, closed by the node, or broken. After a power loss or a
+    /// partition this may come late or never, so clients need timeouts.
+    Closed(ConnId),
+    /// A timer set with [`Clients::set_timer`] is due.
+    Timer(u64),
+    /// Faults have stopped.
+    Calm,
+}
+
+/// One operation to issue.
+#[derive(Debug)]
+pub struct Arrival {
+    /// Who issues it.
+    pub client: u32,
+    /// Its index in [`Spec::operations`](crate::Spec::operations).
+    pub operation: usize,
+    /// Luck for its keys and values, untouched by anything else in the run.
+    pub dice: Dice,
+}
+
+/// What clients can do.
+pub trait Clients: Inspector {
+    /// Opens a connection, which can be written to at once. The node sees the same ID. IDs count
+    /// up from zero, and no luck depends on them. `client` may exceed the workload's count.
+    fn connect(&mut self, client: u32, node: NodeId) -> ConnId;
+
+    /// Sends bytes. Ignored if the connection is gone.
+    fn write(&mut self, conn: ConnId, bytes: &[u8]);
+
+    /// Closes a connection. Bytes already written may still arrive; no more events do.
+    fn close(&mut self, conn: ConnId);
+
+    /// Asks for [`ClientEvent::Timer`] with `token`. Timers cannot be cancelled.
+    fn set_timer(&mut self, token: u64, after: Span);
+
+    /// Luck for one client's decision at this moment.
+    fn dice(&mut self, client: u32) -> Dice;
+
+    /// Adds a line to the trace.
+    fn log(&mut self, message: fmt::Arguments<'_>);
+}
+
+/// A private stream of random numbers (SplitMix64).
+#[derive(Clone, Debug)]
+pub struct Dice(u64);
+
+impl Dice {
+    /// The stream with this key.
+    pub fn new(key: u64) -> Dice {
+        Dice(key)
+    }
+
+    /// 64 random bits.
+    #[inline]
+    pub fn roll(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        bits ^ (bits >> 31)
+    }
+
+    /// A uniform number in `0..limit`, or zero if that is empty.
+    #[inline]
+    pub fn below(&mut self, limit: u64) -> u64 {
+        ((u128::from(self.roll()) * u128::from(limit)) >> 64) as u64
+    }
+
+    /// A number in `0..limit` that leans towards zero, as
+    /// [`Workload::key_skew`](reprise_plan::Workload::key_skew) describes.
+    pub fn skewed(&mut self, limit: u32, skew: u32) -> u32 {
+        let fraction = self.roll() >> 32;
+        let power = (1..skew).fold(fraction, |power, _| (power * fraction) >> 32);
+        ((power * u64::from(limit)) >> 32) as u32
+    }
+}

@@ -1,0 +1,98 @@
+//! The truth about the world, for checks. Looking never changes a run.
+
+use crate::Survival;
+use reprise_host::{Disk, NodeId, Span};
+use std::any::Any;
+use std::sync::Arc;
+
+/// What checks can look at.
+pub trait Inspector {
+    /// True time.
+    fn now(&self) -> Span;
+
+    /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
+    fn event_number(&self) -> u64;
+
+    /// The least distance between two nodes' wall clocks at any moment from `since` until now.
+    fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span;
+
+    /// How long a node's monotonic clock has stood still, in all, since the run began.
+    fn suspended_for(&self, node: NodeId) -> Span;
+
+    /// All damage injected so far, in order of time.
+    fn damage(&self) -> &[Damage];
+
+    /// What the system claims after that damage.
+    fn survival(&self) -> Survival;
+
+    /// The sorted names that a node's directory would hold if every unsynced change were lost.
+    fn durable_files(&self, node: NodeId) -> Vec<String>;
+
+    /// Appends to `into` the synced bytes of such a file, from `offset` to its synced length.
+    fn read_durable(&self, node: NodeId, name: &str, offset: u64, into: &mut Vec<u8>);
+
+    /// A number that changes whenever a node's durable state does, except by a file's growth.
+    /// While it stands, a check that follows a log need only read on from where it stopped.
+    fn durable_generation(&self, node: NodeId) -> u64;
+
+    /// A private, faultless copy of a node's disk with every unsynced change lost.
+    fn durable_copy(&self, node: NodeId) -> Arc<dyn Disk>;
+}
+
+/// Something that a node did or suffered.
+#[derive(Debug)]
+pub enum Observation<'a> {
+    /// A process is about to start.
+    Booting(NodeId),
+    /// A process ended. The disk already shows what a power loss did.
+    Down(NodeId),
+    /// A fault damaged synced data.
+    Damaged(Damage),
+    /// A node sent a message, whatever then becomes of it.
+    Sent {
+        /// The sender.
+        from: NodeId,
+        /// The receiver.
+        to: NodeId,
+        /// The message.
+        bytes: &'a [u8],
+    },
+    /// A node is about to handle a message.
+    Delivered {
+        /// The sender.
+        from: NodeId,
+        /// The receiver.
+        to: NodeId,
+        /// The message, perhaps corrupted.
+        bytes: &'a [u8],
+    },
+    /// A node used `announce!`. This is the system's own word, to be verified and not trusted.
+    Announced {
+        /// Who.
+        node: NodeId,
+        /// What.
+        fact: &'a dyn Any,
+    },
+}
+
+/// Injected harm to synced data. Losing unsynced data is not damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// Whose disk.
+    pub node: NodeId,
+    /// What harm.
+    pub kind: DamageKind,
+    /// When.
+    pub at: Span,
+}
+
+/// The ways of harming synced data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DamageKind {
+    /// The disk was emptied.
+    Wipe,
+    /// The disk went back to an older state.
+    Rollback,
+    /// Bit rot or a misdirected write.
+    Corruption,
+}

@@ -1,0 +1,11 @@
+//! What a system implements, and what it is handed.
+
+mod clients;
+mod inspector;
+mod system;
+mod watcher;
+
+pub use clients::{Arrival, ClientEvent, Clients, Dice};
+pub use inspector::{Damage, DamageKind, Inspector, Observation};
+pub use system::{Setup, Spec, Survival, System};
+pub use watcher::{Handler, Watcher};

@@ -1,0 +1,118 @@
+//! A system under test.
+
+use crate::{ClientEvent, Clients, Damage, Inspector, Observation};
+use reprise_host::{Host, Node, NodeId, TimerId};
+use reprise_plan::{PlanError, Setting, Violation, Workload};
+use std::collections::BTreeMap;
+
+/// Nodes, the clients that drive them, and the checks that judge them. One value lives for one run.
+pub trait System: Sized {
+    /// One process.
+    type Node: Node;
+
+    /// The names that plans and profiles may use.
+    fn spec() -> Spec;
+
+    /// Prepares a run.
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError>;
+
+    /// Returns what starts a process, each time that a node boots. That answers `None` after
+    /// calling [`Host::exit`].
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
+
+    /// Acts for the clients.
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
+    -> Result<(), Violation>;
+
+    /// Watches the nodes, at the moment when something happens.
+    fn observe(&mut self, _world: &dyn Inspector, _seen: Observation<'_>) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    /// Makes the final checks, at the liveness deadline.
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
+
+    /// The guard: what the system claims, given this damage in order of time. It is asked before
+    /// the last item is done, and sees only injected faults, so that a bug cannot excuse itself.
+    fn survives(_damage: &[Damage]) -> Survival {
+        Survival::Nothing
+    }
+
+    /// Adds counts of the work done. Called after a violation too.
+    fn stats(&self, _stats: &mut BTreeMap<String, u64>) {}
+
+    /// Whether a node has one of [`Spec::roles`] at present.
+    fn has_role(_node: &Self::Node, _role: &str) -> bool {
+        false
+    }
+
+    /// A message's index in [`Spec::message_kinds`]. It must be cheap, and accept any bytes.
+    fn message_kind(_bytes: &[u8]) -> Option<usize> {
+        None
+    }
+
+    /// A message in words, for traces. It must accept any bytes.
+    fn describe_message(bytes: &[u8]) -> String {
+        bytes.escape_ascii().to_string()
+    }
+
+    /// Bytes on a client's connection in words, for traces.
+    fn describe_stream(bytes: &[u8]) -> String {
+        bytes.escape_ascii().to_string()
+    }
+
+    /// A timer's name, for traces.
+    fn timer_name(_timer: TimerId) -> &'static str {
+        "timer"
+    }
+
+    /// A node's state in a few short `name: value` lines, for traces.
+    fn describe_node(_node: &Self::Node) -> String {
+        String::new()
+    }
+}
+
+/// The fixed facts about a system.
+#[derive(Clone, Debug, Default)]
+pub struct Spec {
+    /// Its name.
+    pub name: &'static str,
+    /// The number of nodes, at most 16.
+    pub nodes: u8,
+    /// The roles at which faults can be aimed.
+    pub roles: &'static [&'static str],
+    /// The kinds of message between nodes.
+    pub message_kinds: &'static [&'static str],
+    /// The kinds of client operation.
+    pub operations: &'static [&'static str],
+    /// Each property's name, with what it promises in one sentence.
+    pub properties: &'static [(&'static str, &'static str)],
+    /// Its settings. The profile says how seeds vary them.
+    pub settings: Vec<Setting>,
+    /// The `reference` profile, as TOML.
+    pub reference_profile: &'static str,
+}
+
+/// The parts of a plan that a system needs.
+#[derive(Debug)]
+pub struct Setup<'a> {
+    /// Every setting, with defaults filled in and limits checked.
+    pub settings: &'a BTreeMap<String, u64>,
+    /// The load that will arrive.
+    pub workload: &'a Workload,
+    /// When faults stop.
+    pub calm_at: reprise_host::Span,
+    /// When [`System::finish`] is called.
+    pub ends_at: reprise_host::Span,
+}
+
+/// What a system claims after some damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Survival {
+    /// It stays correct, and recovers once faults stop.
+    Everything,
+    /// It stays correct, but may stop serving.
+    SafetyOnly,
+    /// No claim. The simulator withholds the fault.
+    Nothing,
+}
