@@ -4,6 +4,7 @@
 //! All times are true simulated time since the start of the run, unless a field says otherwise.
 
 mod catalog;
+mod failure;
 mod fault;
 mod outcome;
 mod plan;
@@ -12,6 +13,7 @@ mod trace;
 mod workload;
 
 pub use catalog::{Catalog, Setting, SiteInfo};
+pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, Fault, Pick, Target, Trigger};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{LuckChange, Plan, PlanError};

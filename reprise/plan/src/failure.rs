@@ -1,0 +1,109 @@
+//! The one shape shared by everything that can go wrong in a run.
+
+use crate::{Actor, EventKind, NodeId, Span, TraceHash, Violation};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// Why a run is not a pass.
+///
+/// `kind`, `property` and `symptom` are free of keys, node numbers, times and addresses, so
+/// together they are a first signature by which to group failures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// Which of the four kinds it is.
+    pub kind: FailureKind,
+    /// The broken property; or the way of dying, such as `panic`; or what leaked, such as `clock`.
+    pub property: String,
+    /// The way in which it broke, or the source of a death or leak.
+    pub symptom: String,
+    /// One sentence with the particulars.
+    pub summary: String,
+    /// Lines that prove it: contradicting operations, a backtrace, or both sides of a mismatch.
+    pub evidence: Vec<String>,
+    /// The nodes concerned.
+    pub nodes: Vec<NodeId>,
+    /// The events at which the evidence arose, by number.
+    pub events: Vec<u64>,
+    /// When it became visible.
+    pub at: Option<Span>,
+    /// The handler that died, spun or leaked. Violations have none.
+    pub handler: Option<HandlerInfo>,
+}
+
+/// The kinds of failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    /// The system broke one of its properties.
+    Violation,
+    /// The run reached for the real world, or two runs of it differed.
+    Nondeterminism,
+    /// The run died, or went over its limit on memory or output.
+    Crash,
+    /// The run would never have ended.
+    Hang,
+}
+
+impl fmt::Display for FailureKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            FailureKind::Violation => "violation",
+            FailureKind::Nondeterminism => "nondeterminism",
+            FailureKind::Crash => "crash",
+            FailureKind::Hang => "hang",
+        })
+    }
+}
+
+impl From<Violation> for Failure {
+    fn from(violation: Violation) -> Failure {
+        let Violation { property, symptom, summary, evidence, nodes, events, at } = violation;
+        let kind = FailureKind::Violation;
+        Failure { kind, property, symptom, summary, evidence, nodes, events, at, handler: None }
+    }
+}
+
+/// The start of a handler. The fields are those of its [`TraceEvent`](crate::TraceEvent).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandlerInfo {
+    /// Its place in the run.
+    pub number: u64,
+    /// When it began.
+    pub at: Span,
+    /// Whose it is.
+    pub actor: Actor,
+    /// What set it off.
+    pub kind: EventKind,
+    /// The message's kind, timer's name or fault's kind.
+    pub label: String,
+    /// The hash of the run before it.
+    pub hash: TraceHash,
+}
+
+impl HandlerInfo {
+    /// The handler without its node or time, such as `node handler of message Append`.
+    pub fn name(&self) -> String {
+        let actor = match self.actor {
+            Actor::Node(_) => "node",
+            Actor::Client(_) => "client",
+            Actor::World => "world",
+        };
+        format!("{actor} handler of {}", self.trigger())
+    }
+
+    fn trigger(&self) -> String {
+        let kind = format!("{:?}", self.kind).to_lowercase();
+        if self.label.is_empty() || self.label == kind {
+            kind
+        } else {
+            format!("{kind} {}", self.label)
+        }
+    }
+}
+
+impl fmt::Display for HandlerInfo {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let HandlerInfo { actor, number, at, .. } = self;
+        write!(f, "{actor}'s handler of {} (event {number}, at {at})", self.trigger())
+    }
+}
