@@ -1,0 +1,114 @@
+//! Names the simplest mistake that would explain a dead end. This labels; it proves nothing.
+
+use crate::order::DeadEnd;
+use crate::partition::Part;
+use crate::{Cells, Contradiction, History, Model, OpId, Symptom};
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+
+/// How many of the latest writes are each suspected of being lost or repeated.
+const SUSPECTS_MAX: usize = 64;
+
+pub(crate) fn diagnose<M: Model>(
+    history: &History<M>,
+    part: &Part,
+    dead_end: &DeadEnd,
+) -> Contradiction {
+    let culprit = dead_end.culprit;
+    let mut keys = Vec::new();
+    history.accesses(culprit, |access| keys.push(access.key));
+    let affects_culprit = |id: OpId| {
+        let mut affects = false;
+        history.accesses(id, |access| affects |= access.writes() && keys.contains(&access.key));
+        affects && id != culprit
+    };
+    let mut scene = Scene { history, culprit, cells: history.fresh_cells(), writes: Vec::new() };
+    for &id in &dead_end.prefix {
+        let mark = scene.cells.mark();
+        history.fits(id, &mut scene.cells);
+        if affects_culprit(id) {
+            scene.writes.push((id, mark));
+        }
+    }
+    let placed: BTreeSet<OpId> = dead_end.prefix.iter().copied().collect();
+    let unplaced = part.ops.iter().filter(|&&id| !placed.contains(&id) && affects_culprit(id));
+    let mut unplaced: Vec<OpId> = unplaced.copied().collect();
+    unplaced.sort_by_key(|id| id.0.abs_diff(culprit.0));
+    let latest = scene.writes.last().map(|&(id, _)| id);
+
+    let (symptom, others) = scene
+        .outdated()
+        .or_else(|| scene.mishandled())
+        .or_else(|| scene.premature(&unplaced))
+        .unwrap_or((Symptom::ImpossibleOutput, Vec::new()));
+    Contradiction::new(symptom, culprit, others.into_iter().chain(latest))
+}
+
+struct Scene<'a, M: Model> {
+    history: &'a History<M>,
+    culprit: OpId,
+    /// The state at the dead end.
+    cells: Cells<M::Value>,
+    /// The writes to the culprit's keys, each with the mark before it.
+    writes: Vec<(OpId, usize)>,
+}
+
+impl<M: Model> Scene<'_, M> {
+    /// Whether the culprit fits after `ops` are applied to `cells`, which are left as they were.
+    fn fits_after(&self, cells: &mut Cells<M::Value>, ops: impl Iterator<Item = OpId>) -> bool {
+        let mark = cells.mark();
+        ops.for_each(|id| _ = self.history.fits(id, cells));
+        let fits = self.history.fits(self.culprit, cells);
+        cells.rewind(mark);
+        fits
+    }
+
+    /// The culprit fits an earlier state.
+    fn outdated(&self) -> Option<(Symptom, Vec<OpId>)> {
+        let mut cells = self.cells.clone();
+        let missed = self.writes.iter().rposition(|&(_, mark)| {
+            cells.rewind(mark);
+            self.fits_after(&mut cells, [].into_iter())
+        })?;
+        let (write, culprit) = (self.writes[missed].0, self.culprit);
+        let stream = |id| self.history.op(id).stream;
+        let pipelined = stream(write).is_some() && stream(write) == stream(culprit);
+        let symptom = if pipelined && !self.history.precedes(write, culprit) {
+            Symptom::OutOfOrder
+        } else if self.history.writes(culprit) {
+            Symptom::LostWrite
+        } else {
+            Symptom::StaleRead
+        };
+        let seen_and_missed = &self.writes[missed.saturating_sub(1)..=missed];
+        Some((symptom, seen_and_missed.iter().map(|&(id, _)| id).collect()))
+    }
+
+    /// The culprit fits if one recent write is repeated or left out.
+    fn mishandled(&self) -> Option<(Symptom, Vec<OpId>)> {
+        let mut cells = self.cells.clone();
+        for (at, &(write, mark)) in self.writes.iter().enumerate().rev().take(SUSPECTS_MAX) {
+            cells.rewind(mark);
+            let from = |at: usize| self.writes[at..].iter().map(|&(id, _)| id);
+            let symptom = if self.fits_after(&mut cells, from(at).chain([write])) {
+                Symptom::AppliedTwice
+            } else if self.fits_after(&mut cells, from(at + 1)) {
+                Symptom::LostWrite
+            } else {
+                continue;
+            };
+            let before = self.writes[..at].last().map(|&(id, _)| id);
+            return Some((symptom, before.into_iter().chain([write]).collect()));
+        }
+        None
+    }
+
+    /// The culprit fits after a write that has not taken effect.
+    fn premature(&self, unplaced: &[OpId]) -> Option<(Symptom, Vec<OpId>)> {
+        let mut cells = self.cells.clone();
+        let &write = unplaced.iter().find(|&&id| self.fits_after(&mut cells, [id].into_iter()))?;
+        let refused = self.history.op(write).is_refused();
+        let symptom = if refused { Symptom::RefusedWriteApplied } else { Symptom::DirtyRead };
+        Some((symptom, [write].into()))
+    }
+}
