@@ -1,0 +1,164 @@
+//! Sorts failing seeds into findings.
+//!
+//! Seeds with one [`Class`] start as one finding. Shrunk samples then split and merge findings,
+//! and each seed that was not shrunk follows the sample that its signature most resembles.
+
+mod cluster;
+mod flood;
+
+use crate::{Cause, Class, Sample, Signature};
+use cluster::cluster;
+use flood::Flood;
+use reprise_plan::{FailureKind, Seed};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A finding's name, such as `F-3a9c21`. It stays the same from build to build.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FindingId(pub String);
+
+impl fmt::Display for FindingId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl std::str::FromStr for FindingId {
+    type Err = std::convert::Infallible;
+
+    fn from_str(text: &str) -> Result<FindingId, Self::Err> {
+        Ok(FindingId(text.into()))
+    }
+}
+
+/// Failing seeds that seem to have one cause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    /// Its name.
+    pub id: FindingId,
+    /// Whether it is one of those given to [`Groups::new`].
+    pub known: bool,
+    /// How its example fails.
+    pub class: Class,
+    /// What its members have in common. Pass it to [`Groups::new`] in later campaigns.
+    pub cause: Cause,
+    /// Every member, in order.
+    pub seeds: Vec<Seed>,
+    /// The member from which `sample` came, or else the first.
+    pub example_seed: Seed,
+    /// The smallest of its shrunk members.
+    pub sample: Option<Sample>,
+}
+
+/// The failing seeds of one campaign. To resume one, add its signatures and then its samples
+/// again, in their first order.
+#[derive(Debug, Default)]
+pub struct Groups {
+    known: Vec<(FindingId, Cause)>,
+    floods: BTreeMap<Class, Flood>,
+    samples: Vec<(Seed, Sample)>,
+}
+
+impl Groups {
+    /// No seeds yet. `known` are the findings of earlier campaigns, which keep their names.
+    pub fn new(known: Vec<(FindingId, Cause)>) -> Groups {
+        Groups { known, ..Groups::default() }
+    }
+
+    /// Adds a failing seed.
+    pub fn add(&mut self, seed: Seed, signature: Signature) {
+        self.floods.entry(signature.class).or_default().add(seed, signature.marks);
+    }
+
+    /// The seed to [`examine`](crate::examine) next, which is then not offered again. The first of
+    /// each class is always offered. With `spare` time, so is the most unusual of the rest.
+    pub fn next_to_shrink(&mut self, spare: bool) -> Option<Seed> {
+        let shrinkable =
+            self.floods.iter_mut().filter(|(class, _)| class.kind != FailureKind::Nondeterminism);
+        let offers = shrinkable
+            .filter(|(_, flood)| spare || flood.is_unexamined())
+            .filter_map(|(_, flood)| Some((flood.most_unusual()?, flood)));
+        let ((_, seed), flood) = offers.max_by(|((a, _), _), ((b, _), _)| a.total_cmp(b))?;
+        flood.take(seed);
+        Some(seed)
+    }
+
+    /// Records what examining a seed found. The seed must have been added.
+    pub fn add_sample(&mut self, seed: Seed, sample: Sample) {
+        self.floods.values_mut().for_each(|flood| flood.take(seed));
+        self.samples.push((seed, sample));
+    }
+
+    /// Records that a seed could not be examined, so that another of its class may be.
+    pub fn give_up(&mut self, seed: Seed) {
+        self.floods.values_mut().for_each(|flood| flood.give_up(seed));
+    }
+
+    /// The findings as they now stand, the largest first.
+    pub fn findings(&self) -> Vec<Finding> {
+        let causes: Vec<_> = self.samples.iter().map(|(_, sample)| sample).collect();
+        let clusters = cluster(&causes);
+        let mut homes = BTreeMap::new();
+        let mut findings = Vec::new();
+        for (home, members) in clusters.into_iter().enumerate() {
+            homes.extend(members.iter().map(|&index| (self.samples[index].0, home)));
+            let members = members.iter().map(|&index| &self.samples[index]);
+            let cause = cluster::common_cause(members.clone().map(|(_, sample)| &sample.cause));
+            let first = members.clone().next().map(|(_, sample)| Class::of(&sample.failure));
+            let (seed, sample) = members
+                .min_by_key(|(_, sample)| (!sample.minimal, sample.plan.faults.len()))
+                .expect("no cluster is empty");
+            let finding = unnamed(Class::of(&sample.failure), cause, *seed, Some(sample.clone()));
+            findings.push((first.expect("no cluster is empty"), finding));
+        }
+        for (class, flood) in &self.floods {
+            let mut homeless = Vec::new();
+            for (seed, home) in flood.assign(&homes) {
+                home.map_or(&mut homeless, |home| &mut findings[home].1.seeds).push(seed);
+            }
+            if let Some(&example) = homeless.first() {
+                let cause = Cause { classes: [class.clone()].into(), ..Cause::default() };
+                let finding = unnamed(class.clone(), cause, example, None);
+                findings.push((class.clone(), Finding { seeds: homeless, ..finding }));
+            }
+        }
+        self.name(findings)
+    }
+
+    /// Gives each finding the name of the known one that it most resembles, or else a name made
+    /// from the class by which it was first seen.
+    fn name(&self, mut findings: Vec<(Class, Finding)>) -> Vec<Finding> {
+        let mut matches = Vec::new();
+        for (index, (_, finding)) in findings.iter().enumerate() {
+            for (id, cause) in &self.known {
+                matches.extend(cluster::kinship(&finding.cause, cause).map(|it| (it, index, id)));
+            }
+        }
+        matches.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut taken = BTreeSet::new();
+        for (_, index, id) in matches {
+            let finding = &mut findings[index].1;
+            if !finding.known && taken.insert(id.clone()) {
+                (finding.id, finding.known) = (id.clone(), true);
+            }
+        }
+        taken.extend(self.known.iter().map(|(id, _)| id.clone()));
+        for (first, finding) in findings.iter_mut().filter(|(_, finding)| !finding.known) {
+            let text = format!("{} {first}", first.kind);
+            let name = |salt| format!("F-{:06x}", xxh3_64_with_seed(text.as_bytes(), salt) >> 40);
+            let mut names = (0..).map(name).map(FindingId);
+            finding.id = names.find(|id| taken.insert(id.clone())).expect("names do not run out");
+        }
+        let mut findings: Vec<_> = findings.into_iter().map(|(_, finding)| finding).collect();
+        findings.iter_mut().for_each(|finding| finding.seeds.sort_unstable());
+        findings.sort_by_key(|finding| std::cmp::Reverse(finding.seeds.len()));
+        findings
+    }
+}
+
+fn unnamed(class: Class, cause: Cause, example_seed: Seed, sample: Option<Sample>) -> Finding {
+    let id = FindingId(String::new());
+    Finding { id, known: false, class, cause, seeds: Vec::new(), example_seed, sample }
+}

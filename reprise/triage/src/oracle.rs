@@ -1,0 +1,88 @@
+//! Where runs come from.
+
+use reprise_plan::{Catalog, Plan};
+use reprise_runner::{Build, Input, Run, RunError, Runner};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+/// Runs plans on one build.
+pub trait Oracle: Sync {
+    /// What the build says about itself.
+    fn catalog(&self) -> &Catalog;
+
+    /// Runs a plan once.
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError>;
+
+    /// How many calls of [`Oracle::run`] may be in progress at once.
+    fn jobs(&self) -> usize {
+        1
+    }
+}
+
+/// Why triage has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum TriageError {
+    /// A run could not be made.
+    #[error(transparent)]
+    Run(#[from] RunError),
+    /// The plan passes.
+    #[error("the run passes on this build, so there is nothing to shrink")]
+    Passes,
+    /// The plan's runs differ, so no experiment on it can be trusted.
+    #[error("the run is not deterministic, so it cannot be shrunk; fix that leak first")]
+    Nondeterministic,
+    /// The oracle was told to stop.
+    #[error("interrupted")]
+    Stopped,
+}
+
+/// The oracle of a real build.
+#[derive(Debug)]
+pub struct BuildOracle {
+    build: Build,
+    catalog: Catalog,
+    jobs: usize,
+    idle: Mutex<Vec<Runner>>,
+    stop: Arc<AtomicBool>,
+}
+
+impl BuildOracle {
+    /// An oracle that uses up to `jobs` cores.
+    pub fn new(build: &Build, jobs: usize) -> Result<BuildOracle, TriageError> {
+        let mut runner = Runner::new(build);
+        Ok(BuildOracle {
+            build: build.clone(),
+            catalog: runner.catalog()?,
+            jobs: jobs.max(1),
+            idle: Mutex::new(vec![runner]),
+            stop: Arc::default(),
+        })
+    }
+
+    /// Refuses further runs once `stop` is set. A shrink then returns what it has so far.
+    pub fn stopped_by(self, stop: Arc<AtomicBool>) -> BuildOracle {
+        BuildOracle { stop, ..self }
+    }
+}
+
+impl Oracle for BuildOracle {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        if self.stop.load(Ordering::Relaxed) {
+            return Err(TriageError::Stopped);
+        }
+        let idle = || self.idle.lock().expect("nothing panics while holding the list");
+        let spare = idle().pop();
+        let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
+        let run = runner.run(&Input::Plan(plan));
+        idle().push(runner);
+        Ok(run?)
+    }
+
+    fn jobs(&self) -> usize {
+        self.jobs
+    }
+}

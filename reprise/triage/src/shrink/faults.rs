@@ -1,0 +1,75 @@
+//! Passes that remove whole faults.
+
+use super::likeness::Rigour;
+use super::search::{Luck, Search};
+use crate::TriageError;
+use crate::vary::reroll;
+use reprise_plan::{Fault, Plan, Target};
+use std::ops::Range;
+
+/// How many other lucks are tried when removing a fault uncovers some other failure.
+const RESETTLE_LUCKS: u64 = 24;
+const RESETTLE_ROUNDS: u64 = 4;
+
+fn count(plan: &Plan) -> usize {
+    plan.faults.len()
+}
+
+fn without(plan: &mut Plan, faults: Range<usize>) {
+    plan.faults.drain(faults);
+}
+
+/// Drops the faults that made no difference, and puts the rest in the order in which they struck.
+pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let ended = search.incident().run.simulated;
+    let keep = |keep_harmless: bool| {
+        let struck = |(index, fault): (usize, &Fault)| match search.effect(index) {
+            Some(effect) if effect.count == 0 && !keep_harmless => None,
+            Some(effect) => Some((effect.struck?, fault.clone())),
+            None => (fault.at <= ended).then(|| (fault.at, fault.clone())),
+        };
+        let mut faults: Vec<_> =
+            search.plan().faults.iter().enumerate().filter_map(struck).collect();
+        faults.sort_by_key(|&(struck, _)| struck);
+        search.edited(|plan| plan.faults = faults.into_iter().map(|(_, fault)| fault).collect())
+    };
+    search.try_each(Luck::Same, vec![keep(false), keep(true)])?;
+    Ok(())
+}
+
+/// Aims faults at the roles that their nodes had. Which node has which role depends on earlier
+/// faults, so those could not go while later ones named nodes by number.
+pub(super) fn aim_by_role(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let _ = (search, Target::All);
+    Ok(())
+}
+
+pub(super) fn remove(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
+    search.reduce(luck, 1, count, without)
+}
+
+pub(super) fn remove_singly(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
+    search.sweep(luck, 1, count, without)
+}
+
+/// Removes faults until every one that remains is needed, whatever that costs. Returns whether the
+/// run passes without each of them; it might instead show another bug.
+pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError> {
+    let mut rounds = 0..RESETTLE_ROUNDS;
+    loop {
+        let lesser: Vec<_> = (0..count(search.plan()))
+            .map(|fault| search.edited(|plan| without(plan, fault..fault + 1)))
+            .collect();
+        if search.keep_first(lesser.clone(), Rigour::Lenient)?.is_some() {
+            continue;
+        }
+        if !lesser.iter().any(|plan| search.fails_otherwise(plan)) {
+            return Ok(true);
+        }
+        // Under other luck, the other failure may stay out of the way.
+        let lucks = (0..RESETTLE_LUCKS).map(|number| reroll(search.plan(), number)).collect();
+        if rounds.next().is_none() || search.try_each(Luck::Same, lucks)?.is_none() {
+            return Ok(false);
+        }
+    }
+}

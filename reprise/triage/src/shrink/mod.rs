@@ -1,0 +1,91 @@
+//! Reduces a failing plan to what its failure needs.
+//!
+//! The passes come in three stages. The first makes runs cheap. The second finds the faults that
+//! matter, while load and windows are still generous and so the failure survives other luck. The
+//! third thins what is left down to single messages and operations, which makes the plan easy to
+//! read and easy to upset, and therefore comes last.
+
+mod faults;
+mod likeness;
+mod load;
+mod search;
+mod time;
+mod weaken;
+
+use crate::{Oracle, TriageError};
+use reprise_plan::{Failure, Plan};
+use search::{Luck, Search};
+use std::time::Duration;
+
+/// What [`shrink`] made of a plan.
+#[derive(Clone, Debug)]
+pub struct Shrunk {
+    /// The smallest failing plan that it found.
+    pub plan: Plan,
+    /// How that fails.
+    pub failure: Failure,
+    /// Whether the failure was seen to vanish without any one of the remaining faults.
+    pub minimal: bool,
+    /// The number of runs that one job would have made.
+    pub runs: usize,
+    /// The CPU time of all the runs.
+    pub cpu: Duration,
+    /// The plan before it was thinned, which is likelier to fail under other luck.
+    pub(crate) sturdy: Plan,
+}
+
+/// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
+pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
+    let mut search = Search::start(oracle, plan)?;
+    let mut sturdy = None;
+    let finished = (|| {
+        make_cheap(&mut search)?;
+        find_faults(&mut search)?;
+        sturdy = Some(search.plan().clone());
+        thin(&mut search)?;
+        faults::make_minimal(&mut search)
+    })();
+    let minimal = match finished {
+        Err(TriageError::Stopped) => false,
+        other => other?,
+    };
+    Ok(Shrunk {
+        plan: search.plan().clone(),
+        failure: search.incident().failure.clone(),
+        minimal,
+        runs: search.runs,
+        cpu: search.cpu,
+        sturdy: sturdy.unwrap_or_else(|| search.plan().clone()),
+    })
+}
+
+fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
+    faults::drop_idle(search)?;
+    time::end_early(search)?;
+    search.take_bearings();
+    time::skip_to_the_end(search)?;
+    load::drop_early(search)
+}
+
+fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+    faults::aim_by_role(search)?;
+    faults::remove(search, Luck::Same)?;
+    load::drop_early(search)?;
+    time::close_gaps(search)?;
+    weaken::reset_settings(search)?;
+    loop {
+        let before = search.plan().faults.clone();
+        faults::remove_singly(search, Luck::Retry)?;
+        weaken::simplify_faults(search)?;
+        if search.plan().faults == before {
+            return time::close_gaps(search);
+        }
+    }
+}
+
+fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
+    time::end_early(search)?;
+    weaken::reset_settings(search)?;
+    weaken::narrow_faults(search)?;
+    load::thin(search)
+}

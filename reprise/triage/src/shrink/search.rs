@@ -1,0 +1,254 @@
+//! The best plan so far, and the ways of trying for a better one.
+
+use super::likeness::{Likeness, Rigour};
+use crate::incident::Incident;
+use crate::parallel::run_until;
+use crate::vary::reroll;
+use crate::{Oracle, TriageError};
+use reprise_plan::{Catalog, FailureKind, FaultEffect, Plan, Span};
+use reprise_runner::Run;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The work that a shrink may do, in runs of the whole original plan. Work is counted in events,
+/// not in time, so that every machine stops at the same place.
+const BUDGET_RUNS: u64 = 150;
+/// What a run costs apart from its events, as a share of a whole run.
+const OVERHEAD_SHARE: u64 = 100;
+/// What a hang costs, in whole runs: it must be waited out.
+const HANG_RUNS: u64 = 10;
+const RETRIES_MAX: u64 = 12;
+
+/// Whether a candidate that passes is tried again with other luck.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Luck {
+    Same,
+    /// As often as one whole run pays for.
+    Retry,
+}
+
+pub(super) struct Search<'a> {
+    oracle: &'a dyn Oracle,
+    plan: Plan,
+    run: Run,
+    likeness: Likeness,
+    /// Whether each rejected plan failed in some other way.
+    rejected: HashMap<u64, bool>,
+    /// The events in a whole run of the original plan.
+    whole_run: u64,
+    work: u64,
+    pub runs: usize,
+    pub cpu: Duration,
+}
+
+impl<'a> Search<'a> {
+    pub fn start(oracle: &'a dyn Oracle, plan: &Plan) -> Result<Search<'a>, TriageError> {
+        let run = oracle.run(plan)?;
+        let incident = Incident::of(&run).ok_or(TriageError::Passes)?;
+        if incident.failure.kind == FailureKind::Nondeterminism {
+            return Err(TriageError::Nondeterministic);
+        }
+        let length = (plan.calm_at + plan.calm_for).as_micros();
+        let share = (length / run.simulated.as_micros().max(1)).clamp(1, OVERHEAD_SHARE);
+        Ok(Search {
+            oracle,
+            plan: plan.clone(),
+            likeness: Likeness::by_class(plan, incident),
+            rejected: HashMap::new(),
+            whole_run: (run.events * share).max(OVERHEAD_SHARE),
+            work: 0,
+            runs: 1,
+            cpu: run.cpu,
+            run,
+        })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn catalog(&self) -> &'a Catalog {
+        self.oracle.catalog()
+    }
+
+    pub fn incident(&self) -> Incident<'_> {
+        Incident::of(&self.run).expect("only failing runs are kept")
+    }
+
+    /// The latest time at which the best plan can have done its harm.
+    pub fn onset(&self) -> Span {
+        self.incident().onset(&self.plan)
+    }
+
+    /// What one of the best plan's faults did, if the run lived to say.
+    pub fn effect(&self, fault: usize) -> Option<&FaultEffect> {
+        self.incident().effects().get(fault)
+    }
+
+    /// From now on, holds failures to the landmarks of the present one.
+    pub fn take_bearings(&mut self) {
+        self.likeness = Likeness::with_landmarks(&self.plan, self.incident());
+    }
+
+    /// A copy of the best plan, edited.
+    pub fn edited(&self, edit: impl FnOnce(&mut Plan)) -> Plan {
+        let mut plan = self.plan.clone();
+        edit(&mut plan);
+        plan
+    }
+
+    /// Keeps an edit if the failure survives it.
+    pub fn try_edit(
+        &mut self,
+        luck: Luck,
+        edit: impl FnOnce(&mut Plan),
+    ) -> Result<bool, TriageError> {
+        Ok(self.try_each(luck, vec![self.edited(edit)])?.is_some())
+    }
+
+    /// Keeps the first candidate that still fails, and says which it was. Once the budget is
+    /// spent, none does.
+    pub fn try_each(
+        &mut self,
+        luck: Luck,
+        candidates: Vec<Plan>,
+    ) -> Result<Option<usize>, TriageError> {
+        if self.work >= self.whole_run * BUDGET_RUNS {
+            return Ok(None);
+        }
+        let mut attempts = Vec::new();
+        for (index, plan) in candidates.into_iter().enumerate() {
+            if plan != self.plan {
+                let retries = if luck == Luck::Retry { self.retries(&plan) } else { 0 };
+                let others: Vec<_> = (0..retries).map(|number| reroll(&plan, number)).collect();
+                attempts.extend([plan].into_iter().chain(others).map(|plan| (index, plan)));
+            }
+        }
+        attempts.retain(|(_, plan)| !self.rejected.contains_key(&fingerprint(plan)));
+        let (indexes, plans): (Vec<_>, Vec<_>) = attempts.into_iter().unzip();
+        Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]))
+    }
+
+    /// Keeps the first plan that still fails, whatever the budget, and says which it was.
+    pub fn keep_first(
+        &mut self,
+        mut plans: Vec<Plan>,
+        rigour: Rigour,
+    ) -> Result<Option<usize>, TriageError> {
+        let likeness = self.likeness.clone();
+        let alike = |index: usize, run: &Run| {
+            Incident::of(run).is_some_and(|it| likeness.accepts(&plans[index], it, rigour))
+        };
+        let batch = run_until(self.oracle, &plans, alike)?;
+        self.cpu += batch.cpu;
+        for (index, run) in batch.runs.into_iter().enumerate() {
+            let Some(run) = run else { continue };
+            self.runs += 1;
+            self.work += self.cost(&run);
+            if alike(index, &run) {
+                (self.plan, self.run) = (plans.swap_remove(index), run);
+                let incident = Incident::of(&self.run).expect("it was accepted as a failure");
+                self.likeness.follow(&self.plan, incident);
+                return Ok(Some(index));
+            }
+            self.rejected.insert(fingerprint(&plans[index]), run.failure.is_some());
+        }
+        Ok(None)
+    }
+
+    /// Whether a plan was rejected although it failed, because it failed differently.
+    pub fn fails_otherwise(&self, plan: &Plan) -> bool {
+        self.rejected.get(&fingerprint(plan)) == Some(&true)
+    }
+
+    /// Removes as many as it can of the things that `count` counts: all at once, then by halves,
+    /// quarters and so on, down to `finest` at a time.
+    pub fn reduce(
+        &mut self,
+        luck: Luck,
+        finest: usize,
+        count: impl Fn(&Plan) -> usize,
+        remove: impl Fn(&mut Plan, Range<usize>),
+    ) -> Result<(), TriageError> {
+        let mut size = count(&self.plan);
+        while size > 0 {
+            self.sweep(luck, size, &count, &remove)?;
+            size = if size <= finest { 0 } else { size.div_ceil(2).min(count(&self.plan)) };
+        }
+        Ok(())
+    }
+
+    /// Goes once through the things that `count` counts, trying to remove `size` at a time.
+    pub fn sweep(
+        &mut self,
+        luck: Luck,
+        size: usize,
+        count: impl Fn(&Plan) -> usize,
+        remove: impl Fn(&mut Plan, Range<usize>),
+    ) -> Result<(), TriageError> {
+        let mut start = 0;
+        loop {
+            let end = count(&self.plan);
+            let without =
+                |from: usize| self.edited(|plan| remove(plan, from..end.min(from + size)));
+            let candidates = (start..end).step_by(size).map(without).collect();
+            match self.try_each(luck, candidates)? {
+                Some(index) => start += index * size,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Looks by bisection for the least of some ascending `values` that `set` can apply to the
+    /// present plan. The least of all is tried first, since most things do not matter.
+    pub fn lower<T: Copy>(
+        &mut self,
+        luck: Luck,
+        values: &[T],
+        set: impl Fn(&mut Plan, T),
+    ) -> Result<(), TriageError> {
+        let start = self.plan.clone();
+        let (mut low, mut high, mut middle) = (0, values.len(), 0);
+        while low < high {
+            let mut plan = Plan { luck: self.plan.luck, ..start.clone() };
+            set(&mut plan, values[middle]);
+            if plan == self.plan || self.try_each(luck, vec![plan])?.is_some() {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+            middle = low.midpoint(high);
+        }
+        Ok(())
+    }
+
+    fn cost(&self, run: &Run) -> u64 {
+        let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
+        if hung { self.whole_run * HANG_RUNS } else { run.events + self.whole_run / OVERHEAD_SHARE }
+    }
+
+    /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
+    fn retries(&self, plan: &Plan) -> u64 {
+        let length = |plan: &Plan| u128::from(plan.calm_at.as_micros()) + 1;
+        let events = u128::from(self.run.events) * length(plan) / length(&self.plan);
+        (self.whole_run / (events as u64 + self.whole_run / OVERHEAD_SHARE)).min(RETRIES_MAX)
+    }
+}
+
+fn fingerprint(plan: &Plan) -> u64 {
+    xxh3_64(format!("{plan:?}").as_bytes())
+}
+
+/// The round numbers 1, 2, 5, 10, 20, 50 and so on that lie in `range`.
+pub(super) fn round_numbers(range: Range<u64>) -> Vec<u64> {
+    let powers = (0..18).map(|exponent| 10u64.pow(exponent));
+    powers.flat_map(|power| [power, 2 * power, 5 * power]).filter(|it| range.contains(it)).collect()
+}
+
+/// The round lengths of time in `range`.
+pub(super) fn round_spans(range: Range<Span>) -> Vec<Span> {
+    let numbers = round_numbers(range.start.as_micros()..range.end.as_micros());
+    numbers.into_iter().map(Span::micros).collect()
+}

@@ -1,0 +1,113 @@
+//! Passes that make the run shorter.
+
+use super::search::{Luck, Search};
+use crate::TriageError;
+use crate::timeline::{self, TICK};
+use reprise_plan::{Span, Window};
+
+/// The lengths to which stretches of time are cut, in the order in which they are tried.
+const LENGTHS: [Span; 4] = [Span::secs(2), Span::secs(8), Span::secs(30), Span::secs(100)];
+/// The time left for a system to start before the first fault.
+const START_UP: Span = Span::secs(5);
+/// How closely the moment of lasting harm is located.
+const PRECISION: Span = Span::secs(1);
+
+/// Stops faults and load as soon as the harm is done.
+pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let calm_from = |search: &Search<'_>, calm_at: Span| {
+        let calm = search.edited(|plan| timeline::calm_from(plan, calm_at));
+        let mut quiet = calm.clone();
+        timeline::drop_load(&mut quiet, Window { from: calm_at, until: calm_at + calm.calm_for });
+        vec![quiet, calm]
+    };
+    let just_after = |moment: Span| round_up(moment + TICK).min(search.plan().calm_at);
+    let incident = search.incident();
+    let mut candidates = calm_from(search, just_after(incident.at()));
+    candidates.extend(calm_from(search, just_after(incident.run.simulated)));
+    search.try_each(Luck::Same, candidates)?;
+    if search.incident().at() < search.plan().calm_at {
+        return Ok(());
+    }
+    // Only a final check noticed, so the harm may be much older.
+    let mut too_early = Span::ZERO;
+    while search.plan().calm_at > too_early + PRECISION {
+        let middle = round_up((too_early + search.plan().calm_at) / 2);
+        let mut candidates = calm_from(search, middle);
+        let was_quiet = timeline::load_windows(search.plan())
+            .iter()
+            .all(|window| window.until <= search.plan().calm_at);
+        candidates.remove(usize::from(was_quiet));
+        if search.try_each(Luck::Same, candidates)?.is_none() {
+            too_early = middle;
+        }
+    }
+    Ok(())
+}
+
+/// Tries the last seconds before the failure on their own, as the start of a run. Such runs are
+/// so cheap that each can be tried under many lucks.
+pub(super) fn skip_to_the_end(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let onset = search.onset();
+    let last = |length: Span| {
+        let from = onset - length;
+        search.edited(|plan| {
+            let mut index = 0..;
+            plan.faults.retain(|fault| {
+                let effect = index.next().and_then(|index| search.effect(index));
+                effect.and_then(|it| it.struck).unwrap_or(fault.at) + fault.lasts >= from
+            });
+            for fault in &mut plan.faults {
+                let start = fault.at.max(from);
+                if fault.on.is_none() {
+                    fault.lasts = fault.at + fault.lasts - start;
+                }
+                fault.at = start;
+            }
+            timeline::cut(plan, Window { from: Span::ZERO, until: round_up(from - START_UP) });
+        })
+    };
+    let lengths = LENGTHS.into_iter().filter(|&length| (length + START_UP) * 2 < onset);
+    search.try_each(Luck::Retry, lengths.map(last).collect())?;
+    Ok(())
+}
+
+/// Shortens the stretches in which no fault starts or ends, the longest first.
+pub(super) fn close_gaps(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let mut stubborn = 0;
+    while let Some(&gap) = gaps(search).get(stubborn) {
+        let cut_to = |length: Span| {
+            let gone = Window { from: gap.from + length / 2, until: gap.until - length / 2 };
+            search.edited(|plan| timeline::cut(plan, gone))
+        };
+        let lengths = LENGTHS.into_iter().filter(|&length| length * 2 < gap.until - gap.from);
+        if search.try_each(Luck::Retry, lengths.map(cut_to).collect())?.is_none() {
+            stubborn += 1;
+        }
+    }
+    Ok(())
+}
+
+fn gaps(search: &Search<'_>) -> Vec<Window> {
+    let moments = moments(search);
+    let mut gaps: Vec<_> =
+        moments.array_windows().map(|&[from, until]| Window { from, until }).collect();
+    gaps.sort_by_key(|gap| std::cmp::Reverse(gap.until - gap.from));
+    gaps
+}
+
+/// The start of the run, the starts and ends of faults, and the calm, in order.
+pub(super) fn moments(search: &Search<'_>) -> Vec<Span> {
+    let plan = search.plan();
+    let mut moments = vec![Span::ZERO, plan.calm_at];
+    for (index, fault) in plan.faults.iter().enumerate() {
+        let struck = search.effect(index).and_then(|effect| effect.struck).unwrap_or(fault.at);
+        moments.extend([struck, struck + fault.lasts].map(|moment| moment.min(plan.calm_at)));
+    }
+    moments.sort_unstable();
+    moments.dedup();
+    moments
+}
+
+fn round_up(moment: Span) -> Span {
+    Span::micros(moment.as_micros().next_multiple_of(Span::millis(10).as_micros()))
+}
