@@ -3,7 +3,7 @@
 use crate::{Cause, Sample};
 
 /// Causes at least this alike are taken for one bug.
-const KIN: f64 = 0.4;
+const KIN: f64 = 0.8;
 
 /// How alike two causes are, from 0 to 1, or `None` if they seem to be different bugs.
 pub(super) fn kinship(a: &Cause, b: &Cause) -> Option<f64> {

@@ -1,6 +1,7 @@
 //! The failing seeds of one class, and which of them stand out.
 
-use crate::signature::{Mark, Marks};
+use crate::Cause;
+use crate::signature::{Mark, Marks, mark};
 use reprise_plan::Seed;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -72,22 +73,64 @@ impl Flood {
             .max_by(|a, b| a.0.total_cmp(&b.0))
     }
 
-    /// Every member, with the home of the examined member that it most resembles, if there is any.
-    pub fn assign(&self, homes: &BTreeMap<Seed, usize>) -> Vec<(Seed, Option<usize>)> {
-        let examined: Vec<_> = homes
-            .iter()
-            .filter_map(|(seed, &home)| Some((self.members.get(seed)?, home)))
+    /// Every member, with its home: that of the examined members that it most resembles, if there
+    /// are any. `homes` places each examined seed among `causes`.
+    pub fn assign(
+        &self,
+        homes: &BTreeMap<Seed, usize>,
+        causes: &[&Cause],
+    ) -> Vec<(Seed, Option<usize>)> {
+        let mut examined = BTreeMap::<usize, Vec<&Marks>>::new();
+        for (seed, &home) in homes {
+            if let Some(marks) = self.members.get(seed) {
+                examined.entry(home).or_default().push(marks);
+            }
+        }
+        let portraits: Vec<_> = examined
+            .into_iter()
+            .map(|(home, members)| (home, Portrait::new(self, &members, causes[home])))
             .collect();
-        let only_home = examined.iter().all(|&(_, home)| home == examined[0].1);
-        let candidates = if only_home { &examined[..examined.len().min(1)] } else { &examined };
-        let nearest = |marks: &Marks| {
-            let distance = |other: &Marks| {
-                let shared = marks.0.iter().filter(|&&mark| other.contains(mark)).count();
-                marks.0.len() + other.0.len() - 2 * shared
-            };
-            candidates.iter().min_by_key(|(other, _)| distance(other)).map(|&(_, home)| home)
+        let likeliest = |marks: &Marks| {
+            let fits = portraits.iter().map(|(home, portrait)| (portrait.fit(marks), *home));
+            fits.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, home)| home)
         };
-        let home = |seed, marks| homes.get(seed).copied().or_else(|| nearest(marks));
+        let home = |seed, marks| homes.get(seed).copied().or_else(|| likeliest(marks));
         self.members.iter().map(|(seed, marks)| (*seed, home(seed, marks))).collect()
+    }
+
+    /// The share of the members that have a mark, kept clear of 0 and 1.
+    fn share(&self, mark: Mark) -> f64 {
+        (self.counts[&mark] + 1) as f64 / (self.members.len() + 2) as f64
+    }
+}
+
+/// How one finding's members differ from the flood at large.
+///
+/// They were picked for being odd, so most of what sets them apart is noise. Only the marks that
+/// their cause needs are believed.
+struct Portrait {
+    /// For each such mark, the log-likelihood ratios of having it and of lacking it.
+    telling: Vec<(Mark, f64, f64)>,
+    /// The log of the number of examined members.
+    prior: f64,
+}
+
+impl Portrait {
+    fn new(flood: &Flood, members: &[&Marks], cause: &Cause) -> Portrait {
+        let needed = cause.probes.iter().chain(&cause.faults).map(|name| mark(name));
+        let telling = needed.filter(|mark| flood.counts.contains_key(mark)).map(|mark| {
+            let having = members.iter().filter(|marks| marks.contains(mark)).count();
+            let usual = flood.share(mark);
+            let own = (having as f64 + usual / 4.0) / (members.len() as f64 + 0.25);
+            (mark, (own / usual).ln(), ((1.0 - own) / (1.0 - usual)).ln())
+        });
+        Portrait { telling: telling.collect(), prior: (members.len() as f64).ln() }
+    }
+
+    fn fit(&self, marks: &Marks) -> f64 {
+        let evidence = |&(mark, having, lacking): &(Mark, f64, f64)| {
+            if marks.contains(mark) { having } else { lacking }
+        };
+        self.prior + self.telling.iter().map(evidence).sum::<f64>()
     }
 }

@@ -115,7 +115,8 @@ impl Groups {
         }
         for (class, flood) in &self.floods {
             let mut homeless = Vec::new();
-            for (seed, home) in flood.assign(&homes) {
+            let causes: Vec<_> = findings.iter().map(|(_, finding)| &finding.cause).collect();
+            for (seed, home) in flood.assign(&homes, &causes) {
                 home.map_or(&mut homeless, |home| &mut findings[home].1.seeds).push(seed);
             }
             if let Some(&example) = homeless.first() {

@@ -16,7 +16,7 @@ pub(super) fn drop_early(search: &mut Search<'_>) -> Result<(), TriageError> {
     let onset = search.onset();
     let start = load_windows(search.plan()).first().map_or(onset, |window| window.from);
     let lengths = round_spans(Span::secs(5)..onset.saturating_sub(start) / 2);
-    search.lower(Luck::Same, &lengths, |plan, length| {
+    search.lower(&lengths, |plan, length| {
         drop_load(plan, Window { from: Span::ZERO, until: onset - length });
     })?;
     let bursts = search.plan().workload.bursts.len();
@@ -79,13 +79,13 @@ fn drop_stretches(search: &mut Search<'_>) -> Result<(), TriageError> {
     )?;
     for Window { from, until } in load_windows(search.plan()) {
         let lengths = round_spans(WINDOW_FINEST..until - from);
-        search.lower(Luck::Same, &lengths, |plan, length| {
+        search.lower(&lengths, |plan, length| {
             drop_load(plan, Window { from, until: until - length });
         })?;
     }
     for Window { from, until } in load_windows(search.plan()) {
         let lengths = round_spans(WINDOW_FINEST..until - from);
-        search.lower(Luck::Same, &lengths, |plan, length| {
+        search.lower(&lengths, |plan, length| {
             drop_load(plan, Window { from: from + length, until });
         })?;
     }

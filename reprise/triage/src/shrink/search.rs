@@ -89,7 +89,7 @@ impl<'a> Search<'a> {
 
     /// From now on, holds failures to the landmarks of the present one.
     pub fn take_bearings(&mut self) {
-        self.likeness = Likeness::with_landmarks(&self.plan, self.incident());
+        self.likeness.take_bearings();
     }
 
     /// A copy of the best plan, edited.
@@ -205,16 +205,15 @@ impl<'a> Search<'a> {
     /// present plan. The least of all is tried first, since most things do not matter.
     pub fn lower<T: Copy>(
         &mut self,
-        luck: Luck,
         values: &[T],
         set: impl Fn(&mut Plan, T),
     ) -> Result<(), TriageError> {
         let start = self.plan.clone();
         let (mut low, mut high, mut middle) = (0, values.len(), 0);
         while low < high {
-            let mut plan = Plan { luck: self.plan.luck, ..start.clone() };
+            let mut plan = start.clone();
             set(&mut plan, values[middle]);
-            if plan == self.plan || self.try_each(luck, vec![plan])?.is_some() {
+            if plan == self.plan || self.try_each(Luck::Same, vec![plan])?.is_some() {
                 high = middle;
             } else {
                 low = middle + 1;

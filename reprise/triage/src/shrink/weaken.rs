@@ -37,9 +37,9 @@ pub(super) fn narrow_faults(search: &mut Search<'_>) -> Result<(), TriageError> 
         }
         while try_versions(search, index, fewer_links)? {}
         let lengths = round_spans(Span::millis(1)..search.plan().faults[index].lasts);
-        search.lower(Luck::Same, &lengths, |plan, lasts| plan.faults[index].lasts = lasts)?;
+        search.lower(&lengths, |plan, lasts| plan.faults[index].lasts = lasts)?;
         let strengths = round_numbers(1_000..strength(&search.plan().faults[index].action));
-        search.lower(Luck::Same, &strengths, |plan, strength| {
+        search.lower(&strengths, |plan, strength| {
             set_strength(&mut plan.faults[index].action, strength);
         })?;
     }

@@ -1,0 +1,80 @@
+use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
+use reprise_plan::{Action, Plan, Seed};
+use reprise_triage::{Cause, Finding, FindingId, Groups, Marks, Oracle, Signature, examine};
+
+/// One seed in 500 has what the rare bug needs.
+fn expand(seed: u64) -> Plan {
+    if seed % 500 == 499 { wipe_then_crash(seed) } else { plan(seed, []) }
+}
+
+fn hunt(
+    toy: &Toy,
+    seeds: u64,
+    spare_shrinks: usize,
+    known: Vec<(FindingId, Cause)>,
+) -> Vec<Finding> {
+    let mut groups = Groups::new(known);
+    for seed in 0..seeds {
+        if let Some(signature) = Signature::of(toy.catalog(), &toy.run(&expand(seed)).unwrap()) {
+            groups.add(Seed(seed), signature);
+        }
+    }
+    let mut shrinks = 0..spare_shrinks;
+    while let Some(seed) = groups.next_to_shrink(shrinks.next().is_some()) {
+        groups.add_sample(seed, examine(toy, &expand(seed.0)).unwrap());
+    }
+    groups.findings()
+}
+
+#[test]
+fn a_rare_bug_gets_its_own_finding_in_a_flood_with_the_same_symptom() {
+    let toy = Toy::with(&[Bug::OldLease, Bug::BadSnapshot]);
+    let findings = hunt(&toy, 3_000, 20, Vec::new());
+    let bug = |seed: &Seed| toy.failure(&expand(seed.0)).unwrap().summary;
+    let examples: Vec<_> = findings.iter().map(|finding| bug(&finding.example_seed)).collect();
+    assert_eq!(examples, ["OldLease", "BadSnapshot"]);
+    for (finding, example) in findings.iter().zip(examples) {
+        assert!(finding.seeds.iter().all(|seed| bug(seed) == example));
+    }
+    let failing = (0..3_000).filter(|&seed| toy.failure(&expand(seed)).is_some()).count();
+    assert_eq!(findings.iter().map(|finding| finding.seeds.len()).sum::<usize>(), failing);
+}
+
+#[test]
+fn one_bug_reached_by_crashes_pauses_and_partitions_is_one_finding() {
+    assert_eq!(hunt(&Toy::with(&[Bug::OldLease]), 400, 30, Vec::new()).len(), 1);
+}
+
+#[test]
+fn a_finding_keeps_its_name_in_a_later_build_where_its_neighbour_is_fixed() {
+    let earlier = hunt(&Toy::with(&[Bug::OldLease, Bug::BadSnapshot]), 3_000, 20, Vec::new());
+    let known = earlier.iter().map(|finding| (finding.id.clone(), finding.cause.clone())).collect();
+    let mut edited = Toy::with(&[Bug::BadSnapshot]);
+    edited.edit = 1;
+    let later = hunt(&edited, 1_000, 5, known);
+    let names: Vec<_> = later.iter().map(|finding| (&finding.id, finding.known)).collect();
+    assert_eq!(names, [(&earlier[1].id, true)]);
+}
+
+#[test]
+fn seeds_form_a_finding_before_any_is_shrunk_and_shrinking_keeps_its_name() {
+    let (toy, plan) = (Toy::with(&[Bug::Stuck]), plan(1, [fault(9, 1, Action::DiskFull)]));
+    let mut groups = Groups::new(Vec::new());
+    groups.add(Seed(1), Signature::of(toy.catalog(), &toy.run(&plan).unwrap()).unwrap());
+    let unshrunk = groups.findings().remove(0);
+    assert_eq!((&unshrunk.seeds[..], &unshrunk.sample), (&[Seed(1)][..], &None));
+
+    assert_eq!(groups.next_to_shrink(false), Some(Seed(1)));
+    assert_eq!(groups.next_to_shrink(true), None);
+    groups.add_sample(Seed(1), examine(&toy, &plan).unwrap());
+    assert_eq!(groups.findings()[0].id, unshrunk.id);
+}
+
+#[test]
+fn marks_survive_being_stored_as_text() {
+    let toy = Toy::with(&[Bug::BadSnapshot]);
+    let marks = Signature::of(toy.catalog(), &toy.run(&wipe_then_crash(1)).unwrap()).unwrap().marks;
+    assert_ne!(marks, Marks::default());
+    assert_eq!(marks.to_string().parse(), Ok(marks));
+    assert!("12345".parse::<Marks>().is_err());
+}
