@@ -1,0 +1,46 @@
+//! The circumstances of a run: its load, and the settings that are not at their defaults.
+
+use crate::Case;
+use crate::words::{count, join, roughly};
+use reprise_plan::{Span, Workload};
+
+pub fn tell(case: &Case<'_>) -> Vec<(&'static str, String)> {
+    let plan = case.plan;
+    let changed = plan.settings.iter().filter_map(|(name, value)| {
+        match case.catalog.settings.iter().find(|setting| setting.name == *name) {
+            Some(setting) if setting.default == *value => None,
+            Some(setting) => Some(format!("{name}={value} (default {})", setting.default)),
+            None => Some(format!("{name}={value}")),
+        }
+    });
+    let changed = join(changed, ", ");
+    let settings = if changed.is_empty() { "all at their defaults".into() } else { changed };
+    let (calm, deadline) = (roughly(plan.calm_at), roughly(plan.calm_at + plan.calm_for));
+    vec![
+        ("Settings", settings),
+        ("Load", load(&plan.workload)),
+        ("Calm", format!("faults stop at {calm}; the system must have recovered by {deadline}")),
+    ]
+}
+
+fn load(workload: &Workload) -> String {
+    let clients = (0..workload.clients).filter(|c| !workload.skip_clients.contains(c)).count();
+    let operations = workload.mix.iter().filter(|(_, weight)| **weight > 0).map(|(name, _)| name);
+    let operations = join(operations.filter(|name| !workload.skip_operations.contains(name)), ", ");
+    let windows = workload.only_during.as_deref();
+    let no_arrivals = workload.rate == 0 && workload.bursts.is_empty();
+    if clients == 0 || operations.is_empty() || no_arrivals || windows == Some(&[]) {
+        return "none".into();
+    }
+    let (clients, keys) = (count(clients, "client"), count(workload.keys as usize, "key"));
+    let mut text = format!("{operations} from {clients} on {keys}");
+    if !workload.bursts.is_empty() {
+        text += &format!(", with {}", count(workload.bursts.len(), "burst"));
+    }
+    if let Some(windows) = windows {
+        let lengths = windows.iter().map(|window| window.until.saturating_sub(window.from));
+        let total = roughly(lengths.fold(Span::ZERO, |sum, length| sum + length));
+        text += &format!(", only in {} of {total} in all", count(windows.len(), "window"));
+    }
+    text
+}

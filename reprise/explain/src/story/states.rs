@@ -1,0 +1,79 @@
+//! How things stood when the failure was complete.
+
+use crate::gather::{Survey, field, fields};
+use crate::words::{clock, join, roughly, shortened};
+use reprise_plan::{Actor, EventKind, NodeId, Span};
+use std::collections::BTreeMap;
+
+/// The stretch before the crux whose messages are counted.
+const RECENT: Span = Span::secs(5);
+/// No more fields than this are compared.
+const FIELD_LIMIT: usize = 24;
+
+/// Each field with its values, nodes that agree being named together so that dissent stands out.
+pub fn compare(survey: &Survey) -> Vec<(String, String)> {
+    let mut rows = Vec::new();
+    let mut up = Vec::new();
+    for (node, track) in (0..).map(NodeId).zip(&survey.nodes) {
+        let crux = survey.crux.1;
+        let mut outages = track.outages.iter();
+        match outages.find(|(from, _, until)| *from <= crux && until.is_none_or(|t| crux < t)) {
+            Some((since, ..)) => {
+                rows.push((node.to_string(), format!("down since {}", clock(*since))))
+            }
+            None => up.push((node, &*track.state)),
+        }
+    }
+    let mut names: Vec<&str> = Vec::new();
+    for (name, _) in up.iter().flat_map(|(_, state)| fields(state)) {
+        if !names.contains(&name) && names.len() < FIELD_LIMIT {
+            names.push(name);
+        }
+    }
+    for name in names {
+        let mut camps: Vec<(&str, Vec<NodeId>)> = Vec::new();
+        for (node, state) in &up {
+            let Some(value) = field(state, name) else { continue };
+            let value = if value.is_empty() { "none" } else { value };
+            match camps.iter_mut().find(|(held, _)| *held == value) {
+                Some((_, nodes)) => nodes.push(*node),
+                None => camps.push((value, vec![*node])),
+            }
+        }
+        let camps = camps.iter().map(|(value, nodes)| {
+            let who = if nodes.len() == up.len() && up.len() > 1 {
+                "all".into()
+            } else {
+                join(nodes, ",")
+            };
+            format!("{who}: {}", shortened(value, 160))
+        });
+        rows.push((shortened(name, 24), join(camps, "  │  ")));
+    }
+    rows
+}
+
+/// The messages delivered just before the crux. A system that is stuck is usually doing one thing
+/// over and over, or has stopped doing it. Not told if some node's event shows the failure.
+pub fn traffic(survey: &Survey) -> Option<String> {
+    let mut evidence = survey.evidence.iter().flat_map(|&event| survey.links.chain(event));
+    if evidence.any(|link| matches!(link.actor, Actor::Node(_))) {
+        return None;
+    }
+    let (crux, at) = survey.crux;
+    let since = at.saturating_sub(RECENT);
+    let mut kinds: BTreeMap<&str, BTreeMap<Actor, usize>> = BTreeMap::new();
+    for link in survey.links.all() {
+        if link.kind == EventKind::Message && link.at >= since && link.number <= crux {
+            *kinds.entry(&link.label).or_default().entry(link.actor).or_default() += 1;
+        }
+    }
+    let kinds = kinds.iter().map(|(kind, receivers)| {
+        let everyone = receivers.len() == survey.nodes.len();
+        let to = if everyone { "all".into() } else { join(receivers.keys(), ",") };
+        format!("{kind} ×{} to {to}", receivers.values().sum::<usize>())
+    });
+    let kinds = Some(join(kinds, "; ")).filter(|kinds| !kinds.is_empty());
+    let kinds = kinds.unwrap_or("none".into());
+    Some(format!("Messages delivered in the last {}: {kinds}", roughly(at - since)))
+}

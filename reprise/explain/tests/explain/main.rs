@@ -1,0 +1,6 @@
+//! Stories and pages, made from traces written by hand. `UPDATE_EXPECT=1` rewrites the snapshots.
+
+mod browser;
+mod page;
+mod script;
+mod stories;

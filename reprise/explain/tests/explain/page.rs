@@ -1,0 +1,88 @@
+//! The page, in a real browser.
+
+use crate::browser::Browser;
+use crate::script::{Script, hostile, stale_read};
+use reprise_plan::Span;
+
+/// A selector for the drawing of the first event with this label.
+fn drawn(script: &Script, label: &str) -> String {
+    let event = script.events.iter().find(|event| event.label == label).unwrap();
+    format!("#diagram [data-event='{}']", event.number)
+}
+
+#[test]
+fn a_reader_follows_the_story_with_the_mouse() {
+    let script = stale_read(Span::secs(2));
+    let mut page = Browser::open(&script.explain().html());
+    page.screenshot("explain-opening");
+    assert_eq!(page.text("#title"), "freshness: stale read");
+    assert_eq!(page.text("#payload"), "from c1: bytes GET x", "it opens on the wrong answer");
+    for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".crux", 1), (".skew", 3)] {
+        assert_eq!(page.count(&format!("#diagram {part}")), expected, "{part}");
+    }
+    assert_ne!(page.eval("document.querySelector('.losses').getAttribute('d')"), "");
+
+    page.click(&drawn(&script, "Put"));
+    page.screenshot("explain-selected");
+    assert_eq!(page.text("#payload"), "from n1: Put x=7");
+    assert!(page.text("#effects").contains("sync store"));
+    assert_eq!(page.text("#state .changed"), "7");
+    assert_eq!((page.count("#causes .link"), page.count("#diagram .arrow.cause")), (2, 2));
+
+    page.click("#causes .link");
+    assert_eq!(page.text("#payload"), "from c0: bytes SET x 7");
+    page.click("#moments .tone-process");
+    assert!(page.text("#effects").contains("recovered term 1"));
+}
+
+#[test]
+fn the_diagram_zooms_about_the_pointer_and_pans() {
+    let script = stale_read(Span::secs(2));
+    let mut page = Browser::open(&script.explain().html());
+    let (put, answer) = (drawn(&script, "Put"), drawn(&script, "PutOk"));
+    let (before, apart) = (page.locate(&put), page.locate(&answer).0 - page.locate(&put).0);
+
+    page.wheel(before, -300);
+    assert!((page.locate(&put).0 - before.0).abs() < 3.0);
+    assert!(page.locate(&answer).0 - page.locate(&put).0 > 2.0 * apart);
+
+    let zoomed = page.locate(&put);
+    page.drag(zoomed, (zoomed.0 - 200.0, zoomed.1));
+    assert!((page.locate(&put).0 - (zoomed.0 - 200.0)).abs() < 3.0);
+    assert_eq!(page.text("#payload"), "from c1: bytes GET x", "a drag selects nothing");
+
+    page.click("#show-story");
+    assert_eq!(page.locate(&put), before);
+}
+
+#[test]
+fn the_keyboard_alone_gets_everywhere() {
+    let mut page = Browser::open(&stale_read(Span::secs(600)).explain().html());
+    for (key, expected) in [
+        ("c", "issues get"),
+        ("p", "from n1: bytes OK"),
+        ("c", "from n2: PutOk"),
+        ("ArrowLeft", "from c0: bytes SET x 7"),
+        ("ArrowDown", "from n1: Put x=7"),
+        ("e", "from n2: PutOk"),
+        ("n", "from n1: bytes OK"),
+    ] {
+        page.press(key);
+        assert_eq!(page.text("#payload"), expected, "after {key}");
+    }
+    page.press("t");
+    page.press("a");
+    page.screenshot("explain-whole-run");
+    assert!(page.count("#diagram .gap") > 0, "what was left out is shown as such");
+}
+
+#[test]
+fn a_builds_text_is_never_markup() {
+    let attack = "</script><!--<script>/*DATA*/\"'><img src=x onerror=alert(1)>\u{2028}&amp;";
+    let mut page = Browser::open(&hostile(attack).explain().html());
+    for _ in 0..12 {
+        page.press("p");
+    }
+    assert_eq!(page.eval("document.getElementById('summary').textContent"), attack);
+    assert_eq!((page.count("img"), page.count("script")), (0, 2));
+}
