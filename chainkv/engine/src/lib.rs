@@ -1,0 +1,23 @@
+//! chainkv's storage engine: redb, over a file in which every byte read is verified.
+//!
+//! redb trusts what it reads, so one flipped bit can give a wrong answer or a panic. It is
+//! therefore handed a virtual file, whose pages are checked against a tree of checksums:
+//!
+//! ```text
+//! database    Engine and View, on redb
+//! pages       the file that redb sees; turns redb's commits into ours
+//! checksums   a copy-on-write tree with a checksum for every page
+//! header      the root of that tree and redb's own header, in two copies
+//! layout      where all of these lie in the real file
+//! ```
+//!
+//! The crate starts no thread, reads no clock and draws no random number, so the same calls
+//! always make the same disk operations.
+
+mod checksums;
+mod database;
+mod header;
+mod layout;
+mod pages;
+
+pub use database::open;

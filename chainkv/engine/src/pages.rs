@@ -1,0 +1,180 @@
+//! The file as redb sees it.
+//!
+//! Data pages go straight to the real file. redb's header and its idea of the length stay in
+//! memory, and its syncs do nothing, except the one that makes a new transaction the primary: that
+//! one commits. After a crash redb thus finds itself exactly as it was at the end of a commit.
+//!
+//! The real file never shrinks. redb reuses the space that it frees.
+
+use crate::checksums::{Checksum, Checksums};
+use crate::header::{Header, REDB_HEADER_BYTES};
+use crate::layout::{PAGE_BYTES, page_offset};
+use chainkv_core::engine::StorageError;
+use redb::{BackendError, StorageBackend};
+use reprise_host::File;
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+/// The verified pages of one file, shared by an engine and its views. No lock is held across a
+/// sync, so a checkpoint does not stall readers.
+pub struct Pages {
+    file: Arc<dyn File>,
+    checksums: Mutex<Checksums>,
+    headers: Mutex<Headers>,
+    /// redb would also write when dropped, and when a reader finds the cache full.
+    writable: AtomicBool,
+    /// The first failure, after which nothing more is written. redb swallows some failures, and
+    /// after others stops its IO without saying why.
+    failure: OnceLock<StorageError>,
+}
+
+struct Headers {
+    durable: Header,
+    /// As redb has changed it since.
+    working: Header,
+}
+
+impl Pages {
+    /// Recovers the file's last checkpoint.
+    pub fn open(file: Arc<dyn File>, cache_bytes: usize) -> Result<Pages, StorageError> {
+        let durable = if file.size()? == 0 { Header::EMPTY } else { Header::recover(&*file)? };
+        Ok(Pages {
+            checksums: Mutex::new(Checksums::new(file.clone(), durable.root, cache_bytes)),
+            headers: Mutex::new(Headers { working: durable.clone(), durable }),
+            file,
+            writable: AtomicBool::new(false),
+            failure: OnceLock::new(),
+        })
+    }
+
+    /// Lets `transaction` write. If it succeeds, it must have committed once.
+    pub fn writing(
+        &self,
+        transaction: impl FnOnce() -> Result<(), redb::Error>,
+    ) -> Result<(), StorageError> {
+        let generation = || lock(&self.headers).durable.generation;
+        let before = generation();
+        self.writable.store(true, Ordering::SeqCst);
+        let result = transaction();
+        self.writable.store(false, Ordering::SeqCst);
+        result.map_err(|error| self.explain(error))?;
+        assert_eq!(generation(), before + 1, "redb's commit was not recognised");
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Turns an error from redb into its cause.
+    pub fn explain(&self, error: impl Into<redb::Error>) -> StorageError {
+        let cause = self.failure.get().cloned();
+        cause.unwrap_or_else(|| StorageError::Damaged(format!("redb: {}", error.into())))
+    }
+
+    fn read(&self, first: u64, buffer: &mut [u8]) -> Result<(), StorageError> {
+        for (page, bytes) in (first..).zip(buffer.chunks_mut(PAGE_BYTES)) {
+            let checksum = lock(&self.checksums).of_page(page)?;
+            checksum.read(&*self.file, page_offset(page), bytes)?;
+        }
+        Ok(())
+    }
+
+    fn write(&self, first: u64, data: &[u8]) -> Result<(), StorageError> {
+        for (page, bytes) in (first..).zip(data.chunks(PAGE_BYTES)) {
+            self.file.write(page_offset(page), bytes)?;
+            let checksum = Checksum::of(bytes);
+            lock(&self.checksums).set_page(page, checksum)?;
+        }
+        Ok(())
+    }
+
+    fn commit_if_switched(&self) -> Result<(), StorageError> {
+        let mut header = {
+            let headers = lock(&self.headers);
+            if primary_slot(&headers.working) == primary_slot(&headers.durable) {
+                return Ok(());
+            }
+            Header { generation: headers.durable.generation + 1, ..headers.working }
+        };
+        header.root = loop {
+            if let Some(root) = lock(&self.checksums).write_next()? {
+                break root;
+            }
+        };
+        self.file.sync()?;
+        header.save(&*self.file)?;
+        lock(&self.headers).durable = header;
+        Ok(())
+    }
+
+    fn remember_failure(&self, result: Result<(), StorageError>) -> Result<(), BackendError> {
+        result.map_err(|error| {
+            BackendError::Other(Box::new(self.failure.get_or_init(|| error).clone()))
+        })
+    }
+
+    fn check_writable(&self) -> Result<(), BackendError> {
+        let writable = self.writable.load(Ordering::SeqCst) && self.failure.get().is_none();
+        if writable { Ok(()) } else { Err(BackendError::Other("not writable".into())) }
+    }
+}
+
+/// Which of redb's two commit slots is current: the lowest bit of what its format calls the god
+/// byte. Flipping it is the last step of a commit.
+fn primary_slot(header: &Header) -> u8 {
+    header.redb[9] & 1
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+/// The number of the data page at a virtual offset. redb's first page holds only its header.
+fn page_at(offset: u64, length: usize) -> u64 {
+    assert!(offset.is_multiple_of(PAGE_BYTES as u64) && length.is_multiple_of(PAGE_BYTES));
+    offset / PAGE_BYTES as u64 - 1
+}
+
+/// [`Pages`], in the form that redb takes.
+pub struct Backend(pub Arc<Pages>);
+
+impl StorageBackend for Backend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(lock(&self.0.headers).working.virtual_size)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        lock(&self.0.headers).working.virtual_size = len;
+        Ok(())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        if offset == 0 {
+            out.copy_from_slice(&lock(&self.0.headers).working.redb[..out.len()]);
+            return Ok(());
+        }
+        self.0.remember_failure(self.0.read(page_at(offset, out.len()), out))
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        if offset == 0 {
+            assert_eq!(data.len(), REDB_HEADER_BYTES);
+            lock(&self.0.headers).working.redb.copy_from_slice(data);
+            return Ok(());
+        }
+        self.0.check_writable()?;
+        self.0.remember_failure(self.0.write(page_at(offset, data.len()), data))
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        if !self.0.writable.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        self.0.check_writable()?;
+        self.0.remember_failure(self.0.commit_if_switched())
+    }
+}
+
+impl fmt::Debug for Backend {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("checksummed pages")
+    }
+}

@@ -1,0 +1,78 @@
+//! What an engine ought to hold.
+
+use crate::device::Device;
+use bytes::Bytes;
+use chainkv_core::engine::{Change, Engine, StorageError, View};
+use reprise_sim::Dice;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Small enough that redb evicts pages in the middle of a checkpoint.
+pub const SMALL_CACHE: usize = 16 << 10;
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Contents {
+    pub summary: Vec<u8>,
+    pub values: BTreeMap<Bytes, Bytes>,
+}
+
+impl Contents {
+    pub fn of(view: &dyn View) -> Result<Contents, StorageError> {
+        let mut values = BTreeMap::new();
+        view.scan(b"", &mut |key, value| {
+            values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).is_none()
+        })?;
+        Ok(Contents { summary: view.summary()?, values })
+    }
+
+    pub fn on(device: &Arc<Device>) -> Result<Contents, StorageError> {
+        let engine = chainkv_engine::open(device.clone(), SMALL_CACHE)?;
+        Contents::of(&*engine.view()?)
+    }
+
+    /// Makes some random changes, here and in `engine`. Now and then a value spans pages, or
+    /// everything is deleted, which makes redb shrink.
+    pub fn checkpoint(
+        &mut self,
+        engine: &mut dyn Engine,
+        dice: &mut Dice,
+    ) -> Result<(), StorageError> {
+        let mut changes = BTreeMap::new();
+        if dice.below(8) == 0 {
+            changes.extend(self.values.keys().map(|key| (key.clone(), None)));
+        }
+        for _ in 0..dice.below(120) {
+            let key = Bytes::from(format!("key{}", dice.below(300)));
+            let longest = if dice.below(50) == 0 { 20_000 } else { 300 };
+            let value = Bytes::from(vec![dice.roll() as u8; dice.below(longest) as usize]);
+            changes.insert(key, (dice.below(5) > 0).then_some(value));
+        }
+        let changes: Vec<Change> = changes.into_iter().collect();
+        self.summary = dice.roll().to_le_bytes().to_vec();
+        self.apply(engine, &changes)
+    }
+
+    pub fn apply(
+        &mut self,
+        engine: &mut dyn Engine,
+        changes: &[Change],
+    ) -> Result<(), StorageError> {
+        for (key, value) in changes {
+            match value {
+                Some(value) => self.values.insert(key.clone(), value.clone()),
+                None => self.values.remove(key),
+            };
+        }
+        engine.checkpoint(changes, &self.summary)
+    }
+}
+
+/// A device that has seen a few checkpoints, and what it holds.
+pub fn used_device(dice: &mut Dice) -> (Arc<Device>, Contents) {
+    let (device, mut contents) = (Device::new(), Contents::default());
+    let mut engine = chainkv_engine::open(device.clone(), SMALL_CACHE).unwrap();
+    for _ in 0..5 {
+        contents.checkpoint(&mut *engine, dice).unwrap();
+    }
+    (device, contents)
+}

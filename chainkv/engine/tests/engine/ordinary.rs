@@ -1,0 +1,117 @@
+//! Without faults.
+
+use crate::device::Device;
+use crate::model::{Contents, SMALL_CACHE, used_device};
+use bytes::Bytes;
+use chainkv_core::engine::{Change, StorageError};
+use chainkv_engine::open;
+use reprise_sim::Dice;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+fn kilobyte_values(keys: std::ops::Range<u32>) -> Vec<Change> {
+    let value = |key: u32| Bytes::from(key.to_le_bytes().repeat(256));
+    keys.map(|key| (Bytes::from(format!("{key:08}")), Some(value(key)))).collect()
+}
+
+#[test]
+fn an_empty_file_is_an_empty_engine() {
+    assert!(Contents::on(&Device::new()).unwrap() == Contents::default());
+}
+
+#[test]
+fn keys_are_read_singly_or_in_order_from_any_key() {
+    let mut engine = open(Device::new(), 0).unwrap();
+    let pairs = [("", "empty key"), ("a", ""), ("b", "2"), ("c", "3")];
+    engine.checkpoint(&pairs.map(|(key, value)| (key.into(), Some(value.into()))), b"").unwrap();
+    let view = engine.view().unwrap();
+    for (key, value) in pairs {
+        assert_eq!(view.get(key.as_bytes()), Ok(Some(value.into())));
+    }
+    assert_eq!(view.get(b"aa"), Ok(None));
+    let mut seen = Vec::new();
+    view.scan(b"a", &mut |key, _| {
+        seen.push(key.to_vec());
+        seen.len() < 2
+    })
+    .unwrap();
+    assert_eq!(seen, [b"a", b"b"]);
+}
+
+#[test]
+fn a_view_stands_still_while_another_thread_checkpoints() {
+    let mut dice = Dice::new(1);
+    let (device, mut contents) = used_device(&mut dice);
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+    let (view, frozen, done) = (engine.view().unwrap(), contents.clone(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::SeqCst) {
+                assert!(Contents::of(&*view).unwrap() == frozen);
+            }
+        });
+        let result = (0..200).try_for_each(|_| contents.checkpoint(&mut *engine, &mut dice));
+        done.store(true, Ordering::SeqCst);
+        result.unwrap();
+    });
+    assert!(Contents::of(&*view).unwrap() == frozen);
+    assert!(Contents::on(&device.copy()).unwrap() == contents);
+}
+
+#[test]
+fn reading_and_dropping_write_nothing() {
+    let mut dice = Dice::new(2);
+    let (device, mut contents) = used_device(&mut dice);
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+    contents.checkpoint(&mut *engine, &mut dice).unwrap();
+    let calls = device.state().calls;
+    assert!(Contents::of(&*engine.view().unwrap()).unwrap() == contents);
+    drop(engine);
+    assert_eq!(device.state().calls, calls);
+}
+
+#[test]
+fn opening_a_large_file_reads_little_of_it() {
+    let (device, mut contents) = (Device::new(), Contents::default());
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+    for batch in 0..20 {
+        contents.apply(&mut *engine, &kilobyte_values(batch * 2_000..(batch + 1) * 2_000)).unwrap();
+    }
+    drop(engine);
+    device.state().bytes_read = 0;
+    let engine = open(device.clone(), SMALL_CACHE).unwrap();
+    let read = device.state().bytes_read;
+    assert!(read < 200_000, "{read} bytes were read");
+    assert!(Contents::of(&*engine.view().unwrap()).unwrap() == contents);
+}
+
+#[test]
+fn rewriting_the_same_keys_does_not_grow_the_file() {
+    let device = Device::new();
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+    let mut size_after = |checkpoints| {
+        for _ in 0..checkpoints {
+            let _view_in_use = engine.view().unwrap();
+            engine.checkpoint(&kilobyte_values(0..100), b"").unwrap();
+        }
+        device.state().durable.len()
+    };
+    let early = size_after(10);
+    assert!(size_after(200) < 2 * early);
+}
+
+#[test]
+fn the_same_calls_make_the_same_file() {
+    let file = || used_device(&mut Dice::new(3)).0.state().durable.clone();
+    assert!(file() == file());
+}
+
+#[test]
+fn a_file_from_a_later_version_is_refused_and_left_alone() {
+    let mut bytes = used_device(&mut Dice::new(4)).0.state().durable.clone();
+    bytes[8] += 1;
+    let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..504]);
+    bytes[504..512].copy_from_slice(&checksum.to_le_bytes());
+    let device = Device::holding(bytes.clone());
+    assert!(matches!(Contents::on(&device), Err(StorageError::Foreign(_))));
+    assert!(device.state().cached == bytes);
+}
