@@ -4,12 +4,14 @@
 //! - [`examine`] does that, and then works out the failure's [`Cause`].
 //! - [`Groups`] sorts failing seeds into findings, and says which to examine next.
 //! - [`verify`] runs variations of a plan on the builds before and after a fix.
+//! - [`harden`] makes a plan fit to be kept as a regression.
 //!
 //! Nothing here stores anything or knows any particular system. Runs are made by an [`Oracle`],
 //! and no result depends on how many of them it makes at once.
 
 mod cause;
 mod group;
+mod harden;
 mod incident;
 mod oracle;
 mod parallel;
@@ -21,6 +23,7 @@ mod verify;
 
 pub use cause::{Cause, Sample, examine};
 pub use group::{Finding, FindingId, Groups};
+pub use harden::{Hardened, harden, try_lucks};
 pub use incident::Class;
 pub use oracle::{BuildOracle, Oracle, TriageError};
 pub use shrink::{Shrunk, shrink};
