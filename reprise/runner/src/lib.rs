@@ -158,6 +158,8 @@ pub struct Run {
     pub cpu: Duration,
     /// The CPU time of the slowest of them, traced ones aside.
     pub slowest: Duration,
+    /// The most memory that any of their processes has held, in bytes.
+    pub peak_memory: u64,
 }
 
 /// Why there is no result. A death of the system under test is a result, not an error.

@@ -192,6 +192,7 @@ impl Oracle for Toy {
             replayed: false,
             cpu: Default::default(),
             slowest: Default::default(),
+            peak_memory: 0,
         })
     }
 }

@@ -1,0 +1,108 @@
+//! What a campaign sets out to do.
+
+use crate::SeedRange;
+use reprise_plan::Catalog;
+use reprise_runner::BuildId;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+/// A campaign's name within one state directory, such as `hunt-12`. Later ones are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "String")]
+pub struct CampaignId(pub(crate) u32);
+
+/// Text that is not a [`CampaignId`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` does not name a campaign, as hunt-12 would; `reprise campaigns` lists them")]
+pub struct ParseCampaignError(String);
+
+impl FromStr for CampaignId {
+    type Err = ParseCampaignError;
+
+    fn from_str(text: &str) -> Result<CampaignId, ParseCampaignError> {
+        let number = text.strip_prefix("hunt-").unwrap_or(text);
+        number.parse().map(CampaignId).map_err(|_| ParseCampaignError(text.into()))
+    }
+}
+
+impl fmt::Display for CampaignId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("hunt-{}", self.0))
+    }
+}
+
+impl From<CampaignId> for String {
+    fn from(id: CampaignId) -> String {
+        id.to_string()
+    }
+}
+
+/// A profile other than the build's own. It is stored whole, since its file may change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The name of the file that it came from.
+    pub name: String,
+    /// Its TOML text.
+    pub toml: String,
+}
+
+impl Profile {
+    /// The text to hand to a build, which is none for the reference profile.
+    pub fn text(profile: &Option<Profile>) -> Option<&str> {
+        profile.as_ref().map(|profile| profile.toml.as_str())
+    }
+}
+
+/// Which seeds to check, and when to stop. The search ends at whichever limit comes first;
+/// findings are still shrunk after that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goal {
+    /// The seeds, taken in order.
+    pub seeds: SeedRange,
+    /// Their profile. By default, the reference profile.
+    pub profile: Option<Profile>,
+    /// Stop after this much CPU time.
+    pub budget: Option<Duration>,
+    /// Stop after this much real time.
+    pub time_limit: Option<Duration>,
+    /// Stop at the first failure.
+    pub first: bool,
+    /// Shrink samples of the failures. Otherwise they are grouped by signature alone.
+    pub shrink: bool,
+    /// Also run the plans of other builds' findings, to learn which are gone.
+    pub recheck: bool,
+}
+
+impl Goal {
+    /// Check all these reference seeds, and shrink what fails.
+    pub fn new(seeds: SeedRange) -> Goal {
+        Goal {
+            seeds,
+            profile: None,
+            budget: None,
+            time_limit: None,
+            first: false,
+            shrink: true,
+            recheck: false,
+        }
+    }
+}
+
+/// One build's hunt for a goal, over however many starts and stops.
+#[derive(Clone, Debug)]
+pub struct Campaign {
+    /// Its name.
+    pub id: CampaignId,
+    /// The build under test.
+    pub build_id: BuildId,
+    /// That build's names, so that a report needs no build.
+    pub catalog: Catalog,
+    /// What it sets out to do.
+    pub goal: Goal,
+    /// When it began, in seconds since 1970.
+    pub started: i64,
+    /// Whether it has reached its goal. If not, it is running or can be resumed.
+    pub finished: bool,
+}

@@ -1,0 +1,199 @@
+//! The threads that make runs, and the ledger in which they leave their results.
+
+use super::cores::Cores;
+use super::search::Search;
+use crate::{Batch, Campaign, Error, Examination, Profile, Recheck, Sighting};
+use reprise_plan::{Catalog, Plan, Seed};
+use reprise_runner::{Build, Input, Run, RunError, Runner};
+use reprise_triage::{BuildOracle, Class, Oracle, Sample, TriageError, examine};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+/// What a hunt's threads share. None of them ever waits for the database.
+pub(super) struct Crew {
+    pub campaign: Campaign,
+    pub build: Build,
+    cores: Cores,
+    ledger: Mutex<Ledger>,
+    stop: AtomicBool,
+    /// The thread to wake when one of the crew has finished.
+    recorder: Thread,
+}
+
+pub(super) struct Ledger {
+    pub search: Search,
+    /// Other builds' findings that are still to be run on this one.
+    pub to_recheck: Vec<Sighting>,
+    /// What is not yet recorded.
+    pub batch: Batch,
+    pub searchers: usize,
+    pub shrinkers: usize,
+    pub error: Option<Error>,
+}
+
+impl Ledger {
+    /// Counts CPU time that belongs to no seed's check.
+    pub fn charge(&mut self, cpu: Duration) {
+        self.search.cpu += cpu;
+        self.batch.tally.totals.cpu += cpu;
+    }
+
+    fn charge_shrinking(&mut self, cpu: Duration) {
+        self.charge(cpu);
+        self.search.shrink_cpu += cpu;
+        self.batch.tally.totals.shrink_cpu += cpu;
+    }
+}
+
+impl Crew {
+    /// Starts searching on `jobs` cores.
+    pub fn start(
+        campaign: Campaign,
+        build: Build,
+        search: Search,
+        to_recheck: Vec<Sighting>,
+        jobs: usize,
+    ) -> Arc<Crew> {
+        let batch = Batch::default();
+        let ledger =
+            Ledger { search, to_recheck, batch, searchers: jobs, shrinkers: 0, error: None };
+        let crew = Arc::new(Crew {
+            campaign,
+            build,
+            cores: Cores::new(jobs),
+            ledger: Mutex::new(ledger),
+            stop: AtomicBool::new(false),
+            recorder: thread::current(),
+        });
+        for _ in 0..jobs {
+            crew.spawn(|crew| {
+                let searched = crew.search();
+                let mut ledger = crew.ledger();
+                ledger.searchers -= 1;
+                ledger.error = ledger.error.take().or(searched.err());
+            });
+        }
+        crew
+    }
+
+    /// Starts shrinking a seed, with up to `jobs` runs at once.
+    pub fn shrink(self: &Arc<Crew>, seed: Seed, jobs: usize) {
+        self.ledger().shrinkers += 1;
+        self.spawn(move |crew| {
+            let examination = match crew.examine(seed, jobs) {
+                Ok((sample, replayed)) => Some((Ok(sample), replayed)),
+                // A resumed hunt starts on it again.
+                Err(TriageError::Stopped) => None,
+                Err(error) => Some((Err(error.to_string()), false)),
+            };
+            let mut ledger = crew.ledger();
+            ledger.shrinkers -= 1;
+            if let Some((sample, replayed)) = examination {
+                ledger.batch.examinations.push(Examination { seed, sample, replayed });
+            }
+        });
+    }
+
+    /// Starts no further run.
+    pub fn stop(&self) {
+        self.stop.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("no thread panics over the ledger")
+    }
+
+    /// The thread is not joined, so that a hung run cannot hold up Ctrl-C.
+    fn spawn(self: &Arc<Crew>, work: impl FnOnce(&Crew) + Send + 'static) {
+        let crew = Arc::clone(self);
+        thread::spawn(move || {
+            work(&crew);
+            crew.recorder.unpark();
+        });
+    }
+
+    fn search(&self) -> Result<(), Error> {
+        let mut runner = Runner::new(&self.build);
+        let profile = Profile::text(&self.campaign.goal.profile);
+        loop {
+            let _core = self.cores.take_to_search();
+            if self.is_stopped() {
+                return Ok(());
+            }
+            let earlier = self.ledger().to_recheck.pop();
+            if let Some(sighting) = earlier {
+                self.recheck(&mut runner, sighting)?;
+                continue;
+            }
+            let Some(seed) = self.ledger().search.next() else { return Ok(()) };
+            let run = runner.check(&Input::seed(seed, profile));
+            let run = run.map_err(|error| Error::Seed(seed, error))?;
+            let mut ledger = self.ledger();
+            ledger.search.checked(run.failure.is_some(), run.cpu);
+            ledger.batch.add(&self.campaign.catalog, seed, run);
+        }
+    }
+
+    fn recheck(&self, runner: &mut Runner, sighting: Sighting) -> Result<(), Error> {
+        let finding = sighting.finding;
+        let run = match runner.check(&Input::Plan(&finding.plan)) {
+            // The plan names something that this build no longer has, so it can show nothing.
+            Err(RunError::Invalid(_)) => return Ok(()),
+            run => run?,
+        };
+        let mut ledger = self.ledger();
+        ledger.charge(run.cpu);
+        ledger.batch.rechecks.push(Recheck { id: finding.id, still_fails: run.failure.is_some() });
+        Ok(())
+    }
+
+    /// Shrinks a seed, and then sees whether the result replays.
+    fn examine(&self, seed: Seed, jobs: usize) -> Result<(Sample, bool), TriageError> {
+        let mut runner = Runner::new(&self.build);
+        let plan = runner.expand(seed, Profile::text(&self.campaign.goal.profile))?;
+        let oracle = SharingOracle { crew: self, runs: BuildOracle::new(&self.build, jobs)? };
+        let sample = examine(&oracle, &plan)?;
+        let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&sample.plan))?))?;
+        let same = run.failure.as_ref().map(Class::of) == Some(Class::of(&sample.failure));
+        Ok((sample, same && run.replayed))
+    }
+}
+
+/// Makes a shrinker's runs on the hunt's cores and at its expense.
+struct SharingOracle<'a> {
+    crew: &'a Crew,
+    runs: BuildOracle,
+}
+
+impl SharingOracle<'_> {
+    fn on_a_core(
+        &self,
+        run: impl FnOnce() -> Result<Run, TriageError>,
+    ) -> Result<Run, TriageError> {
+        let _core = self.crew.cores.take_to_shrink();
+        if self.crew.is_stopped() {
+            return Err(TriageError::Stopped);
+        }
+        run().inspect(|run| self.crew.ledger().charge_shrinking(run.cpu))
+    }
+}
+
+impl Oracle for SharingOracle<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.runs.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_core(|| self.runs.run(plan))
+    }
+
+    fn jobs(&self) -> usize {
+        self.runs.jobs()
+    }
+}

@@ -1,0 +1,233 @@
+//! Works towards a campaign's goal on this machine.
+//!
+//! A crew of threads checks seeds and shrinks failures. The calling thread only wakes a few times
+//! a second, to record what they have done and to choose what to shrink.
+
+mod cores;
+mod crew;
+mod meter;
+mod search;
+
+use crate::grouping::Grouping;
+use crate::{Campaign, CampaignId, Error, News, Sighting, State};
+use crew::Crew;
+use meter::{Meter, Pace};
+use reprise_runner::Build;
+use search::Search;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+/// The time between batches, and so the most work that a kill can waste.
+const TICK: Duration = Duration::from_millis(200);
+/// How long the runs in progress may take to finish after an interruption.
+const GRACE: Duration = Duration::from_secs(3);
+/// A shrinker guesses ahead to use several cores, and wastes more with each.
+const JOBS_PER_SHRINKER: usize = 8;
+/// The share of CPU time up to which unusual seeds are shrunk, beyond the first of each class.
+const SPARE_SHARE: f64 = 0.15;
+/// So that a long history cannot crowd out a short hunt.
+const RECHECKS_MAX: usize = 32;
+
+/// How a hunt stands. The counts are for the whole campaign.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// Seeds with a result.
+    pub seeds_checked: u64,
+    /// Those that failed.
+    pub seeds_failed: u64,
+    /// The findings that they make.
+    pub findings: usize,
+    /// Real time spent.
+    pub elapsed: Duration,
+    /// How much of the search is done, from 0 to 1.
+    pub done: f64,
+    /// Whether seeds are still being checked.
+    pub searching: bool,
+    /// How many are being shrunk.
+    pub shrinking: usize,
+    /// Whether the hunt is only waiting for its last runs, after an interruption.
+    pub stopping: bool,
+    /// What has happened since the last call.
+    pub news: &'a [News],
+}
+
+/// Starts or resumes a campaign on `jobs` cores, until its goal is reached or `interrupted` is set.
+///
+/// All CPU time that this process and its children spend meanwhile is charged to the campaign.
+pub fn hunt(
+    state: &State,
+    campaign: CampaignId,
+    build: &Build,
+    jobs: usize,
+    interrupted: &AtomicBool,
+    watch: impl FnMut(&Progress<'_>),
+) -> Result<(), Error> {
+    let _claim = state.claim(campaign)?;
+    let campaign = state.campaign(campaign)?;
+    assert!(jobs > 0 && *build.id() == campaign.build_id);
+    if campaign.finished {
+        return Ok(());
+    }
+    let meter = Meter::start();
+    let totals = state.totals(campaign.id)?;
+    let search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
+    let (grouping, to_recheck) = (Grouping::load(state, &campaign)?, to_recheck(state, &campaign)?);
+    let mut hunt = Hunt {
+        state,
+        crew: Crew::start(campaign, build.clone(), search, to_recheck, jobs),
+        jobs,
+        grouping,
+        meter,
+        cpu_before: totals.cpu,
+        choosing: Pace::new(),
+        publishing: Pace::new(),
+    };
+    let hunted = hunt.run(interrupted, watch);
+    hunt.crew.stop();
+    hunted
+}
+
+/// The findings that were last seen on other builds of this system, and are not yet gone.
+fn to_recheck(state: &State, campaign: &Campaign) -> Result<Vec<Sighting>, Error> {
+    let mut sightings = Vec::new();
+    for sighting in if campaign.goal.recheck { state.latest_sightings()? } else { Vec::new() } {
+        if sightings.len() < RECHECKS_MAX
+            && sighting.campaign < campaign.id
+            && sighting.build_id != campaign.build_id
+            && !state.is_gone(&sighting)?
+            && state.campaign(sighting.campaign)?.catalog.system == campaign.catalog.system
+        {
+            sightings.push(sighting);
+        }
+    }
+    Ok(sightings)
+}
+
+struct Hunt<'a> {
+    state: &'a State,
+    crew: Arc<Crew>,
+    jobs: usize,
+    grouping: Grouping,
+    meter: Meter,
+    /// What the campaign had cost before it was resumed.
+    cpu_before: Duration,
+    choosing: Pace,
+    publishing: Pace,
+}
+
+impl Hunt<'_> {
+    fn run(
+        &mut self,
+        interrupted: &AtomicBool,
+        mut watch: impl FnMut(&Progress<'_>),
+    ) -> Result<(), Error> {
+        let mut stopped_at = None;
+        loop {
+            if interrupted.load(Ordering::Relaxed) || self.crew.ledger().error.is_some() {
+                self.crew.stop();
+                stopped_at.get_or_insert_with(Instant::now);
+            }
+            // Asked first, so that all that an idle crew did is in the batch.
+            let was_idle = self.is_idle();
+            let samples_before = self.grouping.samples();
+            let news = self.record()?;
+            let eventful = was_idle || self.grouping.samples() > samples_before;
+            let started = self.start_shrinkers(eventful);
+            if (was_idle && !started) || stopped_at.is_some_and(|at| at.elapsed() > GRACE) {
+                watch(&self.progress(&news));
+                return self.finish();
+            }
+            let (crew, grouping) = (&self.crew, &mut self.grouping);
+            let publish = || grouping.publish(self.state, &crew.campaign, &crew.build);
+            self.publishing.run(!news.is_empty(), publish).transpose()?;
+            watch(&self.progress(&news));
+            std::thread::park_timeout(TICK);
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        let ledger = self.crew.ledger();
+        ledger.searchers + ledger.shrinkers == 0
+    }
+
+    fn record(&mut self) -> Result<Vec<News>, Error> {
+        let (elapsed, own_cpu) = (self.meter.elapsed(), self.meter.own_cpu());
+        let mut ledger = self.crew.ledger();
+        ledger.charge(own_cpu);
+        ledger.search.elapsed += elapsed;
+        ledger.batch.tally.totals.elapsed = elapsed;
+        let batch = std::mem::take(&mut ledger.batch);
+        drop(ledger);
+        self.state.record(self.crew.campaign.id, &batch)?;
+        Ok(self.grouping.add(batch))
+    }
+
+    /// Says whether it started any.
+    fn start_shrinkers(&mut self, eventful: bool) -> bool {
+        let mut started = false;
+        while self.has_room_to_shrink() {
+            let spare = self.has_spare_cpu();
+            let seed = self.grouping.next_to_shrink(false).or_else(|| {
+                let choose = || self.grouping.next_to_shrink(true);
+                spare.then(|| self.choosing.run(eventful || started, choose))??
+            });
+            let Some(seed) = seed else { break };
+            self.crew.shrink(seed, self.jobs.min(JOBS_PER_SHRINKER));
+            started = true;
+        }
+        started
+    }
+
+    fn has_room_to_shrink(&self) -> bool {
+        let (goal, ledger) = (&self.crew.campaign.goal, self.crew.ledger());
+        let room = if goal.first {
+            let under_way = ledger.shrinkers + ledger.batch.examinations.len();
+            under_way == 0 && self.grouping.samples() == 0
+        } else {
+            // A shrinker seldom fills all its jobs, so there are more of those than cores.
+            ledger.shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER)
+        };
+        room && goal.shrink && !self.crew.is_stopped()
+    }
+
+    fn has_spare_cpu(&self) -> bool {
+        let ledger = self.crew.ledger();
+        let search = &ledger.search;
+        search.shrink_cpu.checked_div(self.grouping.samples()).is_some_and(|each| {
+            let committed = search.shrink_cpu + each * ledger.shrinkers as u32;
+            !search.at_limit() && committed < search.cpu.mul_f64(SPARE_SHARE)
+        })
+    }
+
+    fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {
+        let ledger = self.crew.ledger();
+        Progress {
+            seeds_checked: ledger.search.seeds_checked,
+            seeds_failed: ledger.search.seeds_failed,
+            findings: self.grouping.findings(),
+            elapsed: ledger.search.elapsed,
+            done: ledger.search.done(),
+            searching: ledger.searchers > 0,
+            shrinking: ledger.shrinkers,
+            stopping: self.crew.is_stopped(),
+            news,
+        }
+    }
+
+    fn finish(&mut self) -> Result<(), Error> {
+        // Now that the build's processes have ended, the kernel knows what they cost, starting
+        // and talking included.
+        let (mut ledger, own_cpu) = (self.crew.ledger(), self.meter.own_cpu());
+        let counted = ledger.search.cpu - self.cpu_before;
+        ledger.charge(self.meter.all_cpu().saturating_sub(counted).max(own_cpu));
+        let error = ledger.error.take();
+        drop(ledger);
+        self.record()?;
+
+        let crew = &self.crew;
+        let published = self.grouping.publish(self.state, &crew.campaign, &crew.build);
+        error.map_or(published, Err)?;
+        if crew.is_stopped() { Ok(()) } else { self.state.finish(crew.campaign.id) }
+    }
+}

@@ -1,0 +1,118 @@
+//! Which seed comes next, and when to stop.
+
+use crate::{Goal, Totals};
+use rangemap::RangeSet;
+use reprise_plan::Seed;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Hands out each of a goal's seeds that has no result yet, in order, until a limit is reached.
+#[derive(Debug)]
+pub(super) struct Search {
+    goal: Goal,
+    /// What is left, the lowest seeds last.
+    unchecked: Vec<Range<u64>>,
+    in_flight: u32,
+    /// How the whole campaign stands, results not yet recorded included.
+    pub seeds_checked: u64,
+    pub seeds_failed: u64,
+    pub cpu: Duration,
+    pub shrink_cpu: Duration,
+    pub elapsed: Duration,
+}
+
+impl Search {
+    pub fn new(goal: &Goal, checked: &RangeSet<u64>, totals: &Totals) -> Search {
+        let mut unchecked: Vec<_> = checked.gaps(&goal.seeds.numbers()).collect();
+        unchecked.reverse();
+        let Totals { seeds_checked, seeds_failed, cpu, shrink_cpu, elapsed, .. } = *totals;
+        let goal = goal.clone();
+        Search {
+            goal,
+            unchecked,
+            in_flight: 0,
+            seeds_checked,
+            seeds_failed,
+            cpu,
+            shrink_cpu,
+            elapsed,
+        }
+    }
+
+    /// The next seed, which is in flight until [`Search::checked`] is called.
+    pub fn next(&mut self) -> Option<Seed> {
+        if self.at_limit() {
+            return None;
+        }
+        let range = self.unchecked.last_mut()?;
+        let seed = range.next().expect("empty ranges are dropped");
+        self.unchecked.pop_if(|range| range.is_empty());
+        self.in_flight += 1;
+        Some(Seed(seed))
+    }
+
+    pub fn checked(&mut self, failed: bool, cpu: Duration) {
+        self.in_flight -= 1;
+        self.seeds_checked += 1;
+        self.seeds_failed += u64::from(failed);
+        self.cpu += cpu;
+    }
+
+    /// Whether the goal allows no more work, apart from shrinking each finding once.
+    pub fn at_limit(&self) -> bool {
+        // The seeds in flight are as good as paid for. On many cores they are much of a budget.
+        let each = (self.cpu - self.shrink_cpu).div_f64(self.seeds_checked.max(1) as f64);
+        self.goal.budget.is_some_and(|budget| self.cpu + each * self.in_flight >= budget)
+            || self.goal.time_limit.is_some_and(|limit| self.elapsed >= limit)
+            || (self.goal.first && self.seeds_failed > 0)
+    }
+
+    /// How near the nearest limit is, from 0 to 1.
+    pub fn done(&self) -> f64 {
+        let of =
+            |used: Duration, limit: Option<_>| limit.map_or(0.0, |it| used.div_duration_f64(it));
+        let seeds = self.seeds_checked as f64 / self.goal.seeds.count() as f64;
+        seeds
+            .max(of(self.cpu, self.goal.budget))
+            .max(of(self.elapsed, self.goal.time_limit))
+            .min(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn goal(seeds: &str) -> Goal {
+        Goal::new(seeds.parse().unwrap())
+    }
+
+    fn drain(search: &mut Search) -> Vec<u64> {
+        std::iter::from_fn(|| search.next()).map(|seed| seed.0).collect()
+    }
+
+    #[test]
+    fn a_resumed_search_fills_the_gaps_and_repeats_nothing() {
+        let checked = [10..12, 13..16].into();
+        let mut search = Search::new(&goal("10..18"), &checked, &Totals::default());
+        assert_eq!(drain(&mut search), [12, 16, 17]);
+    }
+
+    #[test]
+    fn seeds_in_flight_count_against_the_budget() {
+        let goal = Goal { budget: Some(Duration::from_secs(4)), ..goal("0..100") };
+        let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
+        search.next();
+        search.checked(false, Duration::from_secs(1));
+        assert_eq!(drain(&mut search), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_search_for_the_first_failure_ends_there() {
+        let goal = Goal { first: true, ..goal("0..100") };
+        let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
+        search.next();
+        search.checked(true, Duration::ZERO);
+        assert_eq!(search.next(), None);
+    }
+}

@@ -1,0 +1,30 @@
+//! Hunts over many seeds, and the record of what they found.
+//!
+//! A [`Campaign`] is a build and a [`Goal`]. [`hunt`] works towards that goal on this machine's
+//! cores, and writes to a [`State`] directory as it goes. A [`Report`] is read from there alone,
+//! so it is the same during a hunt, after it, and after it was killed.
+//!
+//! This crate prints nothing and knows nothing of the command line. What makes two failures the
+//! same, and how one is shrunk, is for `reprise-triage` to say.
+
+mod batch;
+mod campaign;
+mod error;
+mod finding;
+mod grouping;
+mod hunt;
+mod range;
+mod report;
+mod state;
+mod tally;
+
+pub use batch::{Batch, Examination, Example};
+pub use campaign::{Campaign, CampaignId, Goal, ParseCampaignError, Profile};
+pub use error::Error;
+pub use finding::{Finding, Label, Recheck, Sighting};
+pub use grouping::News;
+pub use hunt::{Progress, hunt};
+pub use range::{RangeError, SeedRange};
+pub use report::{Coverage, Firings, Report, Stat};
+pub use state::State;
+pub use tally::{Count, Tally, Totals};

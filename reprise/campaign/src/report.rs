@@ -1,0 +1,133 @@
+//! What a campaign has found and done, read from the record alone.
+
+use crate::{Campaign, CampaignId, Count, Error, Label, Sighting, State, Tally, Totals};
+use reprise_plan::{Action, Catalog, SiteInfo};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// A campaign's results so far.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The campaign.
+    pub campaign: Campaign,
+    /// Its sums.
+    pub totals: Totals,
+    /// What its seeds found, the most important first.
+    pub findings: Vec<Sighting>,
+    /// Other builds' findings that none of its seeds hit: gone, or known to fail still.
+    pub earlier: Vec<(Label, Sighting)>,
+    /// The work done, by the stat's name.
+    pub stats: BTreeMap<String, Stat>,
+    /// What was exercised.
+    pub coverage: Coverage,
+}
+
+/// One measure of the work done, over the seeds that lived to report it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Stat {
+    /// The median seed's value, cut to three significant digits.
+    pub median: u64,
+    /// The sum.
+    pub total: u64,
+    /// The seeds in which it was not zero.
+    pub seeds: u64,
+    /// Their share, from 0 to 1.
+    pub share: f64,
+}
+
+/// How often each thing that can happen did. Those that never did are here too.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Coverage {
+    /// Each kind of fault, counted when it made a difference.
+    pub faults: Vec<Firings>,
+    /// Each `buggify!` site.
+    pub buggify_sites: Vec<Firings>,
+    /// Each `sometimes!` probe.
+    pub probes: Vec<Firings>,
+}
+
+/// How often one thing happened.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Firings {
+    /// Its name.
+    pub name: String,
+    /// Its file and line, if it is in the system's code.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub location: Option<String>,
+    /// The seeds in which it happened.
+    pub seeds: u64,
+    /// Their share, from 0 to 1.
+    pub share: f64,
+    /// The times that it happened.
+    pub total: u64,
+}
+
+impl Report {
+    /// Reads a campaign's results.
+    pub fn read(state: &State, id: CampaignId) -> Result<Report, Error> {
+        state.snapshot(|| {
+            let (campaign, tally) = (state.campaign(id)?, state.tally(id)?);
+            let findings = state.findings(id)?;
+            Ok(Report {
+                earlier: earlier(state, id, &findings)?,
+                stats: stats(&tally),
+                coverage: Coverage::of(&campaign.catalog, &tally.totals),
+                totals: tally.totals,
+                findings,
+                campaign,
+            })
+        })
+    }
+}
+
+fn earlier(
+    state: &State,
+    campaign: CampaignId,
+    findings: &[Sighting],
+) -> Result<Vec<(Label, Sighting)>, Error> {
+    let mut earlier = Vec::new();
+    for recheck in state.rechecks(campaign)? {
+        if !findings.iter().any(|seen| seen.finding.id == recheck.id) {
+            let label = if recheck.still_fails { Label::Known } else { Label::Gone };
+            let sightings = state.sightings(&recheck.id)?;
+            let before = sightings.into_iter().find(|sighting| sighting.campaign < campaign);
+            earlier.extend(before.map(|sighting| (label, sighting)));
+        }
+    }
+    Ok(earlier)
+}
+
+fn stats(tally: &Tally) -> BTreeMap<String, Stat> {
+    let stat = |(name, &Count { seeds, total }): (&String, _)| {
+        let (median, share) = (tally.median(name), share(seeds, &tally.totals));
+        (name.clone(), Stat { median, total, seeds, share })
+    };
+    tally.totals.stats.iter().map(stat).collect()
+}
+
+fn share(seeds: u64, totals: &Totals) -> f64 {
+    seeds as f64 / totals.seeds_measured.max(1) as f64
+}
+
+impl Coverage {
+    fn of(catalog: &Catalog, totals: &Totals) -> Coverage {
+        let firings = |name: &str, location: Option<&String>, count: Option<&Count>| {
+            let Count { seeds, total } = count.copied().unwrap_or_default();
+            let (location, share) = (location.cloned(), share(seeds, totals));
+            Firings { name: name.into(), location, seeds, share, total }
+        };
+        let site = |site: &SiteInfo, count| firings(&site.name, Some(&site.location), count);
+        let buggify = |info: &SiteInfo| totals.faults.get(&format!("buggify:{}", info.name));
+        Coverage {
+            faults: (Action::KINDS.into_iter().filter(|&kind| kind != "buggify"))
+                .map(|kind| firings(kind, None, totals.faults.get(kind)))
+                .collect(),
+            buggify_sites: (catalog.buggify_sites.iter())
+                .map(|info| site(info, buggify(info)))
+                .collect(),
+            probes: (catalog.probes.iter().enumerate())
+                .map(|(index, info)| site(info, totals.probes.get(index)))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The state directory: one SQLite database, and a folder of readable files for each campaign.
+//!
+//! Nothing in it names a path, so it can be moved or copied. Any number of processes may use it
+//! at once.
+
+mod campaigns;
+mod column;
+mod findings;
+mod results;
+
+use crate::{CampaignId, Error};
+use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Raise this with any change to the schema, or to the JSON that is stored in it.
+const LAYOUT: u32 = 1;
+
+/// How long to wait for another process's transaction. Each takes milliseconds, but its process
+/// may have been paused.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// An open state directory.
+#[derive(Debug)]
+pub struct State {
+    directory: PathBuf,
+    database: Connection,
+}
+
+impl State {
+    /// Opens a state directory, making it if need be.
+    pub fn open(directory: &Path) -> Result<State, Error> {
+        let directory = fs::create_dir_all(directory)
+            .and_then(|()| directory.canonicalize())
+            .map_err(|error| Error::File(directory.into(), error))?;
+
+        // SQLite does not wait for its turn to change a new database's journal mode.
+        let lock = directory.join("results.lock");
+        let _opening = File::create(&lock)
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(|error| Error::File(lock, error))?;
+
+        let path = directory.join("results.sqlite");
+        let database = Connection::open(&path)?;
+        database.busy_timeout(PATIENCE)?;
+        database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
+        let state = State { directory, database };
+        match state.database.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            LAYOUT => {}
+            0 => {
+                let transaction = state.write()?;
+                transaction.execute_batch(include_str!("schema.sql"))?;
+                transaction.pragma_update(None, "user_version", LAYOUT)?;
+                transaction.commit()?;
+            }
+            other => return Err(Error::Layout(path, other)),
+        }
+        Ok(state)
+    }
+
+    /// Its absolute path.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Makes all that `reading` reads belong to one moment, even while a hunt goes on.
+    pub(crate) fn snapshot<T>(
+        &self,
+        reading: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let _transaction = self.database.unchecked_transaction()?;
+        reading()
+    }
+
+    /// Takes the write lock at the start, since SQLite cannot wait for it later.
+    fn write(&self) -> rusqlite::Result<Transaction<'_>> {
+        Transaction::new_unchecked(&self.database, TransactionBehavior::Immediate)
+    }
+
+    fn rows<T, Rows: FromIterator<T>>(
+        &self,
+        query: &str,
+        parameters: impl Params,
+        read: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Rows, Error> {
+        let mut statement = self.database.prepare_cached(query)?;
+        Ok(statement.query_map(parameters, read)?.collect::<Result<_, _>>()?)
+    }
+
+    fn folder(&self, campaign: CampaignId) -> PathBuf {
+        self.directory.join("campaigns").join(campaign.to_string())
+    }
+}
+
+/// Writes a file so that a reader sees all of its old text or all of its new.
+fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
+    let (draft, folder) = (path.with_extension("draft"), path.parent().expect("it is absolute"));
+    let replace = || {
+        fs::create_dir_all(folder)?;
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    replace().map_err(|error| Error::File(path.into(), error))
+}

@@ -1,0 +1,129 @@
+//! Seeds' results, each recorded at most once.
+
+use super::State;
+use super::column::{Json, Wide, json, wide};
+use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
+use rangemap::RangeSet;
+use reprise_plan::Seed;
+use reprise_triage::{Class, Signature};
+use rusqlite::Params;
+use std::collections::BTreeMap;
+
+impl State {
+    /// Records a batch in one transaction. If any of its seeds has a result already, nothing is.
+    pub fn record(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
+        let transaction = self.write()?;
+        self.record_checked(campaign, &batch.checked)?;
+        self.record_failures(campaign, batch)?;
+        self.record_tally(campaign, &batch.tally)?;
+        for examination in &batch.examinations {
+            let row = (campaign, Wide(examination.seed.0), Json(examination));
+            self.change("INSERT INTO examinations VALUES (?, ?, ?)", row)?;
+        }
+        for recheck in &batch.rechecks {
+            let row = (campaign, Json(&recheck.id), recheck.still_fails);
+            self.change("INSERT INTO rechecks VALUES (?, ?, ?) ON CONFLICT DO NOTHING", row)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn record_checked(&self, campaign: CampaignId, seeds: &RangeSet<u64>) -> Result<(), Error> {
+        let mut checked = self.checked(campaign)?;
+        if let Some(repeated) = checked.intersection(seeds).next() {
+            return Err(Error::Repeated(campaign, Seed(repeated.start)));
+        }
+        checked.extend(seeds.iter().cloned());
+        // The only gaps are seeds still being run, so there are few ranges to rewrite.
+        self.change("DELETE FROM checked WHERE campaign = ?", [campaign])?;
+        for range in checked {
+            let row = (campaign, Wide(range.start), Wide(range.end));
+            self.change("INSERT INTO checked VALUES (?, ?, ?)", row)?;
+        }
+        Ok(())
+    }
+
+    fn record_failures(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
+        let mut numbers = BTreeMap::<_, i64>::new();
+        for (class, example) in &batch.examples {
+            let insert = "INSERT INTO classes VALUES (NULL, ?, ?, ?) ON CONFLICT DO NOTHING";
+            self.change(insert, (campaign, Json(class), Json(example)))?;
+            let query = "SELECT id FROM classes WHERE campaign = ? AND class = ?";
+            let number =
+                self.database.query_one(query, (campaign, Json(class)), |row| row.get(0))?;
+            numbers.insert(class, number);
+        }
+        for (seed, Signature { class, marks }) in &batch.failures {
+            let row = (campaign, Wide(seed.0), numbers[class], Json(marks));
+            self.change("INSERT INTO failures VALUES (?, ?, ?, ?)", row)?;
+        }
+        Ok(())
+    }
+
+    fn record_tally(&self, campaign: CampaignId, tally: &Tally) -> Result<(), Error> {
+        let mut totals = self.totals(campaign)?;
+        totals.add(&tally.totals);
+        self.change("UPDATE totals SET totals = ? WHERE campaign = ?", (Json(totals), campaign))?;
+        let mut add = self.database.prepare_cached(
+            "INSERT INTO spreads VALUES (?, ?, ?, ?)
+             ON CONFLICT DO UPDATE SET seeds = seeds + excluded.seeds",
+        )?;
+        for (stat, spread) in &tally.spreads {
+            for (&value, &seeds) in spread {
+                add.execute((campaign, Json(stat), Wide(value), Wide(seeds)))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn change(&self, statement: &str, parameters: impl Params) -> Result<(), Error> {
+        self.database.prepare_cached(statement)?.execute(parameters)?;
+        Ok(())
+    }
+
+    /// The seeds that have a result.
+    pub fn checked(&self, campaign: CampaignId) -> Result<RangeSet<u64>, Error> {
+        let query = "SELECT start, until FROM checked WHERE campaign = ?";
+        self.rows(query, [campaign], |row| Ok(wide(row, 0)?..wide(row, 1)?))
+    }
+
+    /// Every failing seed, in order.
+    pub fn failing_seeds(&self, campaign: CampaignId) -> Result<Vec<Seed>, Error> {
+        let query = "SELECT seed FROM failures WHERE campaign = ? ORDER BY seed < 0, seed";
+        self.rows(query, [campaign], |row| wide(row, 0).map(Seed))
+    }
+
+    /// The campaign's sums so far.
+    pub fn totals(&self, campaign: CampaignId) -> Result<Totals, Error> {
+        let query = "SELECT totals FROM totals WHERE campaign = ?";
+        let mut found: Vec<_> = self.rows(query, [campaign], |row| json(row, 0))?;
+        found.pop().ok_or(Error::UnknownCampaign(campaign))
+    }
+
+    pub(crate) fn tally(&self, campaign: CampaignId) -> Result<Tally, Error> {
+        let mut tally = Tally { totals: self.totals(campaign)?, ..Tally::default() };
+        let query = "SELECT stat, value, seeds FROM spreads WHERE campaign = ?";
+        let rows: Vec<(String, u64, u64)> =
+            self.rows(query, [campaign], |row| Ok((json(row, 0)?, wide(row, 1)?, wide(row, 2)?)))?;
+        for (stat, value, seeds) in rows {
+            tally.spreads.entry(stat).or_default().insert(value, seeds);
+        }
+        Ok(tally)
+    }
+
+    /// All that grouping needs, as if it had arrived in one batch.
+    pub(crate) fn failures(&self, campaign: CampaignId) -> Result<Batch, Error> {
+        let query = "SELECT id, class, example FROM classes WHERE campaign = ?";
+        let classes: BTreeMap<i64, (Class, Example)> =
+            self.rows(query, [campaign], |row| Ok((row.get(0)?, (json(row, 1)?, json(row, 2)?))))?;
+        let query = "SELECT seed, class, marks FROM failures WHERE campaign = ?";
+        let failures = self.rows(query, [campaign], |row| {
+            let (class, marks) = (classes[&row.get(1)?].0.clone(), json(row, 2)?);
+            Ok((Seed(wide(row, 0)?), Signature { class, marks }))
+        })?;
+        // The same order gives the same groups.
+        let query = "SELECT examination FROM examinations WHERE campaign = ? ORDER BY rowid";
+        let examinations = self.rows(query, [campaign], |row| json(row, 0))?;
+        let examples = classes.into_values().collect();
+        Ok(Batch { failures, examples, examinations, ..Batch::default() })
+    }
+}

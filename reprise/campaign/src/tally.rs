@@ -1,0 +1,194 @@
+//! Statistics over many seeds. Tallies add up, so they can be gathered anywhere, in any order.
+
+use reprise_plan::{Outcome, Seed};
+use reprise_runner::Run;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// What some checked seeds did and cost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The sums, whose size does not grow with the number of seeds.
+    pub totals: Totals,
+    /// For each stat, how many seeds had each value other than zero, cut to three significant
+    /// digits. That is enough for a median, and bounds the size.
+    pub spreads: BTreeMap<String, BTreeMap<u64, u64>>,
+}
+
+/// The sums of a [`Tally`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Seeds with a result.
+    pub seeds_checked: u64,
+    /// Those that failed.
+    pub seeds_failed: u64,
+    /// Those that lived to report their stats, faults and probes.
+    pub seeds_measured: u64,
+    /// All CPU time: checking, shrinking and the driver's own.
+    pub cpu: Duration,
+    /// The part spent on shrinking.
+    pub shrink_cpu: Duration,
+    /// Real time spent.
+    pub elapsed: Duration,
+    /// The CPU time of the slowest single run, and its seed.
+    pub slowest_run: Option<(Duration, Seed)>,
+    /// The most memory that one of the build's processes held, in bytes.
+    pub peak_memory: u64,
+    /// The work done, by the stat's name.
+    pub stats: BTreeMap<String, Count>,
+    /// How often faults made a difference, by kind, or by `buggify:` and the site.
+    pub faults: BTreeMap<String, Count>,
+    /// The hits of each probe, in the catalog's order.
+    pub probes: Vec<Count>,
+}
+
+/// How often something happened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// The seeds in which it happened at all.
+    pub seeds: u64,
+    /// The times that it happened, over all seeds.
+    pub total: u64,
+}
+
+impl Count {
+    fn of_one_seed(times: u64) -> Count {
+        Count { seeds: u64::from(times > 0), total: times }
+    }
+
+    fn add(&mut self, other: Count) {
+        self.seeds += other.seeds;
+        // A system may report anything as a stat, and must not be able to stop a hunt by that.
+        self.total = self.total.saturating_add(other.total);
+    }
+}
+
+impl Tally {
+    /// Counts one checked seed.
+    pub fn add_run(&mut self, seed: Seed, run: &Run) {
+        let totals = &mut self.totals;
+        totals.seeds_checked += 1;
+        totals.seeds_failed += u64::from(run.failure.is_some());
+        totals.cpu += run.cpu;
+        totals.slowest_run = totals.slowest_run.max(Some((run.slowest, seed)));
+        totals.peak_memory = totals.peak_memory.max(run.peak_memory);
+        if let Some(outcome) = &run.outcome {
+            self.add_outcome(outcome);
+        }
+    }
+
+    fn add_outcome(&mut self, outcome: &Outcome) {
+        let totals = &mut self.totals;
+        totals.seeds_measured += 1;
+        for (name, &value) in &outcome.stats {
+            slot(&mut totals.stats, name).add(Count::of_one_seed(value));
+            if value > 0 {
+                *slot(&mut self.spreads, name).entry(three_digits(value)).or_default() += 1;
+            }
+        }
+        let mut effects = BTreeMap::<&str, u64>::new();
+        for fault in outcome.faults.iter().filter(|fault| fault.count > 0) {
+            *effects.entry(&fault.kind).or_default() += u64::from(fault.count);
+        }
+        for (kind, times) in effects {
+            slot(&mut totals.faults, kind).add(Count::of_one_seed(times));
+        }
+        totals.add_probes(outcome.probe_hits.iter().map(|&hits| Count::of_one_seed(hits.into())));
+    }
+
+    /// A stat's lower median over the measured seeds. It is never overstated.
+    pub fn median(&self, stat: &str) -> u64 {
+        let Some(spread) = self.spreads.get(stat) else { return 0 };
+        let mut above = self.totals.seeds_measured / 2;
+        for (&value, &seeds) in spread.iter().rev() {
+            if seeds > above {
+                return value;
+            }
+            above -= seeds;
+        }
+        0
+    }
+}
+
+impl Totals {
+    /// Adds the totals of other seeds.
+    pub fn add(&mut self, other: &Totals) {
+        self.seeds_checked += other.seeds_checked;
+        self.seeds_failed += other.seeds_failed;
+        self.seeds_measured += other.seeds_measured;
+        self.cpu += other.cpu;
+        self.shrink_cpu += other.shrink_cpu;
+        self.elapsed += other.elapsed;
+        self.slowest_run = self.slowest_run.max(other.slowest_run);
+        self.peak_memory = self.peak_memory.max(other.peak_memory);
+        for (name, &count) in &other.stats {
+            slot(&mut self.stats, name).add(count);
+        }
+        for (kind, &count) in &other.faults {
+            slot(&mut self.faults, kind).add(count);
+        }
+        self.add_probes(other.probes.iter().copied());
+    }
+
+    fn add_probes(&mut self, counts: impl ExactSizeIterator<Item = Count>) {
+        self.probes.resize(self.probes.len().max(counts.len()), Count::default());
+        for (sum, count) in self.probes.iter_mut().zip(counts) {
+            sum.add(count);
+        }
+    }
+}
+
+/// A map's entry, which copies the name only if it is new.
+fn slot<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
+    if !map.contains_key(name) {
+        map.insert(name.into(), T::default());
+    }
+    map.get_mut(name).expect("it was just put there")
+}
+
+fn three_digits(value: u64) -> u64 {
+    let unit = 10u64.pow(value.ilog10().saturating_sub(2));
+    value / unit * unit
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use reprise_plan::{Span, TraceHash};
+
+    fn median(values: &[Option<u64>]) -> u64 {
+        let mut tally = Tally::default();
+        for value in values {
+            tally.add_outcome(&Outcome {
+                trace_hash: TraceHash(0),
+                events: 0,
+                simulated: Span::ZERO,
+                violation: None,
+                stats: value.iter().map(|&value| ("writes".into(), value)).collect(),
+                probe_hits: Vec::new(),
+                probe_last_hit: Vec::new(),
+                faults: Vec::new(),
+            });
+        }
+        tally.median("writes")
+    }
+
+    #[test]
+    fn the_median_of_small_values_is_exact() {
+        assert_eq!(median(&[Some(9), Some(1), Some(5)]), 5);
+        assert_eq!(median(&[Some(9), Some(1), Some(5), Some(7)]), 5);
+    }
+
+    #[test]
+    fn a_large_median_is_cut_and_never_rounded_up() {
+        assert_eq!(median(&[Some(29_999)]), 29_900);
+        assert_eq!(median(&[Some(30_000)]), 30_000);
+    }
+
+    #[test]
+    fn a_seed_that_leaves_a_stat_out_counts_as_zero() {
+        assert_eq!(median(&[None, Some(0), Some(8)]), 0);
+        assert_eq!(median(&[None, Some(3), Some(8)]), 3);
+    }
+}

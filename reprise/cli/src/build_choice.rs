@@ -1,0 +1,52 @@
+//! Which build a command uses.
+
+use crate::Context;
+use anyhow::{Context as _, Result};
+use reprise_runner::{Build, Source};
+use std::path::{Path, PathBuf};
+
+/// The working tree, a patched copy of it, or a build made earlier.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct BuildChoice {
+    /// Apply this patch to a copy of the working tree; may be repeated
+    #[arg(long = "patch", value_name = "FILE")]
+    pub patches: Vec<PathBuf>,
+    /// Use an earlier build, by its ID, the start of that, or its executable's path
+    #[arg(long, value_name = "ID", conflicts_with_all = ["patches", "package"])]
+    pub build: Option<String>,
+    /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
+    #[arg(long, value_name = "NAME")]
+    pub package: Option<String>,
+}
+
+impl BuildChoice {
+    /// Whether the user asked for anything but the default.
+    pub fn is_explicit(&self) -> bool {
+        self.build.is_some() || !self.patches.is_empty()
+    }
+
+    /// Finds or compiles the build.
+    pub fn get(&self, cx: &Context) -> Result<Build> {
+        match &self.build {
+            Some(path) if path.contains('/') => {
+                cx.builds().import(Path::new(path)).context("--build")
+            }
+            Some(id) => cx.builds().find(id).context("--build"),
+            None => Ok(cx.builds().make(&self.source()?)?),
+        }
+    }
+
+    /// What would be compiled.
+    pub fn source(&self) -> Result<Source> {
+        for patch in &self.patches {
+            std::fs::read(patch)
+                .with_context(|| format!("--patch: cannot read {}", patch.display()))?;
+        }
+        Ok(Source {
+            package: self.package.clone(),
+            patches: self.patches.clone(),
+            show_progress: true,
+            ..Source::new(".")
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! `reprise findings`
+
+use crate::show::{self, Table, grouped};
+use crate::{Answer, Context};
+use reprise_campaign::Label;
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
+    let state = cx.state()?;
+    let mut table =
+        Table::new(["finding", "label", "last seen", "on build", ">seeds", ">faults", "what"]);
+    let mut findings = Vec::new();
+    for sighting in state.latest_sightings()? {
+        let finding = &sighting.finding;
+        let label = if state.is_gone(&sighting)? { Label::Gone } else { finding.label };
+        table.row([
+            finding.id.to_string(),
+            show::label(label),
+            sighting.campaign.to_string(),
+            sighting.build_id.short().into(),
+            grouped(finding.seeds),
+            finding.plan.faults.len().to_string(),
+            show::headline(&finding.failure),
+        ]);
+        findings.push(show::finding_json(&sighting, label));
+    }
+    let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
+    Ok(Answer { found: false, text, json: json!({ "findings": findings }) })
+}

@@ -1,0 +1,47 @@
+//! The commands, one to a file.
+
+mod build;
+mod campaigns;
+mod findings;
+mod hunt;
+mod plan;
+mod replay;
+mod report;
+mod seeds;
+
+use crate::{Answer, Context};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Check many seeds, and shrink and group those that fail
+    Hunt(hunt::Args),
+    /// Repeat one run exactly
+    Replay(replay::Args),
+    /// Print the plan of a seed or a finding
+    Plan(plan::Args),
+    /// Compile the system under the simulator, and keep the result
+    Build(build::Args),
+    /// List the findings of all campaigns
+    Findings(findings::Args),
+    /// List the campaigns
+    Campaigns(campaigns::Args),
+    /// Show a campaign's summary again
+    Report(report::Args),
+    /// List a campaign's failing seeds
+    Seeds(seeds::Args),
+}
+
+impl Command {
+    pub fn run(self, cx: &Context) -> anyhow::Result<Answer> {
+        match self {
+            Command::Hunt(args) => hunt::run(cx, args),
+            Command::Replay(args) => replay::run(cx, args),
+            Command::Plan(args) => plan::run(cx, args),
+            Command::Build(args) => build::run(cx, args),
+            Command::Findings(args) => findings::run(cx, args),
+            Command::Campaigns(args) => campaigns::run(cx, args),
+            Command::Report(args) => report::run(cx, args),
+            Command::Seeds(args) => seeds::run(cx, args),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! `reprise replay`
+
+use crate::show::{self, grouped, note};
+use crate::subject::{Named, Subject, SubjectChoice};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result, ensure};
+use console::style;
+use reprise_plan::{FailureKind, TraceOptions};
+use reprise_runner::{Input, Run, Runner};
+use serde_json::json;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    subject: SubjectChoice,
+    /// Write the full trace here, one event's JSON to a line
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let subject = args.subject.resolve(cx)?;
+    let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
+    // A single run could not reproduce a mismatch between two.
+    let run = runner.check(&input).map_err(|error| subject.blame(error))?;
+    if let Some(path) = &args.trace {
+        let cannot_write = || format!("--trace: cannot write {}", path.display());
+        let mut file = BufWriter::new(File::create(path).with_context(cannot_write)?);
+        let traced = runner.write_trace(&input, &TraceOptions::default(), &mut file)?;
+        file.flush().with_context(cannot_write)?;
+        ensure!(
+            traced.trace_hash == run.trace_hash || leaked(&run),
+            "the traced run has hash {}, not {}: something leaks into this run now and then",
+            traced.trace_hash,
+            run.trace_hash
+        );
+    }
+    if let (Named::Finding(sighting), None) = (&subject.named, &run.failure) {
+        note(format_args!("note: {} did not show in this run", sighting.finding.id));
+    }
+    Ok(answer(cx, &subject, &run))
+}
+
+fn leaked(run: &Run) -> bool {
+    run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
+}
+
+fn answer(cx: &Context, subject: &Subject, run: &Run) -> Answer {
+    let stats = run.outcome.as_ref().map(|outcome| outcome.stats.clone()).unwrap_or_default();
+    let mut text = format!(
+        "{} on build {}\n  {} events in {} of simulated time, trace hash {}\n",
+        style(&subject.named).bold(),
+        subject.build.id().short(),
+        grouped(run.events),
+        run.simulated,
+        run.trace_hash
+    );
+    text += &show::flow(stats.iter().map(|(name, &value)| format!("{name} {}", grouped(value))));
+    text += &match &run.failure {
+        None => format!("\n{}\n", style("Passed.").green().bold()),
+        Some(failure) => format!(
+            "\n{}\n  {}\n{}\n  {}\n",
+            style(show::headline(failure)).red().bold(),
+            failure.summary,
+            failure.evidence.iter().map(|line| format!("    {line}\n")).collect::<String>(),
+            cx.command(format_args!("explain {}", subject.arguments()))
+        ),
+    };
+    let json = json!({
+        "build_id": subject.build.id(),
+        "trace_hash": run.trace_hash,
+        "violation": run.failure,
+        "events": run.events,
+        "simulated_seconds": run.simulated.as_micros() as f64 / 1e6,
+        "stats": stats,
+    });
+    Answer { found: run.failure.is_some(), text, json }
+}

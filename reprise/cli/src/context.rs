@@ -1,0 +1,57 @@
+//! The options that every command takes.
+
+use crate::show::quoted;
+use anyhow::Context as _;
+use reprise_campaign::{Campaign, CampaignId, State};
+use reprise_runner::BuildCache;
+use std::path::{Path, PathBuf};
+
+const DEFAULT_STATE: &str = ".reprise";
+
+/// Where state is kept, and how to answer.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Options of every command")]
+pub struct Context {
+    /// Where builds and results are kept
+    #[arg(long, global = true, value_name = "DIR", default_value = DEFAULT_STATE)]
+    state: PathBuf,
+    /// Answer with one JSON object, as the last line of standard output
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Exit with 125 instead of 2, so that `git bisect run` skips what does not build
+    #[arg(long, global = true)]
+    pub bisect: bool,
+}
+
+impl Context {
+    /// Opens the record of campaigns and findings.
+    pub fn state(&self) -> anyhow::Result<State> {
+        State::open(&self.state).context("--state")
+    }
+
+    /// The builds made so far.
+    pub fn builds(&self) -> BuildCache {
+        BuildCache::new(&self.state)
+    }
+
+    /// A command for the user to paste, given all that follows `reprise`.
+    pub fn command(&self, rest: impl std::fmt::Display) -> String {
+        // Under the alias, there may be no `reprise` on the path.
+        let aliased = std::env::var_os("CARGO_PKG_NAME").is_some_and(|name| name == "reprise");
+        let mut command = format!("{}reprise {rest}", if aliased { "cargo " } else { "" });
+        if self.state != Path::new(DEFAULT_STATE) {
+            command += &format!(" --state {}", quoted(&self.state));
+        }
+        command
+    }
+}
+
+/// The campaign with this name, or else the latest.
+pub fn campaign_or_latest(state: &State, id: Option<CampaignId>) -> anyhow::Result<Campaign> {
+    match id {
+        Some(id) => Ok(state.campaign(id)?),
+        None => state.campaigns()?.into_iter().next().with_context(|| {
+            format!("{} holds no campaign; `reprise hunt` starts one", state.directory().display())
+        }),
+    }
+}

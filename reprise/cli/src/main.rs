@@ -1,0 +1,96 @@
+//! The driver: makes, caches and supervises builds, and knows no particular system.
+//!
+//! Each command is a file in `commands/`. It chooses what to run, calls a library, and returns an
+//! [`Answer`]; only this file turns that into output and an exit status.
+
+mod answer;
+mod build_choice;
+mod commands;
+mod context;
+mod profile;
+mod show;
+mod subject;
+
+use answer::Answer;
+use clap::Parser;
+use context::Context;
+use std::io::Write;
+use std::process::ExitCode;
+
+/// Hunts for bugs in a simulated system, then shrinks, groups and explains them.
+#[derive(Parser)]
+#[command(
+    name = "reprise",
+    version,
+    after_help = "Exit status: 0 nothing found, 1 a failure found or reproduced, 2 could not do the job."
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+const FOUND: u8 = 1;
+const COULD_NOT: u8 = 2;
+/// What tells `git bisect run` that a commit cannot be judged.
+const BISECT_SKIP: u8 = 125;
+
+fn main() -> ExitCode {
+    let Arguments { command, context } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return refuse_arguments(&error),
+    };
+    exit_on_panic(context.json);
+    match command.run(&context) {
+        Ok(answer) => {
+            let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
+            match std::io::stdout().write_all(text.as_bytes()) {
+                // Whoever closed the pipe has read all that they want.
+                Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+                    complain(&format!("cannot write the answer: {error}"), false);
+                    COULD_NOT.into()
+                }
+                _ if answer.found => FOUND.into(),
+                _ => ExitCode::SUCCESS,
+            }
+        }
+        Err(error) => {
+            complain(&format!("{error:#}"), context.json);
+            if context.bisect { BISECT_SKIP.into() } else { COULD_NOT.into() }
+        }
+    }
+}
+
+fn refuse_arguments(error: &clap::Error) -> ExitCode {
+    let _ = error.print();
+    if !error.use_stderr() {
+        return ExitCode::SUCCESS;
+    }
+    if std::env::args_os().any(|argument| argument == "--json") {
+        let text = error.render().to_string();
+        print_json_error(text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: "));
+    }
+    COULD_NOT.into()
+}
+
+/// A bug in the driver, on any thread, must not look like a pass or a finding.
+fn exit_on_panic(json: bool) {
+    let describe = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        describe(panic);
+        complain("reprise itself has a bug; the results recorded so far are kept", json);
+        std::process::exit(COULD_NOT.into());
+    }));
+}
+
+fn complain(message: &str, json: bool) {
+    show::note(format_args!("{} {message}", console::style("error:").red().bold().for_stderr()));
+    if json {
+        print_json_error(message);
+    }
+}
+
+fn print_json_error(message: &str) {
+    let _ = writeln!(std::io::stdout(), "{}", serde_json::json!({ "error": message }));
+}

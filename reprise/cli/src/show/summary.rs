@@ -1,0 +1,160 @@
+//! A campaign's report. The findings come last, where the eye falls when a hunt ends.
+
+use super::Table;
+use super::coverage::{coverage_text, never_json};
+use super::finding::{finding_json, finding_text, headline, label};
+use super::words::{counted, grouped, percent, time};
+use crate::{Answer, Context};
+use anyhow::Result;
+use console::style;
+use reprise_campaign::{Campaign, Label, Report, State, Totals};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// How much of a report to show.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Detail {
+    /// Show how often every fault kind, buggify site and probe fired
+    #[arg(long)]
+    full: bool,
+}
+
+/// Where a campaign stands.
+pub fn status(state: &State, campaign: &Campaign) -> &'static str {
+    match campaign.finished {
+        true => "finished",
+        false if state.is_running(campaign.id) => "running",
+        false => "stopped",
+    }
+}
+
+/// The name of a campaign's profile.
+pub fn profile_name(campaign: &Campaign) -> &str {
+    campaign.goal.profile.as_ref().map_or("reference", |profile| &profile.name)
+}
+
+/// The report, both ways.
+pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> Result<Answer> {
+    let status = status(state, &report.campaign);
+    let mut text = cost(report) + &work(report);
+    if report.totals.seeds_measured > 0 {
+        text += &coverage_text(&report.coverage, detail.full);
+    }
+    text += &earlier(cx, report);
+    for sighting in &report.findings {
+        text += "\n";
+        text += &finding_text(cx, state, sighting, report.totals.seeds_checked)?;
+    }
+    text += &verdict(cx, report, status);
+    Ok(Answer { found: report.totals.seeds_failed > 0, text, json: to_json(report, status) })
+}
+
+/// What one checked seed costs, shrinking aside.
+fn cpu_per_seed(totals: &Totals) -> Duration {
+    totals.cpu.saturating_sub(totals.shrink_cpu).div_f64(totals.seeds_checked.max(1) as f64)
+}
+
+fn cost(Report { campaign, totals, .. }: &Report) -> String {
+    let mut text = format!(
+        "{}  {}, build {}, profile {}\n",
+        style(campaign.id).bold(),
+        campaign.catalog.system,
+        campaign.build_id.short(),
+        profile_name(campaign)
+    );
+    let mut line = |name: &str, value: String| {
+        text += &format!("  {:13}{value}\n", style(name).dim());
+    };
+    let (checked, failed) = (grouped(totals.seeds_checked), grouped(totals.seeds_failed));
+    let (elapsed, first) = (time(totals.elapsed), campaign.goal.seeds.numbers().start);
+    line("seeds", format!("{checked} checked in {elapsed}, from {first} on; {failed} failed"));
+    let shrinking = match totals.shrink_cpu {
+        Duration::ZERO => String::new(),
+        cpu => format!(", of which {} shrinking", time(cpu)),
+    };
+    if let Some((slowest, seed)) = totals.slowest_run {
+        let (each, all) = (time(cpu_per_seed(totals)), time(totals.cpu));
+        line("CPU", format!("{each} a checked seed; {all} in all{shrinking}"));
+        line("slowest run", format!("{}, seed {seed}", time(slowest)));
+        line(
+            "peak memory",
+            format!("{} in one process", indicatif::HumanBytes(totals.peak_memory)),
+        );
+    }
+    text
+}
+
+fn work(report: &Report) -> String {
+    if report.stats.is_empty() {
+        return String::new();
+    }
+    let mut table = Table::new(["", ">median", ">total", ">seeds"]);
+    for (name, stat) in &report.stats {
+        table.row([name.clone(), grouped(stat.median), grouped(stat.total), percent(stat.share)]);
+    }
+    format!("\n{}\n{table}", style("Work done").bold())
+}
+
+fn earlier(cx: &Context, report: &Report) -> String {
+    if report.earlier.is_empty() {
+        return String::new();
+    }
+    let mut text =
+        format!("\n{}\n", style("Found on other builds, and hit by no seed here").bold());
+    for (standing, sighting) in &report.earlier {
+        let (id, what) = (&sighting.finding.id, headline(&sighting.finding.failure));
+        let plan = if *standing == Label::Gone { "passes" } else { "still fails" };
+        text += &format!("  {id}  {}  {what}; its plan {plan}\n", label(*standing));
+    }
+    let verify = style(cx.command("verify FINDING")).cyan();
+    text + &format!("  One run proves little; {verify} tries many variations.\n")
+}
+
+fn verdict(cx: &Context, report: &Report, status: &str) -> String {
+    let Report { campaign, totals, findings, .. } = report;
+    let checked = counted(totals.seeds_checked, "checked seed");
+    let verdict = if totals.seeds_failed == 0 {
+        style(format!("No failure in {checked}.")).green()
+    } else {
+        let (found, failed) =
+            (counted(findings.len() as u64, "finding"), grouped(totals.seeds_failed));
+        style(format!("{found} from {failed} of {checked}.")).red()
+    };
+    let rest = match status {
+        "running" => " The hunt is still running.".into(),
+        "stopped" => {
+            let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
+            format!(" The hunt was stopped early; to go on:\n  {}", style(resume).cyan())
+        }
+        _ => String::new(),
+    };
+    format!("\n{}{rest}\n", verdict.bold())
+}
+
+fn to_json(report: &Report, status: &str) -> Value {
+    let Report { campaign, totals, findings, earlier, stats, coverage } = report;
+    let (slowest, slowest_seed) = totals.slowest_run.unzip();
+    let findings = findings.iter().map(|seen| finding_json(seen, seen.finding.label));
+    let earlier = earlier.iter().map(|(label, seen)| finding_json(seen, *label));
+    json!({
+        "campaign": campaign.id,
+        "status": status,
+        "build_id": campaign.build_id,
+        "profile": profile_name(campaign),
+        "first_seed": campaign.goal.seeds.numbers().start.to_string(),
+        "seeds_checked": totals.seeds_checked,
+        "seeds_failed": totals.seeds_failed,
+        "elapsed_seconds": totals.elapsed.as_secs_f64(),
+        "cpu_seconds": totals.cpu.as_secs_f64(),
+        "shrink_cpu_seconds": totals.shrink_cpu.as_secs_f64(),
+        "cpu_ms_per_seed": cpu_per_seed(totals).as_secs_f64() * 1e3,
+        "slowest_run_ms": slowest.unwrap_or_default().as_secs_f64() * 1e3,
+        "slowest_seed": slowest_seed,
+        "peak_memory_bytes": totals.peak_memory,
+        "findings": findings.collect::<Vec<_>>(),
+        "earlier_findings": earlier.collect::<Vec<_>>(),
+        "stats": stats,
+        "coverage": coverage,
+        "never_fired": never_json(coverage),
+    })
+}

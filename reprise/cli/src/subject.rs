@@ -1,0 +1,177 @@
+//! Turning `SEED|FINDING|PLAN` into a plan and the build to run it on.
+
+use crate::Context;
+use crate::build_choice::BuildChoice;
+use crate::profile::{self, ProfileChoice};
+use crate::show::{note, quoted};
+use anyhow::{Context as _, Result, anyhow, bail};
+use reprise_campaign::{Profile, Sighting};
+use reprise_plan::{Plan, Seed};
+use reprise_runner::{Build, RunError};
+use std::path::{Path, PathBuf};
+
+/// The arguments of a command that is about one run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SubjectChoice {
+    /// A seed in decimal or 0x hex, a finding's ID, or a plan file
+    #[arg(value_name = "SEED|FINDING|PLAN", allow_negative_numbers = true)]
+    pub subject: String,
+    #[command(flatten)]
+    pub profile: ProfileChoice,
+    #[command(flatten)]
+    pub build: BuildChoice,
+    /// Run a finding on the working tree, instead of on the build that showed it
+    #[arg(long, conflicts_with = "build")]
+    pub tree: bool,
+}
+
+/// What the user named.
+#[derive(Clone, Debug)]
+pub enum Named {
+    /// A seed, under a profile or the reference profile.
+    Seed(Seed, Option<Profile>),
+    /// A finding, as it was last seen.
+    Finding(Box<Sighting>),
+    /// A plan file.
+    Plan(PathBuf, Box<Plan>),
+}
+
+/// A run that is ready to be made.
+#[derive(Clone, Debug)]
+pub struct Subject {
+    /// What the user named.
+    pub named: Named,
+    /// The build to run it on.
+    pub build: Build,
+    /// Its plan.
+    pub plan: Plan,
+}
+
+impl SubjectChoice {
+    /// Reads what was named, and only then finds or compiles the build, so that a slip is
+    /// reported at once. A finding gets its own build unless another is asked for.
+    pub fn resolve(&self, cx: &Context) -> Result<Subject> {
+        let named = self.name(cx)?;
+        let build = match &named {
+            Named::Finding(sighting) => self.build_for(cx, sighting)?,
+            _ => self.build.get(cx)?,
+        };
+        let plan = match &named {
+            Named::Seed(seed, profile) => profile::expand(&build, *seed, profile)?,
+            Named::Finding(sighting) => sighting.finding.plan.clone(),
+            Named::Plan(_, plan) => Plan::clone(plan),
+        };
+        Ok(Subject { named, build, plan })
+    }
+
+    /// Reads what was named, without a build.
+    pub fn name(&self, cx: &Context) -> Result<Named> {
+        let (text, path) = (&self.subject, Path::new(&self.subject));
+        let not_a_seed = match text.parse() {
+            Ok(seed) => return Ok(Named::Seed(seed, self.profile.read()?)),
+            Err(error) => error,
+        };
+        let named = if path.is_file() || text.contains('/') || text.ends_with(".json") {
+            Named::Plan(path.into(), Box::new(read_plan(path)?))
+        } else if text.starts_with(char::is_alphabetic) {
+            Named::Finding(Box::new(find(cx, text, self.build.build.as_deref())?))
+        } else {
+            bail!(not_a_seed);
+        };
+        if self.profile.profile.is_some() {
+            note("note: --profile is ignored, since only a seed is expanded by one");
+        }
+        Ok(named)
+    }
+
+    fn build_for(&self, cx: &Context, sighting: &Sighting) -> Result<Build> {
+        if !self.tree && !self.build.is_explicit() {
+            return own_build(cx, sighting);
+        }
+        let build = self.build.get(cx)?;
+        if *build.id() != sighting.build_id {
+            note(format_args!(
+                "note: {} was found on build {}, and may behave differently on build {}",
+                sighting.finding.id,
+                sighting.build_id.short(),
+                build.id().short()
+            ));
+        }
+        Ok(build)
+    }
+}
+
+impl Subject {
+    /// The arguments that name this very run, whatever becomes of the working tree.
+    pub fn arguments(&self) -> String {
+        let named = match &self.named {
+            Named::Finding(sighting) if sighting.build_id == *self.build.id() => {
+                return sighting.finding.id.to_string();
+            }
+            Named::Finding(sighting) => sighting.finding.id.to_string(),
+            Named::Seed(seed, None) => seed.to_string(),
+            Named::Seed(seed, Some(profile)) => {
+                format!("{seed} --profile {}", quoted(Path::new(&profile.name)))
+            }
+            Named::Plan(path, _) => quoted(path),
+        };
+        format!("{named} --build {}", self.build.id().short())
+    }
+
+    /// Says whose plan it was that the build refused.
+    pub fn blame(&self, error: RunError) -> anyhow::Error {
+        match error {
+            RunError::Invalid(error) => anyhow!(error).context(self.named.to_string()),
+            other => anyhow!(other),
+        }
+    }
+}
+
+impl std::fmt::Display for Named {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Named::Seed(seed, None) => write!(f, "seed {seed}"),
+            Named::Seed(seed, Some(profile)) => write!(f, "seed {seed} of {}", profile.name),
+            Named::Finding(sighting) => write!(f, "finding {}", sighting.finding.id),
+            Named::Plan(path, _) => write!(f, "plan {}", path.display()),
+        }
+    }
+}
+
+/// The build on which a finding was seen, if it is still there and intact.
+pub fn own_build(cx: &Context, sighting: &Sighting) -> Result<Build> {
+    cx.builds().find(sighting.build_id.as_str()).with_context(|| {
+        format!(
+            "finding {} needs its own build (ask for another with --tree, --patch or --build)",
+            sighting.finding.id
+        )
+    })
+}
+
+/// A finding's latest sighting, or its latest on `build` if it has one there. Among those
+/// on one build, a shrunk one is preferred.
+pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<Sighting> {
+    let state = cx.state()?;
+    let sightings = match id.parse() {
+        Ok(id) => state.sightings(&id)?,
+        Err(_) => Vec::new(),
+    };
+    let on_build = |seen: &&Sighting| build.is_some_and(|b| seen.build_id.as_str().starts_with(b));
+    let best = sightings.iter().find(on_build).or(sightings.first()).map(|latest| {
+        let shrunk = |seen: &&Sighting| seen.finding.shrunk && seen.build_id == latest.build_id;
+        sightings.iter().find(shrunk).unwrap_or(latest)
+    });
+    best.cloned().with_context(|| {
+        format!(
+            "`{id}` is not a seed, a plan file or a finding in {}; `{}` lists those",
+            state.directory().display(),
+            cx.command("findings")
+        )
+    })
+}
+
+fn read_plan(path: &Path) -> Result<Plan> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read plan {}", path.display()))?;
+    Plan::from_json(&text).with_context(|| format!("plan {}", path.display()))
+}
