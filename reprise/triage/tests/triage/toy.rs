@@ -29,6 +29,8 @@ pub enum Bug {
     Panic,
 }
 
+type Times<T> = Vec<(Span, T)>;
+
 pub struct Toy {
     catalog: Catalog,
     bugs: Vec<Bug>,
@@ -78,7 +80,7 @@ impl Toy {
     }
 
     /// Everything that would happen if no failure ended the run: probes, and then failures.
-    fn history(&self, plan: &Plan) -> (Vec<(Span, &str)>, Vec<(Span, Bug)>) {
+    fn history(&self, plan: &Plan) -> (Times<&str>, Times<Bug>) {
         let second = Span::secs(1);
         let mut probes: Vec<_> = (1..20).map(|n| (second * 37 * n, "checkpoint")).collect();
         let mut failures = Vec::new();
