@@ -1,7 +1,37 @@
-//! chainkv's decisions, free of IO.
+//! chainkv: five replicas in one chain, with lease reads and no outside coordinator.
+//!
+//! This crate makes every decision and does no IO, so the code that the simulator tests is the
+//! code that serves. A [`Replica`] has three layers, each ignorant of the one before it:
+//!
+//! - `gateway` speaks the Redis protocol to clients, and routes and retries for them;
+//! - `protocol` replicates the log, serves reads, changes the chain and catches nodes up;
+//! - `storage` keeps the log, applies it, checkpoints it and recovers it.
+//!
+//! `docs/chainkv-protocol.md` explains why it is correct.
 
 #![no_std]
 
 extern crate alloc;
 
+mod chain;
+mod codec;
+mod command;
 pub mod engine;
+mod fact;
+mod gateway;
+mod io;
+mod message;
+mod protocol;
+mod replica;
+mod settings;
+mod storage;
+
+pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};
+pub use command::{Command, Condition, Reply};
+pub use fact::Fact;
+pub use io::Timer;
+pub use message::{Message, ReadId, ReadMode, Refusal, Status};
+pub use protocol::{LEASE, Role, SKEW_BOUND};
+pub use replica::Replica;
+pub use settings::{Config, SettingError, SettingInfo, Settings};
+pub use storage::{Batch, Entry, Recovered, RequestId, recover, segment_number};

@@ -1,0 +1,156 @@
+//! What each command does. Every replica must reach the same result from the same log.
+
+use super::{Command, Condition, Reply};
+use crate::codec;
+use crate::engine::StorageError;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use serde_bytes::Bytes as Slice;
+
+/// Keys and their values.
+pub(crate) trait Keyspace {
+    /// Passes a key's value to `look`.
+    fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError>;
+
+    /// Sets a key's value, or with `None` deletes it.
+    fn put(&mut self, key: &[u8], value: Option<Bytes>);
+}
+
+/// Appends the reply to a command that only reads. Any other command gets none.
+pub(crate) fn read(
+    keys: &impl Keyspace,
+    command: &Command<'_>,
+    replies: &mut Vec<u8>,
+) -> Result<(), StorageError> {
+    let reply_with_value = |key: &[u8], replies: &mut Vec<u8>| {
+        keys.get(key, |value| {
+            codec::encode(&value.map_or(Reply::Nil, |value| Reply::Value(value.into())), replies);
+        })
+    };
+    match command {
+        Command::Get(key) => reply_with_value(key, replies)?,
+        Command::GetMany(wanted) => {
+            codec::encode(&Reply::Array(wanted.len() as u32), replies);
+            for key in wanted {
+                reply_with_value(key, replies)?;
+            }
+        }
+        Command::Exists(wanted) => {
+            let mut present = 0;
+            for key in wanted {
+                present += i64::from(keys.get(key, |value| value.is_some())?);
+            }
+            codec::encode(&Reply::Integer(present), replies);
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Executes a logged request's commands in order, and appends their replies.
+pub(crate) fn write(
+    keys: &mut impl Keyspace,
+    commands: &Bytes,
+    replies: &mut Vec<u8>,
+) -> Result<(), StorageError> {
+    // Values share the request's buffer, which is counted against the checkpoint size.
+    let shared = |value: &Slice| Some(commands.slice_ref(value));
+    for command in Command::decode_all(commands) {
+        let reply = match command {
+            Command::Set { key, value, only_if } => {
+                if holds(keys, key, only_if)? {
+                    keys.put(key, shared(value));
+                    Reply::Ok
+                } else {
+                    Reply::Nil
+                }
+            }
+            Command::SetMany(pairs) => {
+                for (key, value) in pairs {
+                    keys.put(key, shared(value));
+                }
+                Reply::Ok
+            }
+            Command::Delete(doomed) => delete(keys, &doomed)?,
+            Command::Increment { key, by } => increment(keys, key, by)?,
+            Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
+            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => {
+                read(keys, &command, replies)?;
+                continue;
+            }
+        };
+        codec::encode(&reply, replies);
+    }
+    Ok(())
+}
+
+fn holds(keys: &impl Keyspace, key: &[u8], condition: Condition<'_>) -> Result<bool, StorageError> {
+    match condition {
+        Condition::Always => Ok(true),
+        Condition::Missing => keys.get(key, |value| value.is_none()),
+        Condition::Present => keys.get(key, |value| value.is_some()),
+        Condition::Equals(expected) => keys.get(key, |value| value == Some(expected)),
+    }
+}
+
+fn delete(keys: &mut impl Keyspace, doomed: &[&Slice]) -> Result<Reply<'static>, StorageError> {
+    let mut deleted = 0;
+    for key in doomed {
+        if holds(keys, key, Condition::Present)? {
+            keys.put(key, None);
+            deleted += 1;
+        }
+    }
+    Ok(Reply::Integer(deleted))
+}
+
+fn increment(
+    keys: &mut impl Keyspace,
+    key: &[u8],
+    by: i64,
+) -> Result<Reply<'static>, StorageError> {
+    let Some(old) = counter(keys, key)? else { return Ok(Reply::NotAnInteger) };
+    let Some(new) = old.checked_add(by) else { return Ok(Reply::Overflow) };
+    set_counter(keys, key, new);
+    Ok(Reply::Integer(new))
+}
+
+fn transfer(
+    keys: &mut impl Keyspace,
+    from: &[u8],
+    to: &[u8],
+    amount: i64,
+) -> Result<Reply<'static>, StorageError> {
+    let Some((payer, payee)) = counter(keys, from)?.zip(counter(keys, to)?) else {
+        return Ok(Reply::NotAnInteger);
+    };
+    if payer < amount {
+        return Ok(Reply::Integer(0));
+    }
+    if from != to {
+        let Some((payer, payee)) = payer.checked_sub(amount).zip(payee.checked_add(amount)) else {
+            return Ok(Reply::Overflow);
+        };
+        set_counter(keys, from, payer);
+        set_counter(keys, to, payee);
+    }
+    Ok(Reply::Integer(1))
+}
+
+/// A key's value as a number: zero if it is missing, `None` if it is something else.
+fn counter(keys: &impl Keyspace, key: &[u8]) -> Result<Option<i64>, StorageError> {
+    keys.get(key, |value| value.map_or(Some(0), integer))
+}
+
+fn set_counter(keys: &mut impl Keyspace, key: &[u8], value: i64) {
+    keys.put(key, Some(Bytes::copy_from_slice(itoa::Buffer::new().format(value).as_bytes())));
+}
+
+/// Parses an integer as strictly as Redis does: no plus sign, spaces or leading zeros.
+pub(crate) fn integer(text: &[u8]) -> Option<i64> {
+    match text {
+        b"0" => Some(0),
+        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
+        _ => None,
+    }
+}

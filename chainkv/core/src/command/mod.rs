@@ -1,0 +1,92 @@
+//! The operations on keys, and their replies, as the log and messages carry them.
+
+mod execute;
+
+pub(crate) use execute::{Keyspace, integer, read, write};
+
+use crate::codec;
+use alloc::vec::Vec;
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes as Slice;
+
+/// One atomic operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Command<'a> {
+    /// `GET`.
+    Get(#[serde(borrow)] &'a Slice),
+    /// `MGET`.
+    GetMany(#[serde(borrow)] Vec<&'a Slice>),
+    /// `EXISTS`.
+    Exists(#[serde(borrow)] Vec<&'a Slice>),
+    /// `SET`.
+    Set { key: &'a Slice, value: &'a Slice, only_if: Condition<'a> },
+    /// `MSET`.
+    SetMany(#[serde(borrow)] Vec<(&'a Slice, &'a Slice)>),
+    /// `DEL`.
+    Delete(#[serde(borrow)] Vec<&'a Slice>),
+    /// `INCR`, `INCRBY`, `DECR` and `DECRBY`.
+    Increment { key: &'a Slice, by: i64 },
+    /// `TRANSFER`.
+    Transfer { from: &'a Slice, to: &'a Slice, amount: i64 },
+}
+
+/// When a `SET` takes effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition<'a> {
+    /// Always.
+    Always,
+    /// `NX`: if the key is missing.
+    Missing,
+    /// `XX`: if it is present.
+    Present,
+    /// `IFEQ`: if it has this value.
+    Equals(#[serde(borrow)] &'a Slice),
+}
+
+/// A command's reply, or one part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply<'a> {
+    /// Done.
+    Ok,
+    /// No value, or a condition that did not hold.
+    Nil,
+    /// A count or a counter.
+    Integer(i64),
+    /// A key's value.
+    Value(#[serde(borrow)] &'a Slice),
+    /// So many parts follow, which belong to this reply.
+    Array(u32),
+    /// The key holds something other than an integer. Nothing changed.
+    NotAnInteger,
+    /// The result would not fit in 64 bits. Nothing changed.
+    Overflow,
+}
+
+impl<'a> Command<'a> {
+    /// The commands of a request.
+    pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Command<'a>> {
+        core::iter::from_fn(move || codec::take(&mut bytes))
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Command::Get(_) | Command::GetMany(_) | Command::Exists(_))
+    }
+
+    /// The number of keys, which bounds the size of the reply.
+    pub(crate) fn key_count(&self) -> usize {
+        match self {
+            Command::Get(_) | Command::Set { .. } | Command::Increment { .. } => 1,
+            Command::Transfer { .. } => 2,
+            Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
+            Command::SetMany(pairs) => pairs.len(),
+        }
+    }
+}
+
+impl<'a> Reply<'a> {
+    /// The parts of a request's replies.
+    pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Reply<'a>> {
+        core::iter::from_fn(move || codec::take(&mut bytes))
+    }
+}

@@ -1,0 +1,38 @@
+//! What a replica announces to the simulator's checks.
+
+use crate::{BootId, Chain, ReadId, RequestId};
+use reprise_host::ConnId;
+
+/// A hint. Checks use these to find things quickly, and verify what they find.
+///
+/// A connection's commands are numbered from zero, counting those that are answered locally.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Fact {
+    /// The process finished recovery under this ID.
+    Booted(BootId),
+    /// It found its disk damaged.
+    DamageFound,
+    /// `count` of a connection's commands were put in `request`, from its `offset`th command on.
+    Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
+    /// It executed `request` for the first time, as the log's entry `index`.
+    Applied { request: RequestId, index: u64, reply_hash: u64 },
+    /// As the tail, it received a read, perhaps from its own gateway.
+    ReadArrived(ReadId),
+    /// As the tail, it is about to answer a read, under the lease or after a probe round.
+    ReadServed { read: ReadId, leased: bool },
+    /// It is about to give a client reads of the state after the log's entry `index`.
+    ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
+    /// As the tail, it took a lease from this probe round.
+    LeaseGranted { round: u64 },
+    /// As the head, it created the START of this chain.
+    ChainStarted(Chain),
+    /// A checkpoint of the log up to `index` is durable.
+    Checkpointed { index: u64 },
+    /// It removed checkpointed log files.
+    LogTrimmed,
+    /// It replaced its state with a peer's snapshot.
+    SnapshotInstalled,
+    /// It copied entries until it was level with a peer.
+    CaughtUp,
+}

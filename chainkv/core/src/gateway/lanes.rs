@@ -1,0 +1,124 @@
+//! Commands on their way to the chain. A few requests are in flight at once, each on its own lane.
+//! Commands that find every lane busy queue up and leave together, so batches grow with the load.
+
+use super::resp::REQUEST_BYTES_MAX;
+use crate::{Message, ReadMode, Settings};
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use reprise_host::{ConnId, Instant};
+
+/// The way that commands travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Path {
+    Write,
+    Read(ReadMode),
+}
+
+impl Path {
+    pub(super) const ALL: [Path; 4] = [
+        Path::Write,
+        Path::Read(ReadMode::Auto),
+        Path::Read(ReadMode::Lease),
+        Path::Read(ReadMode::ClockFree),
+    ];
+
+    pub(super) fn index(self) -> usize {
+        match self {
+            Path::Write => 0,
+            Path::Read(mode) => 1 + mode as usize,
+        }
+    }
+}
+
+/// Encoded commands.
+#[derive(Default)]
+pub(super) struct Load {
+    pub(super) commands: Vec<u8>,
+    pub(super) keys: usize,
+}
+
+impl Load {
+    pub(super) fn has_room(&self, keys: usize, bytes: usize, settings: &Settings) -> bool {
+        (self.keys + keys) as u64 <= settings.request_keys
+            && self.commands.len() + bytes <= REQUEST_BYTES_MAX
+    }
+}
+
+/// Which commands of which connection.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub(super) conn: ConnId,
+    pub(super) first_command: u64,
+    pub(super) count: u32,
+}
+
+/// Consecutive commands of one connection, all on one path.
+pub(super) struct Run {
+    pub(super) origin: Origin,
+    pub(super) path: Path,
+    pub(super) load: Load,
+    pub(super) deadline: Instant,
+}
+
+impl Run {
+    pub(super) fn new(conn: ConnId, first_command: u64, path: Path, deadline: Instant) -> Run {
+        Run {
+            origin: Origin { conn, first_command, count: 0 },
+            path,
+            load: Load::default(),
+            deadline,
+        }
+    }
+}
+
+/// A request that has been sent. It is resent unchanged until it is answered or times out.
+pub(super) struct Flight {
+    pub(super) message: Message,
+    pub(super) origins: Vec<Origin>,
+    pub(super) deadline: Instant,
+    pub(super) sent_at: Instant,
+}
+
+/// One path's traffic.
+pub(super) struct Lanes {
+    pub(super) queue: VecDeque<Run>,
+    pub(super) flights: Vec<Option<Flight>>,
+}
+
+impl Lanes {
+    pub(super) fn new(count: u64) -> Lanes {
+        Lanes { queue: VecDeque::new(), flights: (0..count).map(|_| None).collect() }
+    }
+
+    /// A free lane, if there is one and something is queued for it.
+    pub(super) fn ready_lane(&self) -> Option<usize> {
+        self.queue.front()?;
+        self.flights.iter().position(Option::is_none)
+    }
+
+    /// Takes as many queued runs as fit in one request, or with `alone` just one. Gives their
+    /// commands, their origins and the latest of their deadlines.
+    pub(super) fn gather(
+        &mut self,
+        settings: &Settings,
+        alone: bool,
+    ) -> (Vec<u8>, Vec<Origin>, Instant) {
+        let Run { origin, mut load, mut deadline, .. } =
+            self.queue.pop_front().expect("one is queued");
+        let mut origins = alloc::vec![origin];
+        while let Some(run) = self.queue.pop_front_if(|next| {
+            !alone && load.has_room(next.load.keys, next.load.commands.len(), settings)
+        }) {
+            load.commands.extend_from_slice(&run.load.commands);
+            load.keys += run.load.keys;
+            origins.push(run.origin);
+            deadline = run.deadline;
+        }
+        (load.commands, origins, deadline)
+    }
+
+    /// Frees the lane of the first flight that `is_it` picks.
+    pub(super) fn land(&mut self, is_it: impl Fn(&Flight) -> bool) -> Option<Flight> {
+        self.flights.iter_mut().find_map(|lane| lane.take_if(|flight| is_it(flight)))
+    }
+}

@@ -1,0 +1,326 @@
+//! A node's face to clients. It takes their commands, whatever its own place in the chain, sends
+//! writes to the head and reads to the tail, and retries across chain changes.
+//!
+//! Retried writes take effect once: the gateway registers a session through the log, and every
+//! replica remembers the last request on each of the session's lanes.
+
+mod connection;
+mod lanes;
+mod request;
+mod resp;
+
+use crate::io::Io;
+use crate::protocol::Protocol;
+use crate::{
+    BootId, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId, Route, Settings,
+};
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use connection::Connection;
+use lanes::{Flight, Lanes, Origin, Path};
+use reprise_host::{ConnId, Span, announce, buggify, sometimes};
+use resp::Writer;
+
+/// Why a command has no reply of its own.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Failure {
+    #[error("UNAVAILABLE no chain answered in time; the command had no effect")]
+    Unavailable,
+    #[error("UNKNOWN the write was sent but not confirmed; it may or may not take effect")]
+    Unknown,
+    #[error("NOLEASE {0}")]
+    NoLease(Refusal),
+}
+
+pub(crate) struct Gateway {
+    me: Member,
+    settings: Settings,
+    connections: BTreeMap<ConnId, Connection>,
+    /// Indexed by [`Path::index`].
+    paths: [Lanes; Path::ALL.len()],
+    route: Option<Route>,
+    session: Option<u64>,
+    /// Numbers requests, so that they rise on every lane.
+    requests: u64,
+    output: Vec<u8>,
+}
+
+impl Gateway {
+    pub(crate) fn new(me: Member, settings: Settings) -> Gateway {
+        Gateway {
+            me,
+            settings,
+            connections: BTreeMap::new(),
+            paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
+            route: None,
+            session: None,
+            requests: 0,
+            output: Vec::new(),
+        }
+    }
+
+    pub(crate) fn opened(&mut self, io: &mut Io<'_>, conn: ConnId) {
+        let is_full = self.connections.len() as u64 >= self.settings.connections_max;
+        if is_full || buggify!(io.host, "client.refuse") {
+            io.host.close(conn);
+        } else {
+            self.connections.insert(conn, Connection::new(conn));
+        }
+    }
+
+    pub(crate) fn received(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        conn: ConnId,
+        bytes: &[u8],
+    ) {
+        self.serve(io, protocol, conn, |connection, _| connection.receive(bytes));
+    }
+
+    pub(crate) fn closed(&mut self, io: &mut Io<'_>, conn: ConnId) {
+        if self.connections.remove(&conn).is_some_and(|connection| connection.waiting) {
+            sometimes!(io.host, "client.left_while_waiting");
+            for lanes in &mut self.paths {
+                lanes.queue.retain(|run| run.origin.conn != conn);
+            }
+        }
+    }
+
+    /// Lets `update` feed or answer a connection, and then moves it on to its next run.
+    fn serve(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        conn: ConnId,
+        update: impl FnOnce(&mut Connection, &mut Vec<u8>),
+    ) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        self.output.clear();
+        update(connection, &mut self.output);
+        if !connection.waiting
+            && let Some(run) = connection.next_run(io, protocol, &self.settings, &mut self.output)
+        {
+            sometimes!(io.host, run.origin.count > 1, "client.pipelined");
+            self.paths[run.path.index()].queue.push_back(run);
+        }
+        if !self.output.is_empty() {
+            io.host.write(conn, &self.output);
+        }
+        connection.push_back(io);
+        if connection.finished {
+            self.connections.remove(&conn);
+            io.host.close(conn);
+        }
+    }
+
+    /// Sends what is queued, and after a chain change resends what is in flight.
+    pub(crate) fn follow(&mut self, io: &mut Io<'_>, route: Option<Route>) {
+        let Some(route) = route else { return };
+        if self.route.replace(route).is_none_or(|known| known.epoch != route.epoch) {
+            self.resend(io, Span::ZERO);
+        }
+        for path in Path::ALL {
+            while let Some(lane) = self.paths[path.index()].ready_lane() {
+                if path == Path::Write && self.session.is_none() {
+                    break;
+                }
+                self.launch(io, route, path, lane);
+            }
+        }
+    }
+
+    fn launch(&mut self, io: &mut Io<'_>, route: Route, path: Path, lane: usize) {
+        let lanes = &mut self.paths[path.index()];
+        let alone = lanes.queue.len() > 1 && buggify!(io.host, "gateway.short_request");
+        let (commands, origins, deadline) = lanes.gather(&self.settings, alone);
+        sometimes!(io.host, origins.len() > 1, "gateway.batched");
+        self.requests += 1;
+        let message = match path {
+            Path::Read(mode) => {
+                let read = ReadId { boot: self.me.boot, number: self.requests };
+                Message::Read { read, mode, commands: commands.into() }
+            }
+            Path::Write => {
+                let (node, session) = (self.me.node, self.session.expect("writes wait for one"));
+                let request =
+                    RequestId { node, session, lane: lane as u8, sequence: self.requests };
+                let mut offset = 0;
+                for &Origin { conn, first_command, count } in &origins {
+                    announce!(
+                        io.host,
+                        Fact::Submitted { conn, first_command, count, request, offset }
+                    );
+                    offset += count;
+                }
+                Message::Submit(Entry::Request { request, commands: commands.into() })
+            }
+        };
+        send(io, route, &message);
+        if buggify!(io.host, "gateway.send_twice") {
+            send(io, route, &message);
+        }
+        lanes.flights[lane] = Some(Flight { message, origins, deadline, sent_at: io.host.now() });
+    }
+
+    fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {
+        let Some(route) = self.route else { return };
+        if self.session.is_none() {
+            send(io, route, &Message::Submit(Entry::Register(self.me)));
+        }
+        for flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.flights).flatten() {
+            let now = io.host.now();
+            if now.since(flight.sent_at) >= older_than || buggify!(io.host, "gateway.retry_early") {
+                sometimes!(io.host, "gateway.retried");
+                flight.sent_at = now;
+                send(io, route, &flight.message);
+            }
+        }
+    }
+
+    pub(crate) fn tick(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
+        let now = io.host.now();
+        for path in Path::ALL {
+            let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);
+            let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
+            let is_late = |flight: &Flight| impatient || flight.deadline <= now;
+            while let Some(flight) = self.paths[path.index()].land(is_late) {
+                sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
+                let failure =
+                    if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
+                self.fail(io, protocol, &flight.origins, failure);
+            }
+            while let Some(run) =
+                self.paths[path.index()].queue.pop_front_if(|run| run.deadline <= now)
+            {
+                sometimes!(io.host, "gateway.never_sent");
+                self.fail(io, protocol, &[run.origin], Failure::Unavailable);
+            }
+        }
+        self.resend(io, Span::millis(self.settings.retry_ms));
+    }
+
+    pub(crate) fn registered(&mut self, io: &mut Io<'_>, boot: BootId, session: u64) {
+        if boot == self.me.boot && self.session.is_none() {
+            sometimes!(io.host, "session.registered");
+            self.session = Some(session);
+        }
+    }
+
+    pub(crate) fn written(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        id: RequestId,
+        replies: Option<Bytes>,
+    ) {
+        let is_it = |flight: &Flight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
+        let Some(flight) = self.paths[Path::Write.index()].land(is_it) else {
+            sometimes!(io.host, "gateway.stray_reply");
+            return;
+        };
+        match replies {
+            Some(replies) => self.answer(io, protocol, &flight.origins, &replies),
+            None => {
+                // A late registration by an earlier process on this machine has replaced ours.
+                // An earlier try of the request may have been executed before that.
+                sometimes!(io.host, "session.lost");
+                self.session.take_if(|session| *session == id.session);
+                self.fail(io, protocol, &flight.origins, Failure::Unknown);
+            }
+        }
+    }
+
+    pub(crate) fn read_done(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        read: ReadId,
+        (index, leased): (u64, bool),
+        replies: &[u8],
+    ) {
+        let Some(flight) = self.land_read(read) else { return };
+        for &Origin { conn, first_command, count } in &flight.origins {
+            announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
+        }
+        self.answer(io, protocol, &flight.origins, replies);
+    }
+
+    pub(crate) fn read_refused(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        read: ReadId,
+        why: Refusal,
+    ) {
+        if let Some(flight) = self.land_read(read) {
+            sometimes!(io.host, "read.refused");
+            self.fail(io, protocol, &flight.origins, Failure::NoLease(why));
+        }
+    }
+
+    fn land_read(&mut self, id: ReadId) -> Option<Flight> {
+        let is_it =
+            |flight: &Flight| matches!(flight.message, Message::Read { read, .. } if read == id);
+        self.paths.iter_mut().find_map(|lanes| lanes.land(is_it))
+    }
+
+    /// Deals a request's replies out to the connections whose commands it carried.
+    fn answer(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        origins: &[Origin],
+        replies: &[u8],
+    ) {
+        let mut replies = Reply::decode_all(replies);
+        for origin in origins {
+            let mut parts_left = origin.count;
+            let mut own = core::iter::from_fn(|| {
+                parts_left = parts_left.checked_sub(1)?;
+                let part = replies.next().expect("every command has a reply");
+                if let Reply::Array(parts) = part {
+                    parts_left += parts;
+                }
+                Some(part)
+            });
+            self.finish(io, protocol, origin.conn, |writer| {
+                own.by_ref().for_each(|part| writer.reply(part))
+            });
+            // If the client has left, its replies still have to be passed over.
+            own.for_each(drop);
+        }
+    }
+
+    fn fail(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, origins: &[Origin], why: Failure) {
+        for origin in origins {
+            self.finish(io, protocol, origin.conn, |writer| {
+                (0..origin.count).for_each(|_| writer.error(why))
+            });
+        }
+    }
+
+    /// Ends a connection's run with what `write` writes.
+    fn finish(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        conn: ConnId,
+        write: impl FnOnce(&mut Writer<'_>),
+    ) {
+        self.serve(io, protocol, conn, |connection, output| {
+            write(&mut Writer { output, dialect: connection.dialect });
+            connection.waiting = false;
+        });
+    }
+}
+
+fn send(io: &mut Io<'_>, route: Route, message: &Message) {
+    let to = if let Message::Read { .. } = message { route.tail } else { route.head };
+    if to == io.me {
+        io.send(to, message.clone());
+    } else {
+        io.send_to_peers([to], message);
+    }
+}

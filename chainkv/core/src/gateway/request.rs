@@ -1,0 +1,149 @@
+//! From a request's words to what it asks for.
+
+use super::resp::{NOT_AN_INTEGER, OVERFLOW};
+use crate::command::integer;
+use crate::{BootId, Command, Condition, ReadMode};
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
+use serde_bytes::Bytes as Slice;
+
+/// With [`KEYS_MAX`], this bounds the size of a reply.
+const VALUE_BYTES_MAX: usize = 64 << 10;
+const KEYS_MAX: usize = 512;
+
+pub(super) enum Request<'a> {
+    /// For the chain.
+    Data(Command<'a>),
+    /// For this node alone.
+    Local(Local<'a>),
+}
+
+pub(super) enum Local<'a> {
+    Ping,
+    Echo(&'a [u8]),
+    Hello(Option<i64>),
+    ReadMode(ReadMode),
+    Status,
+    Recover(Vec<BootId>),
+    Quit,
+    /// Something that clients send as they connect, and that only needs agreeing to.
+    Pleasantry,
+    /// A question about Redis's own configuration or commands.
+    Introspection,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum BadRequest {
+    #[error("ERR unknown command '{0}', or the wrong number of arguments for it")]
+    Unknown(String),
+    #[error("ERR syntax error; write {0}")]
+    Syntax(&'static str),
+    #[error("{NOT_AN_INTEGER}")]
+    NotAnInteger,
+    #[error("{OVERFLOW}")]
+    Overflow,
+    #[error("ERR the amount must be positive")]
+    Amount,
+    #[error("ERR a key or value may have at most {VALUE_BYTES_MAX} bytes")]
+    TooLong,
+    #[error("ERR a command may name at most {KEYS_MAX} keys")]
+    TooManyKeys,
+}
+
+pub(super) fn interpret<'a>(
+    name: &[u8],
+    arguments: &[&'a [u8]],
+) -> Result<Request<'a>, BadRequest> {
+    if arguments.iter().any(|argument| argument.len() > VALUE_BYTES_MAX) {
+        return Err(BadRequest::TooLong);
+    }
+    let mut buffer = [0; 16];
+    let keyword = uppercase(name, &mut buffer);
+    if let Some(command) = data_command(keyword, arguments)? {
+        if command.key_count() > KEYS_MAX {
+            return Err(BadRequest::TooManyKeys);
+        }
+        return Ok(Request::Data(command));
+    }
+    let unknown = || BadRequest::Unknown(name[..name.len().min(32)].escape_ascii().to_string());
+    local_command(keyword, arguments)?.map(Request::Local).ok_or_else(unknown)
+}
+
+fn data_command<'a>(
+    name: &[u8],
+    arguments: &[&'a [u8]],
+) -> Result<Option<Command<'a>>, BadRequest> {
+    let number = |word| integer(word).ok_or(BadRequest::NotAnInteger);
+    let keys = || arguments.iter().map(|&key| Slice::new(key)).collect();
+    let increment = |key, by| Command::Increment { key: Slice::new(key), by };
+    Ok(Some(match (name, arguments) {
+        (b"GET", &[key]) => Command::Get(key.into()),
+        (b"MGET", [_, ..]) => Command::GetMany(keys()),
+        (b"EXISTS", [_, ..]) => Command::Exists(keys()),
+        (b"SET", &[key, value, ref options @ ..]) => {
+            Command::Set { key: key.into(), value: value.into(), only_if: condition(options)? }
+        }
+        (b"MSET", [_, _, ..]) if arguments.len().is_multiple_of(2) => {
+            let pairs = arguments.as_chunks().0.iter();
+            Command::SetMany(pairs.map(|&[key, value]| (key.into(), value.into())).collect())
+        }
+        (b"DEL", [_, ..]) => Command::Delete(keys()),
+        (b"INCR", &[key]) => increment(key, 1),
+        (b"DECR", &[key]) => increment(key, -1),
+        (b"INCRBY", &[key, by]) => increment(key, number(by)?),
+        (b"DECRBY", &[key, by]) => {
+            increment(key, number(by)?.checked_neg().ok_or(BadRequest::Overflow)?)
+        }
+        (b"TRANSFER", &[from, to, amount]) => match number(amount)? {
+            amount @ 1.. => Command::Transfer { from: from.into(), to: to.into(), amount },
+            _ => return Err(BadRequest::Amount),
+        },
+        _ => return Ok(None),
+    }))
+}
+
+fn condition<'a>(options: &[&'a [u8]]) -> Result<Condition<'a>, BadRequest> {
+    let Some((option, rest)) = options.split_first() else { return Ok(Condition::Always) };
+    match (uppercase(option, &mut [0; 16]), rest) {
+        (b"NX", []) => Ok(Condition::Missing),
+        (b"XX", []) => Ok(Condition::Present),
+        (b"IFEQ", &[expected]) => Ok(Condition::Equals(expected.into())),
+        _ => Err(BadRequest::Syntax("SET key value [NX | XX | IFEQ old]")),
+    }
+}
+
+fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local<'a>>, BadRequest> {
+    let mut buffer = [0; 16];
+    let first = uppercase(arguments.first().copied().unwrap_or_default(), &mut buffer);
+    Ok(Some(match (name, first, arguments) {
+        (b"PING", _, []) => Local::Ping,
+        (b"PING" | b"ECHO", _, &[text]) => Local::Echo(text),
+        (b"HELLO", _, []) => Local::Hello(None),
+        (b"HELLO", _, [version]) => Local::Hello(Some(integer(version).unwrap_or(0))),
+        (b"READMODE", b"AUTO", [_]) => Local::ReadMode(ReadMode::Auto),
+        (b"READMODE", b"LEASE", [_]) => Local::ReadMode(ReadMode::Lease),
+        (b"READMODE", b"CLOCKFREE", [_]) => Local::ReadMode(ReadMode::ClockFree),
+        (b"READMODE", ..) => return Err(BadRequest::Syntax("READMODE AUTO | LEASE | CLOCKFREE")),
+        (b"INFO", ..) | (b"CHAINKV", b"STATUS", [_]) => Local::Status,
+        (b"CHAINKV", b"RECOVER", [_, ids @ ..]) => {
+            let boots = ids.iter().map(|id| boot_id(id)).collect::<Option<_>>();
+            Local::Recover(boots.ok_or(BadRequest::Syntax("boot IDs in hexadecimal"))?)
+        }
+        (b"QUIT", _, []) => Local::Quit,
+        (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::Pleasantry,
+        (b"COMMAND", ..) | (b"CONFIG", b"GET", _) => Local::Introspection,
+        _ => return Ok(None),
+    }))
+}
+
+fn boot_id(word: &[u8]) -> Option<BootId> {
+    u64::from_str_radix(str::from_utf8(word).ok()?, 16).ok().map(BootId)
+}
+
+/// `word` in capitals, or nothing if it is too long to be a keyword.
+fn uppercase<'a>(word: &[u8], buffer: &'a mut [u8; 16]) -> &'a [u8] {
+    let Some(keyword) = buffer.get_mut(..word.len()) else { return &[] };
+    keyword.copy_from_slice(word);
+    keyword.make_ascii_uppercase();
+    keyword
+}

@@ -1,0 +1,171 @@
+//! The Redis protocol's framing. A request is a flat list of byte strings, so the parser has no
+//! nesting to be attacked through, and borrows everything from the connection's buffer.
+
+use crate::Reply;
+use crate::command::integer;
+use alloc::format;
+use alloc::vec::Vec;
+use core::fmt::Display;
+
+/// The most bytes in one request.
+pub(super) const REQUEST_BYTES_MAX: usize = 1 << 20;
+const WORDS_MAX: usize = 1 << 14;
+
+/// Bytes that are not a request. Nothing after them can be understood either.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Malformed {
+    #[error("ERR Protocol error: expected a list of bulk strings")]
+    Syntax,
+    #[error(
+        "ERR Protocol error: a request may have {REQUEST_BYTES_MAX} bytes and {WORDS_MAX} words"
+    )]
+    TooLarge,
+}
+
+/// Puts the first request's words in `words` and gives its size, or `None` if it is incomplete.
+pub(super) fn parse<'a>(
+    input: &'a [u8],
+    words: &mut Vec<&'a [u8]>,
+) -> Result<Option<usize>, Malformed> {
+    words.clear();
+    let allowed = &input[..input.len().min(REQUEST_BYTES_MAX)];
+    let rest = match allowed.first() {
+        Some(b'*') => parse_list(allowed, words)?,
+        _ => parse_inline(allowed, words),
+    };
+    match rest {
+        Some(rest) => Ok(Some(allowed.len() - rest.len())),
+        None if allowed.len() == REQUEST_BYTES_MAX => Err(Malformed::TooLarge),
+        None => Ok(None),
+    }
+}
+
+/// One line of words, as typed into a terminal.
+fn parse_inline<'a>(input: &'a [u8], words: &mut Vec<&'a [u8]>) -> Option<&'a [u8]> {
+    let end = input.iter().position(|&byte| byte == b'\n')?;
+    words.extend(input[..end].split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()));
+    Some(&input[end + 1..])
+}
+
+fn parse_list<'a>(
+    input: &'a [u8],
+    words: &mut Vec<&'a [u8]>,
+) -> Result<Option<&'a [u8]>, Malformed> {
+    let Some((count, mut rest)) = length(input, b'*', WORDS_MAX)? else { return Ok(None) };
+    for _ in 0..count {
+        let Some((size, body)) = length(rest, b'$', REQUEST_BYTES_MAX)? else { return Ok(None) };
+        let Some((word, after)) = body.split_at_checked(size) else { return Ok(None) };
+        rest = match after {
+            [b'\r', b'\n', rest @ ..] => rest,
+            [] | [b'\r'] => return Ok(None),
+            _ => return Err(Malformed::Syntax),
+        };
+        words.push(word);
+    }
+    Ok(Some(rest))
+}
+
+/// A line such as `$12`, and what follows it.
+fn length(input: &[u8], sigil: u8, max: usize) -> Result<Option<(usize, &[u8])>, Malformed> {
+    let Some((&first, line)) = input.split_first() else { return Ok(None) };
+    let (digits, rest) =
+        line.split_at(line.iter().take_while(|byte| byte.is_ascii_digit()).count());
+    match rest {
+        _ if first != sigil => Err(Malformed::Syntax),
+        [] | [b'\r'] => Ok(None),
+        [b'\r', b'\n', rest @ ..] => match integer(digits).ok_or(Malformed::Syntax)? as usize {
+            length if length <= max => Ok(Some((length, rest))),
+            _ => Err(Malformed::TooLarge),
+        },
+        _ => Err(Malformed::Syntax),
+    }
+}
+
+/// The protocol's version, which a client picks with `HELLO`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Dialect {
+    Resp2,
+    Resp3,
+}
+
+/// Writes replies.
+pub(super) struct Writer<'a> {
+    pub(super) output: &'a mut Vec<u8>,
+    pub(super) dialect: Dialect,
+}
+
+pub(super) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
+pub(super) const OVERFLOW: &str = "ERR increment or decrement would overflow";
+
+impl Writer<'_> {
+    pub(super) fn reply(&mut self, reply: Reply<'_>) {
+        match reply {
+            Reply::Ok => self.status("OK"),
+            Reply::Nil if self.dialect == Dialect::Resp3 => self.line(b'_', b""),
+            Reply::Nil => self.number(b'$', -1),
+            Reply::Integer(number) => self.number(b':', number),
+            Reply::Value(value) => self.bulk(value),
+            Reply::Array(parts) => self.number(b'*', parts.into()),
+            Reply::NotAnInteger => self.error(NOT_AN_INTEGER),
+            Reply::Overflow => self.error(OVERFLOW),
+        }
+    }
+
+    pub(super) fn status(&mut self, text: &str) {
+        self.line(b'+', text.as_bytes());
+    }
+
+    /// `error` must begin with a code such as `ERR`, and fit on one line.
+    pub(super) fn error(&mut self, error: impl Display) {
+        self.line(b'-', format!("{error}").as_bytes());
+    }
+
+    pub(super) fn bulk(&mut self, bytes: &[u8]) {
+        self.number(b'$', bytes.len() as i64);
+        self.output.extend_from_slice(bytes);
+        self.output.extend_from_slice(b"\r\n");
+    }
+
+    /// Announces so many keys, each with its value.
+    pub(super) fn map(&mut self, pairs: i64) {
+        match self.dialect {
+            Dialect::Resp2 => self.number(b'*', 2 * pairs),
+            Dialect::Resp3 => self.number(b'%', pairs),
+        }
+    }
+
+    fn number(&mut self, sigil: u8, number: i64) {
+        self.line(sigil, itoa::Buffer::new().format(number).as_bytes());
+    }
+
+    fn line(&mut self, sigil: u8, text: &[u8]) {
+        self.output.push(sigil);
+        self.output.extend_from_slice(text);
+        self.output.extend_from_slice(b"\r\n");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_is_incomplete_until_its_last_byte() {
+        let request = b"*2\r\n$3\r\nGET\r\n$0\r\n\r\n";
+        let mut words = Vec::new();
+        for cut in 0..request.len() {
+            assert_eq!(parse(&request[..cut], &mut words), Ok(None));
+        }
+        assert_eq!(parse(request, &mut words), Ok(Some(request.len())));
+        assert_eq!(words, [&b"GET"[..], b""]);
+    }
+
+    #[test]
+    fn nesting_and_huge_lengths_are_refused_at_once() {
+        let verdict = |input: &[u8]| parse(input, &mut Vec::new());
+        assert_eq!(verdict(b"*1\r\n*1\r\n"), Err(Malformed::Syntax));
+        assert_eq!(verdict(b"*1\r\n$-1\r\n"), Err(Malformed::Syntax));
+        assert_eq!(verdict(b"*1\r\n$9999999\r\n"), Err(Malformed::TooLarge));
+        assert_eq!(verdict(&alloc::vec![b'x'; REQUEST_BYTES_MAX]), Err(Malformed::TooLarge));
+    }
+}

@@ -1,0 +1,82 @@
+//! The host as the replica's layers see it: with typed messages and named timers.
+
+use crate::Message;
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use reprise_host::{Host, NodeId, Span, TimerId};
+
+/// A replica's timers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timer {
+    /// The pulse for heartbeats, lease renewal, resending and timeouts.
+    Tick,
+    /// Ends a proposer's backoff, or its wait for stragglers or for the old lease.
+    Proposer,
+}
+
+impl Timer {
+    /// Every timer, indexed by its [`TimerId`].
+    pub const ALL: [Timer; 2] = [Timer::Tick, Timer::Proposer];
+}
+
+/// The time between ticks.
+pub(crate) const TICK: Span = Span::millis(250);
+
+/// What outlives a handler.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    buffer: Vec<u8>,
+    /// Messages to this node itself, as when its gateway writes and it is the head.
+    pub(crate) to_self: VecDeque<Message>,
+}
+
+pub(crate) struct Io<'a> {
+    pub(crate) host: &'a mut dyn Host,
+    pub(crate) me: NodeId,
+    pub(crate) outbox: &'a mut Outbox,
+}
+
+impl Io<'_> {
+    pub(crate) fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me {
+            self.outbox.to_self.push_back(message);
+        } else {
+            self.send_to_peers([to], &message);
+        }
+    }
+
+    /// Sends to each of `nodes` except this one.
+    pub(crate) fn send_to_peers(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        message: &Message,
+    ) {
+        message.encode(&mut self.outbox.buffer);
+        for node in nodes.into_iter().filter(|&node| node != self.me) {
+            self.host.send(node, &self.outbox.buffer);
+        }
+    }
+
+    pub(crate) fn set_timer(&mut self, timer: Timer, after: Span) {
+        self.host.set_timer(TimerId(timer as u8), after);
+    }
+
+    /// A random time shorter than `limit`.
+    pub(crate) fn jitter(&mut self, limit: Span) -> Span {
+        Span::micros(self.host.random() % limit.as_micros())
+    }
+}
+
+macro_rules! info {
+    ($host:expr, $($message:tt)+) => {
+        $host.log(reprise_host::Level::Info, format_args!($($message)+))
+    };
+}
+
+macro_rules! warning {
+    ($host:expr, $($message:tt)+) => {
+        $host.log(reprise_host::Level::Warn, format_args!($($message)+))
+    };
+}
+
+pub(crate) use {info, warning};

@@ -1,0 +1,192 @@
+//! What replicas say to each other. On the wire: a version, the message, a checksum.
+
+use crate::chain::NodeSet;
+use crate::{BootId, Chain, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec};
+use alloc::vec::Vec;
+use bytes::Bytes;
+use core::fmt;
+use reprise_host::{NodeId, WallTime};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const WIRE_VERSION: u8 = 1;
+
+/// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
+///
+/// Messages within an epoch name no boot IDs: only a process that confirmed the epoch under its
+/// own ID takes part in it, and it knows that from memory alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Message {
+    /// To everyone, all the time. Only ever a hint.
+    Heartbeat(Status),
+
+    /// Gateway to head: please append this.
+    Submit(Entry),
+    /// Down the chain: these entries follow `after`.
+    Append { epoch: Epoch, after: Position, entries: Vec<Entry> },
+    /// Up the chain: the tail has made everything up to `index` durable.
+    Ack { epoch: Epoch, index: u64 },
+    /// Tail to gateway: the process `boot` has this session.
+    Registered { boot: BootId, session: u64 },
+    /// Tail to gateway: the request's encoded replies, or `None` if its session is gone.
+    Written { request: RequestId, replies: Option<Bytes> },
+
+    /// Gateway to tail: please evaluate these encoded commands.
+    Read { read: ReadId, mode: ReadMode, commands: Bytes },
+    /// Tail to gateway: their encoded replies, from the state after entry `index`.
+    ReadDone { read: ReadId, index: u64, leased: bool, replies: Bytes },
+    /// Tail to gateway: the read asked for the lease, and there is none.
+    ReadRefused { read: ReadId, why: Refusal },
+    /// Tail to members: are you still in this epoch?
+    Probe { epoch: Epoch, round: u64 },
+    /// Member to tail: yes, and my wall clock shows this.
+    Probed { epoch: Epoch, round: u64, wall: WallTime },
+
+    /// Proposer to everyone: leave every earlier epoch, for good.
+    Seal { epoch: Epoch },
+    /// The answer, once that promise is durable.
+    Sealed(Status),
+    /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
+    Confirm { chain: Chain, quorum: Vec<Member>, log: Position },
+    /// The answer.
+    Confirmed { epoch: Epoch },
+
+    /// Asks for what follows `last` or, if the peer's log lacks that, what follows `matched`.
+    Fetch { last: Position, matched: u64 },
+    /// Part of a log that has this `rank`, and is committed up to `committed`.
+    Fetched { after: Position, entries: Vec<Entry>, rank: Position, committed: u64 },
+    /// That part of the log is trimmed, but the state after `snapshot` can be had.
+    SnapshotOffer { snapshot: Position },
+    /// Asks for the snapshot's keys from `first` on.
+    SnapshotFetch { snapshot: Position, first: Bytes },
+    /// Some of them. The last chunk also carries the encoded sessions and chain.
+    SnapshotChunk {
+        snapshot: Position,
+        first: Bytes,
+        pairs: Vec<(Bytes, Bytes)>,
+        last: Option<Bytes>,
+    },
+}
+
+/// What a process says about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which process.
+    pub boot: BootId,
+    /// The epoch below which it takes part in nothing.
+    pub promised: Epoch,
+    /// Its log's last durable position.
+    pub rank: Position,
+    /// It has synced a START that names this very process, so it has forgotten nothing since.
+    pub voter: bool,
+    /// Its disk is new or was found damaged, and no voter has used it since.
+    pub blank: bool,
+    /// The newest serving chain that it knows of.
+    pub route: Option<Route>,
+    /// The peers that it has heard from lately.
+    pub hears: NodeSet,
+    /// It is in a chain, and sees nothing wrong with it.
+    pub content: bool,
+    /// It is forming a chain.
+    pub proposing: bool,
+    /// It is outside the chain, but keeps up with the log.
+    pub level: bool,
+}
+
+/// Names one read request, across retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReadId {
+    /// The gateway's process, so that its successor does not take a stale answer.
+    pub boot: BootId,
+    /// Counts that process's reads.
+    pub number: u64,
+}
+
+/// How a read proves that it is fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// By the lease if there is one, otherwise clock-free.
+    Auto,
+    /// By the lease, or not at all.
+    Lease,
+    /// By a probe round that began after it arrived.
+    ClockFree,
+}
+
+/// Why the tail has no lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// No round has completed in this epoch.
+    #[error("the chain has not granted a lease yet")]
+    NotYet,
+    /// No round has completed lately.
+    #[error("the lease has expired")]
+    Expired,
+    /// The last round could not place every clock within the bound.
+    #[error("the clock skew bound could not be confirmed")]
+    Skew,
+    /// The tail's wall clock stepped, or its monotonic clock stopped.
+    #[error("the tail's wall and monotonic clocks disagree")]
+    ClocksDisagree,
+}
+
+impl Message {
+    /// The name of each variant, in order.
+    pub const KINDS: [&str; 20] = [
+        "heartbeat",
+        "submit",
+        "append",
+        "ack",
+        "registered",
+        "written",
+        "read",
+        "read_done",
+        "read_refused",
+        "probe",
+        "probed",
+        "seal",
+        "sealed",
+        "confirm",
+        "confirmed",
+        "fetch",
+        "fetched",
+        "snapshot_offer",
+        "snapshot_fetch",
+        "snapshot_chunk",
+    ];
+
+    /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
+    pub fn kind(bytes: &[u8]) -> Option<usize> {
+        bytes.get(1).map(|&tag| usize::from(tag)).filter(|&tag| tag < Message::KINDS.len())
+    }
+
+    /// Replaces `buffer`'s contents with the encoded message.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        buffer.push(WIRE_VERSION);
+        codec::encode(self, buffer);
+        let checksum = xxh3_64(buffer);
+        buffer.extend_from_slice(&checksum.to_le_bytes());
+    }
+
+    /// `None` if the bytes are damaged or of another version.
+    pub fn decode(bytes: &[u8]) -> Option<Message> {
+        let (checked, checksum) = bytes.split_last_chunk()?;
+        if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
+            return None;
+        }
+        codec::decode(checked.strip_prefix(&[WIRE_VERSION])?)
+    }
+}
+
+impl fmt::Display for ReadMode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["auto", "lease", "clockfree"][*self as usize])
+    }
+}
+
+/// Whether a peer's number can index a table of nodes.
+pub(crate) fn is_node(node: NodeId) -> bool {
+    node.index() < NODES
+}

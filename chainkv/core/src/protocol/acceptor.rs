@@ -1,0 +1,93 @@
+//! A node's side of someone's chain change: it seals, reports, and confirms.
+
+use super::Protocol;
+use super::replication::Membership;
+use crate::io::{Io, info};
+use crate::{Chain, Epoch, Member, Message, Position};
+use reprise_host::{NodeId, buggify, sometimes};
+
+/// What a node owes the proposer of the epoch that it has promised.
+pub(super) enum Duty {
+    /// Its status, once the promise and every pending append are durable.
+    Report { proposer: NodeId },
+    /// Its confirmation as a member of `chain`, once it holds exactly `log`.
+    Join { chain: Chain, log: Position },
+}
+
+impl Protocol {
+    /// Leaves every epoch below `epoch`, and with it any lease.
+    pub(super) fn promise(&mut self, io: &mut Io<'_>, epoch: Epoch) {
+        self.store.log.promise(epoch);
+        self.duty = None;
+        if let Some(member) = self.membership.take() {
+            info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
+        }
+        if self.proposal.take().is_some() {
+            sometimes!(io.host, "proposal.overtaken");
+        }
+    }
+
+    pub(super) fn on_seal(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch) {
+        let promised = self.store.log.promised();
+        if epoch < promised || buggify!(io.host, "seal.ignore") {
+            sometimes!(io.host, epoch < promised, "seal.too_low");
+            return;
+        }
+        if epoch > promised {
+            sometimes!(io.host, "seal.promised");
+            sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");
+            self.promise(io, epoch);
+        }
+        if self.membership.is_none() && self.duty.is_none() {
+            self.peers.note_proposer(from);
+            self.duty = Some(Duty::Report { proposer: from });
+        }
+    }
+
+    /// A confirmation shows that the process which reported is still running and still sealed.
+    /// All of them together show that the whole quorum was sealed at one instant.
+    pub(super) fn on_confirm(
+        &mut self,
+        io: &mut Io<'_>,
+        chain: Chain,
+        quorum: &[Member],
+        log: Position,
+    ) {
+        if chain.epoch != self.store.log.promised() || !quorum.contains(&self.me) {
+            sometimes!(io.host, "confirm.refused");
+        } else if self.membership.is_none() && chain.members.contains(&self.me) {
+            sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
+            self.duty = Some(Duty::Join { chain, log });
+            self.copier.wake();
+        } else if !buggify!(io.host, "confirm.ignore") {
+            io.send(chain.route().head, Message::Confirmed { epoch: chain.epoch });
+        }
+    }
+
+    pub(super) fn advance_duty(&mut self, io: &mut Io<'_>) {
+        if self.duty.is_none() || !self.store.log.is_settled() {
+            return;
+        }
+        let last = self.store.log.last();
+        match self.duty.take() {
+            Some(Duty::Report { proposer }) => {
+                let status = self.status(io.host.now());
+                io.send(proposer, Message::Sealed(status));
+                sometimes!(io.host, "seal.reported");
+            }
+            Some(Duty::Join { chain, log }) if last == log => {
+                let (head, epoch) = (chain.route().head, chain.epoch);
+                info!(io.host, "confirmed chain {chain} of {epoch:?} with a log to {log:?}");
+                self.copier.stop();
+                self.membership = Some(Membership::new(chain, io.me, log.index, io.host.now()));
+                io.send(head, Message::Confirmed { epoch });
+                sometimes!(io.host, "confirm.joined");
+            }
+            Some(Duty::Join { chain, log }) if last > log => {
+                sometimes!(io.host, "confirm.log_outranks");
+                info!(io.host, "will not confirm {:?}: {last:?} outranks {log:?}", chain.epoch);
+            }
+            still_copying => self.duty = still_copying,
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The tail's lease: its licence to answer reads without asking anyone.
+//!
+//! The tail probes every member. If all are still in the epoch, no later chain can have frozen its
+//! quorum before the probes were sent, and a later head waits [`LEASE_WAIT`] after doing so.
+//! Safety therefore rests on how fast monotonic clocks run. Wall clocks are only a cross-check.
+
+use crate::Refusal;
+use crate::chain::NodeSet;
+use reprise_host::{Host, Instant, NodeId, Span, WallTime};
+
+/// How long a lease lasts, from the sending of its probes.
+pub const LEASE: Span = Span::secs(1);
+
+/// How far apart two wall clocks may be.
+pub const SKEW_BOUND: Span = Span::millis(500);
+
+/// With drift ρ = 1% and a margin for a tail whose clock freezes briefly:
+/// (1 + ρ)(LEASE / (1 − ρ) + 0.5 s) = 1.53 s.
+pub(super) const LEASE_WAIT: Span = Span::millis(1_600);
+
+/// How far the two clocks may disagree about an interval before one is taken to have jumped.
+const CLOCK_TOLERANCE: Span = Span::millis(50);
+
+/// Both clocks, read together.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    monotonic: Instant,
+    wall: WallTime,
+}
+
+impl Moment {
+    pub(super) fn now(host: &mut dyn Host) -> Moment {
+        Moment { monotonic: host.now(), wall: host.wall_time() }
+    }
+
+    /// Whether both clocks agree that less than a lease has passed since `earlier`.
+    fn within_lease_of(self, earlier: Moment) -> Result<(), Refusal> {
+        let monotonic = self.monotonic.since(earlier.monotonic).as_micros() as i64;
+        let wall = self.wall.micros_since(earlier.wall);
+        let lease = 0..LEASE.as_micros() as i64;
+        if !lease.contains(&monotonic) {
+            Err(Refusal::Expired)
+        } else if monotonic.abs_diff(wall) > CLOCK_TOLERANCE.as_micros() {
+            Err(Refusal::ClocksDisagree)
+        } else if !lease.contains(&wall) {
+            Err(Refusal::Expired)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+struct Round {
+    began: Moment,
+    waiting_for: NodeSet,
+    skew_confirmed: bool,
+}
+
+pub(super) struct Lease {
+    /// The latest round's number.
+    number: u64,
+    round: Option<Round>,
+    /// When the round that granted the lease began.
+    granted: Result<Moment, Refusal>,
+}
+
+impl Default for Lease {
+    fn default() -> Lease {
+        Lease { number: 0, round: None, granted: Err(Refusal::NotYet) }
+    }
+}
+
+impl Lease {
+    /// Begins a round in place of any unfinished one, and gives its number.
+    pub(super) fn begin_round(&mut self, began: Moment, members: NodeSet) -> u64 {
+        self.round = Some(Round { began, waiting_for: members, skew_confirmed: true });
+        self.number += 1;
+        self.number
+    }
+
+    pub(super) fn is_probing(&self) -> bool {
+        self.round.is_some()
+    }
+
+    /// Counts a member's answer, and says whether that completed the round.
+    pub(super) fn answered(
+        &mut self,
+        from: NodeId,
+        number: u64,
+        wall: WallTime,
+        now: Moment,
+    ) -> bool {
+        let Some(round) = self.round.as_mut().filter(|_| number == self.number) else {
+            return false;
+        };
+        // The member read its clock at some point between our two readings.
+        let is_near = |ours| wall.micros_since(ours).unsigned_abs() <= SKEW_BOUND.as_micros();
+        round.skew_confirmed &= is_near(round.began.wall) && is_near(now.wall);
+        round.waiting_for.remove(from);
+        if !round.waiting_for.is_empty() {
+            return false;
+        }
+        self.granted = if round.skew_confirmed {
+            now.within_lease_of(round.began).map(|()| round.began)
+        } else {
+            Err(Refusal::Skew)
+        };
+        self.round = None;
+        true
+    }
+
+    /// Why there was no lease when it was last looked at.
+    pub(super) fn refusal(&self) -> Option<Refusal> {
+        self.granted.err()
+    }
+
+    /// Whether the lease holds at `now`. Once it has not, only a new round brings it back.
+    pub(super) fn check(&mut self, now: Moment) -> Result<(), Refusal> {
+        now.within_lease_of(self.granted?).inspect_err(|&why| self.granted = Err(why))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(monotonic_ms: u64, wall_ms: i64) -> Moment {
+        Moment { monotonic: Instant(Span::millis(monotonic_ms)), wall: WallTime(wall_ms * 1_000) }
+    }
+
+    /// A lease probed at time zero, and answered at 100 ms by a member whose clock showed this.
+    fn lease_with_member_at(wall_ms: i64) -> Lease {
+        let mut lease = Lease::default();
+        let round = lease.begin_round(at(0, 0), [NodeId(1)].into_iter().collect());
+        assert_eq!(lease.check(at(1, 1)), Err(Refusal::NotYet));
+        assert!(lease.answered(NodeId(1), round, WallTime(wall_ms * 1_000), at(100, 100)));
+        lease
+    }
+
+    #[test]
+    fn a_lease_is_timed_from_the_probe_and_not_from_the_answer() {
+        let mut lease = lease_with_member_at(50);
+        assert_eq!(lease.check(at(999, 999)), Ok(()));
+        assert_eq!(lease.check(at(1_000, 1_000)), Err(Refusal::Expired));
+    }
+
+    #[test]
+    fn every_possible_offset_must_be_within_the_bound() {
+        assert_eq!(lease_with_member_at(500).refusal(), None);
+        assert_eq!(lease_with_member_at(501).refusal(), Some(Refusal::Skew));
+        assert_eq!(lease_with_member_at(-400).refusal(), None);
+        assert_eq!(lease_with_member_at(-401).refusal(), Some(Refusal::Skew));
+    }
+
+    #[test]
+    fn a_suspension_cancels_the_lease_for_good() {
+        let mut lease = lease_with_member_at(50);
+        assert_eq!(lease.check(at(200, 9_000)), Err(Refusal::ClocksDisagree));
+        assert_eq!(lease.check(at(300, 300)), Err(Refusal::ClocksDisagree));
+    }
+}

@@ -1,0 +1,246 @@
+//! Chain replication with no master. Its rule: trust a running process's memory, never one
+//! restarted disk.
+//!
+//! Each file holds one part's state, and its share of [`Protocol`]'s methods. Handlers change
+//! state; [`Protocol::advance`] then does whatever has become possible, so that no step depends
+//! on which event enabled it.
+
+mod acceptor;
+mod copier;
+mod lease;
+mod lender;
+mod lineup;
+mod peers;
+mod proposer;
+mod reads;
+mod replication;
+mod report;
+mod snapshot_copy;
+mod trigger;
+
+pub use lease::{LEASE, SKEW_BOUND};
+pub use report::Role;
+
+use crate::chain::all_nodes;
+use crate::engine::StorageError;
+use crate::io::{Io, info};
+use crate::storage::{Checkpointed, Chunk, ChunkWritten, Store};
+use crate::{Epoch, Member, Message, Route, Settings, Status};
+use acceptor::Duty;
+use alloc::boxed::Box;
+use copier::Copier;
+use core::any::Any;
+use lender::Lender;
+use peers::Peers;
+use proposer::Proposal;
+use replication::Membership;
+use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+use trigger::Force;
+
+const TICKS_PER_HEARTBEAT: u64 = 2;
+
+pub(crate) struct Protocol {
+    pub(crate) me: Member,
+    /// The newest serving chain that this node knows of.
+    pub(crate) route: Option<Route>,
+    settings: Settings,
+    store: Store,
+    /// Whether this process has synced a START that names it.
+    voter: bool,
+    /// This node's part in the epoch that it has promised, if it has confirmed one.
+    membership: Option<Membership>,
+    /// What it still owes that epoch's proposer.
+    duty: Option<Duty>,
+    proposal: Option<Proposal>,
+    /// Whether the proposer's timer is running down a backoff.
+    backing_off: bool,
+    force: Option<Force>,
+    peers: Peers,
+    copier: Copier,
+    lender: Lender,
+    ticks: u64,
+    /// The log batch that was syncing at the last tick, and since when.
+    slow_sync: Option<(u64, Instant)>,
+}
+
+impl Protocol {
+    pub(crate) fn new(io: &mut Io<'_>, me: Member, settings: Settings, store: Store) -> Protocol {
+        let log = &store.log;
+        info!(
+            io.host,
+            "booted as {me:?} with a checkpoint to {:?}, a log to {:?} and promise {:?}{}",
+            store.checkpoint(),
+            log.last(),
+            log.promised(),
+            if log.is_blank() { "; the disk is blank" } else { "" },
+        );
+        sometimes!(io.host, "recovery.done");
+        Protocol {
+            me,
+            route: None,
+            settings,
+            store,
+            voter: false,
+            membership: None,
+            duty: None,
+            proposal: None,
+            backing_off: false,
+            force: None,
+            peers: Peers::new(me.node, Span::millis(settings.silence_ms)),
+            copier: Copier::default(),
+            lender: Lender::default(),
+            ticks: 0,
+            slow_sync: None,
+        }
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        message: Message,
+    ) -> Result<(), StorageError> {
+        match message {
+            Message::Heartbeat(status) => self.on_status(io, from, status),
+            Message::Submit(entry) => self.on_submit(io, entry),
+            Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
+            Message::Ack { epoch, index } => self.on_ack(io, epoch, index),
+            Message::Read { read, mode, commands } => {
+                self.on_read(io, reads::Read { from, id: read, commands }, mode)?;
+            }
+            Message::Probe { epoch, round } => self.on_probe(io, from, epoch, round),
+            Message::Probed { epoch, round, wall } => {
+                self.on_probed(io, from, epoch, round, wall)?
+            }
+            Message::Seal { epoch } => self.on_seal(io, from, epoch),
+            Message::Sealed(status) => self.on_sealed(io, from, status),
+            Message::Confirm { chain, quorum, log } => self.on_confirm(io, chain, &quorum, log),
+            Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
+            Message::Fetch { last, matched } => self.on_fetch(io, from, last, matched)?,
+            Message::Fetched { after, entries, rank, committed } => {
+                self.on_fetched(io, from, copier::Fetched { after, entries, rank, committed });
+            }
+            Message::SnapshotOffer { snapshot } => self.on_snapshot_offer(io, from, snapshot),
+            Message::SnapshotFetch { snapshot, first } => {
+                self.on_snapshot_fetch(io, from, snapshot, first)?;
+            }
+            Message::SnapshotChunk { snapshot, first, pairs, last } => {
+                self.on_snapshot_chunk(io, from, snapshot, &first, Chunk { pairs, last });
+            }
+            Message::Registered { .. }
+            | Message::Written { .. }
+            | Message::ReadDone { .. }
+            | Message::ReadRefused { .. } => unreachable!("these are the gateway's"),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
+        let now = io.host.now();
+        self.ticks += 1;
+        self.slow_sync = self.store.log.syncing().map(|batch| match self.slow_sync {
+            Some(slow) if slow.0 == batch => slow,
+            _ => (batch, now),
+        });
+        self.tick_replication(io, now);
+        self.renew_lease(io);
+        self.tick_proposal(io, now);
+        self.consider_proposing(io, now);
+        self.tick_copier(io, now);
+        self.lender.expire(now);
+        if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) && !buggify!(io.host, "heartbeat.skip") {
+            self.heartbeat(io);
+        }
+        if self.ticks.is_multiple_of(64) && buggify!(io.host, "checkpoint.early") {
+            self.store.begin_checkpoint(io.host);
+        }
+    }
+
+    pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
+        self.store.log.synced();
+        self.slow_sync = None;
+        self.entries_synced(io);
+    }
+
+    pub(crate) fn job_done(
+        &mut self,
+        io: &mut Io<'_>,
+        output: Box<dyn Any + Send>,
+    ) -> Result<(), StorageError> {
+        match output.downcast::<Checkpointed>() {
+            Ok(done) => self.store.end_checkpoint(io.host, *done, self.lender.pinned()),
+            Err(other) => {
+                let written = other.downcast::<ChunkWritten>().expect("there are two kinds of job");
+                self.chunk_written(io, written.0?);
+                Ok(())
+            }
+        }
+    }
+
+    /// Does whatever the last event made possible.
+    pub(crate) fn advance(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        self.advance_proposal(io);
+        if self.membership.is_none() {
+            self.advance_copier(io)?;
+        }
+        self.advance_duty(io);
+        loop {
+            self.apply(io)?;
+            self.store.flush(io.host)?;
+            // Starting a checkpoint makes room to apply more.
+            if !self.store.can_apply() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn status(&self, now: Instant) -> Status {
+        let log = &self.store.log;
+        Status {
+            boot: self.me.boot,
+            promised: log.promised(),
+            rank: log.rank(),
+            voter: self.voter,
+            blank: log.is_blank(),
+            route: self.route,
+            hears: self.peers.heard(now).map(|(node, _)| node).collect(),
+            content: self.membership.is_some() && self.complaint(now).is_none(),
+            proposing: self.proposal.as_ref().is_some_and(Proposal::is_public),
+            level: self.membership.is_none() && self.is_level(now) && !self.is_disk_stuck(now),
+        }
+    }
+
+    fn heartbeat(&mut self, io: &mut Io<'_>) {
+        let status = self.status(io.host.now());
+        io.send_to_peers(all_nodes(), &Message::Heartbeat(status));
+    }
+
+    fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
+        self.peers.record(from, status, io.host.now());
+        if let Some(route) = status.route {
+            self.learn_route(route);
+            self.learn_of_start(io, route.epoch);
+        }
+        self.learn_of_start(io, status.rank.epoch);
+    }
+
+    fn learn_route(&mut self, route: Route) {
+        if self.route.is_none_or(|known| known.epoch < route.epoch) {
+            self.route = Some(route);
+            self.force = None;
+        }
+    }
+
+    /// An epoch that has started has sealed all before it, whether or not this node was asked.
+    fn learn_of_start(&mut self, io: &mut Io<'_>, epoch: Epoch) {
+        if epoch > self.store.log.promised() {
+            sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");
+            self.promise(io, epoch);
+        }
+    }
+
+    /// A node whose disk has stopped would hold up any chain that it formed or joined.
+    fn is_disk_stuck(&self, now: Instant) -> bool {
+        self.slow_sync.is_some_and(|(_, since)| now.since(since) >= Span::millis(500))
+    }
+}

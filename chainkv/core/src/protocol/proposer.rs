@@ -1,0 +1,232 @@
+//! Forming a chain: SEAL, freeze a quorum, fetch its best log, CONFIRM, wait out the lease, START.
+//!
+//! Three voters overlap every earlier chain in a process that remembers it, and five nodes include
+//! the intact replica. Either way, the quorum's highest-ranked log holds all that was committed.
+
+use super::Protocol;
+use super::lease::LEASE_WAIT;
+use super::lineup::{Report, line_up, member};
+use super::trigger::Reason;
+use crate::chain::{MAJORITY, NodeSet, all_nodes};
+use crate::io::{Io, Timer, info};
+use crate::{Chain, Entry, Epoch, Fact, Member, Message, NODES, Position, Status};
+use alloc::vec::Vec;
+use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
+
+/// How long a quorum waits for nodes that seem alive, so that they are not left out of the chain.
+const GRACE: Span = Span::millis(150);
+/// How long a proposal may go without progress. It is longer than the lease wait.
+const PATIENCE: Span = Span::secs(2);
+
+pub(super) struct Proposal {
+    epoch: Epoch,
+    /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
+    reports: Vec<Report>,
+    phase: Phase,
+    progress_at: Instant,
+}
+
+enum Phase {
+    Sealing { quorum_since: Option<Instant> },
+    Fetching { frozen_at: Instant, source: NodeId, best: Position },
+    Confirming { chain: Chain, log: Position, waiting_for: NodeSet, start_at: Instant },
+}
+
+/// Whether these nodes are sure to hold, between them, everything that was ever committed.
+pub(super) fn is_quorum<'a>(nodes: impl Iterator<Item = &'a Status>) -> bool {
+    let (mut present, mut voters, mut used) = (0, 0, 0);
+    for node in nodes {
+        present += 1;
+        voters += usize::from(node.voter);
+        used += usize::from(!node.blank);
+    }
+    // With three blank disks, a whole newer chain could have lived on them.
+    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
+}
+
+impl Proposal {
+    /// Others are sealed only once the proposer's own disk has shown that it works.
+    pub(super) fn is_public(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    /// The node whose log the proposer needs.
+    pub(super) fn source(&self) -> Option<NodeId> {
+        if let Phase::Fetching { source, .. } = self.phase { Some(source) } else { None }
+    }
+
+    /// Whether the proposal is waiting for `node` to confirm.
+    pub(super) fn awaits(&self, node: NodeId) -> bool {
+        matches!(&self.phase, Phase::Confirming { waiting_for, .. } if waiting_for.contains(node))
+    }
+
+    pub(super) fn note_progress(&mut self, now: Instant) {
+        self.progress_at = now;
+    }
+
+    fn has_report(&self, node: NodeId) -> bool {
+        self.reports.iter().any(|&(reporter, _)| reporter == node)
+    }
+
+    /// Sends the present phase's request to those who have not answered it.
+    fn ask(&self, io: &mut Io<'_>) {
+        match &self.phase {
+            Phase::Sealing { .. } if self.is_public() => {
+                let unsealed = all_nodes().filter(|&node| !self.has_report(node));
+                io.send_to_peers(unsealed, &Message::Seal { epoch: self.epoch });
+            }
+            Phase::Confirming { chain, log, waiting_for, .. } => {
+                let quorum: Vec<Member> = self.reports.iter().map(member).collect();
+                for node in waiting_for.iter() {
+                    let (chain, quorum) = (chain.clone(), quorum.clone());
+                    io.send(node, Message::Confirm { chain, quorum, log: *log });
+                }
+            }
+            Phase::Sealing { .. } | Phase::Fetching { .. } => {}
+        }
+    }
+}
+
+impl Protocol {
+    pub(super) fn propose(&mut self, io: &mut Io<'_>, reason: Reason) {
+        let now = io.host.now();
+        let promises = self.peers.heard(now).map(|(_, peer)| peer.promised);
+        let highest = promises.fold(self.store.log.promised(), Epoch::max);
+        let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
+        info!(io.host, "proposing {epoch:?} because {reason}");
+        self.promise(io, epoch);
+        let phase = Phase::Sealing { quorum_since: None };
+        self.proposal = Some(Proposal { epoch, reports: Vec::new(), phase, progress_at: now });
+        io.send(io.me, Message::Seal { epoch });
+    }
+
+    pub(super) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
+        self.on_status(io, from, status);
+        let Some(proposal) = self.proposal.as_mut().filter(|it| it.epoch == status.promised) else {
+            return;
+        };
+        if !matches!(proposal.phase, Phase::Sealing { .. }) {
+            sometimes!(io.host, !proposal.has_report(from), "proposal.report_too_late");
+            return;
+        }
+        proposal.reports.retain(|&(node, _)| node != from);
+        proposal.reports.push((from, status));
+        if from == io.me {
+            proposal.ask(io);
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch) {
+        if let Some(proposal) = self.proposal.as_mut().filter(|proposal| proposal.epoch == epoch)
+            && let Phase::Confirming { waiting_for, .. } = &mut proposal.phase
+        {
+            waiting_for.remove(from);
+            sometimes!(io.host, waiting_for.is_empty(), "proposal.confirmed");
+        }
+    }
+
+    pub(super) fn tick_proposal(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &self.proposal else { return };
+        if now.since(proposal.progress_at) >= PATIENCE || buggify!(io.host, "proposal.give_up") {
+            sometimes!(io.host, "proposal.abandoned");
+            info!(io.host, "gave up on {:?}", proposal.epoch);
+            self.proposal = None;
+        } else {
+            proposal.ask(io);
+        }
+    }
+
+    pub(super) fn advance_proposal(&mut self, io: &mut Io<'_>) {
+        if self.proposal.is_some() {
+            let now = io.host.now();
+            self.freeze_quorum(io, now);
+            self.pick_chain(io, now);
+            self.start_chain(io, now);
+        }
+    }
+
+    fn freeze_quorum(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &mut self.proposal else { return };
+        let stragglers = self.peers.reachable(now).any(|(node, _)| !proposal.has_report(node));
+        let Phase::Sealing { quorum_since } = &mut proposal.phase else { return };
+        let reports = || proposal.reports.iter().map(|(_, status)| status);
+        let is_forced = self.force.as_ref().is_some_and(|force| {
+            force.boots.iter().all(|&boot| reports().any(|status| status.boot == boot))
+        });
+        if !is_forced && !is_quorum(reports()) {
+            return;
+        }
+        if stragglers && !buggify!(io.host, "proposal.no_grace") {
+            let since = *quorum_since.get_or_insert_with(|| {
+                io.set_timer(Timer::Proposer, GRACE);
+                now
+            });
+            if now.since(since) < GRACE {
+                return;
+            }
+        }
+        let voters = reports().filter(|status| status.voter).count();
+        sometimes!(io.host, "proposal.quorum_frozen");
+        sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
+        sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
+        let ranks = proposal.reports.iter().map(|(node, status)| (status.rank, *node));
+        let (best, source) = ranks.max().expect("a quorum is not empty");
+        sometimes!(io.host, best > self.store.log.last(), "proposal.fetches_log");
+        let quorum: NodeSet = proposal.reports.iter().map(|&(node, _)| node).collect();
+        info!(
+            io.host,
+            "froze quorum {quorum:?} with {voters} voters; {source} has the best log, {best:?}"
+        );
+        proposal.phase = Phase::Fetching { frozen_at: now, source, best };
+        proposal.progress_at = now;
+        self.copier.wake();
+    }
+
+    /// Any log that ranks with the quorum's best will do, since it too holds all that committed.
+    fn pick_chain(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &mut self.proposal else { return };
+        let Phase::Fetching { frozen_at, best, .. } = proposal.phase else { return };
+        let log = self.store.log.last();
+        if log < best || !self.store.log.is_settled() {
+            return;
+        }
+        let enough = log.index.saturating_sub(self.settings.join_lag_entries);
+        let members = line_up(io, &proposal.reports, enough, self.force.is_some());
+        let chain = Chain { epoch: proposal.epoch, members };
+
+        // The last START was created only after all earlier leases had ended. If its tail is
+        // sealed, or has restarted, then no lease is left.
+        let lease_may_stand =
+            self.store.last_chain().is_some_and(|last| !proposal.has_report(last.route().tail));
+        let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
+        let wait = if waits { LEASE_WAIT } else { Span::ZERO };
+        sometimes!(io.host, lease_may_stand, "proposal.waits_for_lease");
+        info!(io.host, "picked chain {chain} with a log to {log:?}; the lease wait is {wait}");
+
+        let (waiting_for, start_at) =
+            (proposal.reports.iter().map(|&(node, _)| node).collect(), frozen_at + wait);
+        proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
+        proposal.progress_at = now;
+        proposal.ask(io);
+        io.set_timer(Timer::Proposer, start_at.since(now));
+        self.copier.stop();
+    }
+
+    fn start_chain(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(Proposal {
+            phase: Phase::Confirming { chain, waiting_for, start_at, .. }, ..
+        }) = &self.proposal
+        else {
+            return;
+        };
+        if !waiting_for.is_empty() || now < *start_at {
+            return;
+        }
+        let chain = chain.clone();
+        (self.proposal, self.force) = (None, None);
+        sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
+        info!(io.host, "starting chain {chain} of {:?}", chain.epoch);
+        announce!(io.host, Fact::ChainStarted(chain.clone()));
+        self.append_as_member(io, Entry::Start(chain));
+    }
+}

@@ -1,0 +1,160 @@
+//! Reads at the tail. Its state holds every acknowledged write, for as long as no later chain has
+//! started. The lease vouches for that, and so does a probe round begun after the read arrived.
+
+use super::Protocol;
+use super::lease::Moment;
+use super::replication::{Membership, within};
+use crate::engine::StorageError;
+use crate::io::{Io, info};
+use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
+use alloc::vec::Vec;
+use bytes::Bytes;
+use core::mem;
+use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
+
+/// Beyond this many, waiting reads are dropped for their gateways to retry.
+const WAITING_MAX: usize = 1_024;
+
+pub(super) struct Read {
+    pub(super) from: NodeId,
+    pub(super) id: ReadId,
+    pub(super) commands: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct WaitingReads {
+    /// Those that arrived before the present round began.
+    this_round: Vec<Read>,
+    next_round: Vec<Read>,
+}
+
+impl Protocol {
+    /// The membership, if this node is a tail that has applied all that earlier epochs committed.
+    fn serving_tail(&mut self) -> Option<&mut Membership> {
+        let applied = self.store.applied().index;
+        let serves =
+            |member: &Membership| member.downstream.is_none() && member.has_started_by(applied);
+        self.membership.as_mut().filter(|member| serves(member))
+    }
+
+    pub(super) fn on_read(
+        &mut self,
+        io: &mut Io<'_>,
+        read: Read,
+        mode: ReadMode,
+    ) -> Result<(), StorageError> {
+        if self.serving_tail().is_none() {
+            sometimes!(io.host, "read.sent_to_wrong_node");
+            return Ok(());
+        }
+        announce!(io.host, Fact::ReadArrived(read.id));
+        let skip_lease = mode == ReadMode::Auto && buggify!(io.host, "read.skip_lease");
+        if mode != ReadMode::ClockFree && !skip_lease {
+            match self.try_lease_read(io, &read)? {
+                Ok(()) => return Ok(()),
+                Err(why) if mode == ReadMode::Lease => {
+                    io.send(read.from, Message::ReadRefused { read: read.id, why });
+                    return Ok(());
+                }
+                Err(_) => sometimes!(io.host, "read.falls_back"),
+            }
+        }
+        let tail = self.serving_tail().expect("checked above");
+        if tail.reads.this_round.len() + tail.reads.next_round.len() < WAITING_MAX {
+            tail.reads.next_round.push(read);
+        }
+        sometimes!(io.host, tail.lease.is_probing(), "read.waits_for_next_round");
+        if !tail.lease.is_probing() {
+            self.begin_round(io);
+        }
+        Ok(())
+    }
+
+    fn try_lease_read(
+        &mut self,
+        io: &mut Io<'_>,
+        read: &Read,
+    ) -> Result<Result<(), Refusal>, StorageError> {
+        // Values first and clocks second: a pause after the clocks are read is then harmless.
+        let replies = self.store.read(&read.commands)?;
+        let lease = &mut self.serving_tail().expect("only the tail reads").lease;
+        let was_held = lease.refusal().is_none();
+        let verdict = lease.check(Moment::now(io.host));
+        match verdict {
+            Ok(()) => self.answer_read(io, read, replies, true),
+            Err(why) if was_held => {
+                sometimes!(io.host, why == Refusal::Expired, "lease.expired");
+                sometimes!(io.host, why == Refusal::ClocksDisagree, "lease.clocks_disagree");
+                info!(io.host, "lost the lease: {why}");
+            }
+            Err(_) => {}
+        }
+        Ok(verdict)
+    }
+
+    fn answer_read(&self, io: &mut Io<'_>, read: &Read, replies: Vec<u8>, leased: bool) {
+        announce!(io.host, Fact::ReadServed { read: read.id, leased });
+        let (index, replies) = (self.store.applied().index, replies.into());
+        io.send(read.from, Message::ReadDone { read: read.id, index, leased, replies });
+    }
+
+    pub(super) fn renew_lease(&mut self, io: &mut Io<'_>) {
+        if self.serving_tail().is_some() && !buggify!(io.host, "lease.skip_renewal") {
+            self.begin_round(io);
+        }
+    }
+
+    fn begin_round(&mut self, io: &mut Io<'_>) {
+        let Some(tail) = self.serving_tail() else { return };
+        tail.reads.this_round.append(&mut tail.reads.next_round);
+        let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
+        let round = tail.lease.begin_round(Moment::now(io.host), others);
+        io.send_to_peers(others.iter(), &Message::Probe { epoch: tail.chain.epoch, round });
+    }
+
+    pub(super) fn on_probe(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
+        if within(&mut self.membership, epoch).is_none() {
+            sometimes!(io.host, "probe.from_another_epoch");
+        } else if !buggify!(io.host, "member.ignore_probe") {
+            let wall = io.host.wall_time();
+            io.send(from, Message::Probed { epoch, round, wall });
+        }
+    }
+
+    pub(super) fn on_probed(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        epoch: Epoch,
+        round: u64,
+        wall: WallTime,
+    ) -> Result<(), StorageError> {
+        let Some(tail) = within(&mut self.membership, epoch) else { return Ok(()) };
+        let before = tail.lease.refusal();
+        if !tail.lease.answered(from, round, wall, Moment::now(io.host)) {
+            return Ok(());
+        }
+        match tail.lease.refusal() {
+            None => {
+                announce!(io.host, Fact::LeaseGranted { round });
+                if before.is_some() {
+                    sometimes!(io.host, "lease.gained");
+                    info!(io.host, "gained the lease of {epoch:?}");
+                }
+            }
+            Some(why) if before != Some(why) => {
+                sometimes!(io.host, why == Refusal::Skew, "lease.skew_not_confirmed");
+                info!(io.host, "took no lease from round {round}: {why}");
+            }
+            Some(_) => {}
+        }
+        let more_are_waiting = !tail.reads.next_round.is_empty();
+        for read in mem::take(&mut tail.reads.this_round) {
+            self.answer_read(io, &read, self.store.read(&read.commands)?, false);
+        }
+        if more_are_waiting {
+            self.begin_round(io);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! Writes within one epoch. Each member syncs an entry before it forwards it, so an entry is on
+//! every member's disk by the time the tail has synced it. That is when it commits.
+
+use super::Protocol;
+use super::lease::Lease;
+use super::reads::WaitingReads;
+use crate::engine::StorageError;
+use crate::io::{Io, info};
+use crate::storage::Applied;
+use crate::{Chain, Entry, Epoch, Message, Position};
+use alloc::vec::Vec;
+use bytes::Bytes;
+use reprise_host::{Instant, NodeId, always, buggify, sometimes};
+
+/// This process's part in one epoch. It lives in memory only, from CONFIRM until the next seal.
+pub(super) struct Membership {
+    pub(super) chain: Chain,
+    pub(super) upstream: Option<NodeId>,
+    pub(super) downstream: Option<NodeId>,
+    /// The index of the epoch's START. Every member already holds all before it.
+    start: u64,
+    /// The last index sent downstream.
+    sent: u64,
+    pub(super) since: Instant,
+    /// When the chain was last seen to commit, or to have nothing to commit.
+    pub(super) progress_at: Instant,
+    /// The committed and the sent index at the last tick.
+    at_last_tick: (u64, u64),
+    pub(super) lease: Lease,
+    pub(super) reads: WaitingReads,
+}
+
+impl Membership {
+    pub(super) fn new(chain: Chain, me: NodeId, inherited: u64, now: Instant) -> Membership {
+        let place = chain.nodes().position(|node| node == me).expect("a member is in its chain");
+        Membership {
+            upstream: place.checked_sub(1).map(|before| chain.members[before].node),
+            downstream: chain.members.get(place + 1).map(|member| member.node),
+            chain,
+            start: inherited + 1,
+            sent: inherited,
+            since: now,
+            progress_at: now,
+            at_last_tick: (0, 0),
+            lease: Lease::default(),
+            reads: WaitingReads::default(),
+        }
+    }
+
+    /// Whether the epoch's START is at or before `index`.
+    pub(super) fn has_started_by(&self, index: u64) -> bool {
+        self.start <= index
+    }
+}
+
+/// The membership, if it is of this epoch.
+pub(super) fn within(membership: &mut Option<Membership>, epoch: Epoch) -> Option<&mut Membership> {
+    membership.as_mut().filter(|membership| membership.chain.epoch == epoch)
+}
+
+impl Protocol {
+    /// The head orders entries without evaluating them, so no reply can expose uncommitted state.
+    pub(super) fn on_submit(&mut self, io: &mut Io<'_>, entry: Entry) {
+        let last = self.store.log.last().index;
+        let is_head =
+            |member: &Membership| member.upstream.is_none() && member.has_started_by(last);
+        if !self.membership.as_ref().is_some_and(is_head) || matches!(entry, Entry::Start(_)) {
+            sometimes!(io.host, "write.sent_to_wrong_node");
+            return;
+        }
+        let window_is_full = last - self.store.committed() >= self.settings.window_entries;
+        if window_is_full || self.store.is_congested() || buggify!(io.host, "head.turn_away") {
+            sometimes!(io.host, window_is_full, "write.window_full");
+            return;
+        }
+        self.store.log.append(entry);
+    }
+
+    pub(super) fn on_append(
+        &mut self,
+        io: &mut Io<'_>,
+        epoch: Epoch,
+        after: Position,
+        entries: Vec<Entry>,
+    ) {
+        if within(&mut self.membership, epoch).is_none() {
+            sometimes!(io.host, "append.from_another_epoch");
+            return;
+        }
+        let last = self.store.log.last().index;
+        if after.index > last {
+            sometimes!(io.host, "append.out_of_order");
+            return;
+        }
+        let agrees = self.store.log.position(after.index).is_none_or(|mine| mine == after);
+        always!(io.host, agrees, "members_hold_one_log");
+        let known = (last - after.index) as usize;
+        if known > 0 {
+            // Upstream is resending, perhaps because an acknowledgement was lost.
+            sometimes!(io.host, "append.repeated");
+            self.acknowledge(io);
+        }
+        if self.store.is_congested() || buggify!(io.host, "member.ignore_append") {
+            return;
+        }
+        for entry in entries.into_iter().skip(known) {
+            self.append_as_member(io, entry);
+        }
+    }
+
+    pub(super) fn append_as_member(&mut self, io: &mut Io<'_>, entry: Entry) {
+        if let Entry::Start(chain) = &entry {
+            always!(io.host, chain.members.contains(&self.me), "start_names_its_members");
+            sometimes!(io.host, "start.appended");
+            // In the same batch as the START, so that no crash leaves a member's disk blank.
+            self.store.log.clear_blank();
+        }
+        self.store.log.append(entry);
+    }
+
+    pub(super) fn entries_synced(&mut self, io: &mut Io<'_>) {
+        let durable = self.store.log.durable_index();
+        let Some(member) = self.membership.as_ref().filter(|member| member.has_started_by(durable))
+        else {
+            return;
+        };
+        sometimes!(io.host, !self.voter, "start.makes_voter");
+        self.voter = true;
+        if member.downstream.is_none() {
+            self.commit_as_member(io, durable);
+        } else if !buggify!(io.host, "member.hold_forward") {
+            self.forward(io);
+        }
+    }
+
+    fn forward(&mut self, io: &mut Io<'_>) {
+        let (log, Some(member)) = (&self.store.log, &mut self.membership) else { return };
+        let Some(downstream) = member.downstream else { return };
+        while member.sent < log.durable_index() {
+            let after = log.position(member.sent).expect("uncommitted entries are not trimmed");
+            let mut room = if buggify!(io.host, "member.short_append") {
+                1
+            } else {
+                self.settings.chunk_bytes
+            };
+            let mut entries = Vec::new();
+            for entry in log.unapplied_after(member.sent) {
+                if room == 0 || member.sent == log.durable_index() {
+                    break;
+                }
+                room = room.saturating_sub(entry.weight());
+                entries.push(entry.clone());
+                member.sent += 1;
+            }
+            io.send(downstream, Message::Append { epoch: member.chain.epoch, after, entries });
+        }
+    }
+
+    pub(super) fn on_ack(&mut self, io: &mut Io<'_>, epoch: Epoch, index: u64) {
+        if within(&mut self.membership, epoch).is_some() {
+            let is_durable = index <= self.store.log.durable_index();
+            always!(io.host, is_durable, "acknowledged_entries_are_durable");
+            self.commit_as_member(io, index);
+        }
+    }
+
+    fn commit_as_member(&mut self, io: &mut Io<'_>, index: u64) {
+        let before = self.store.committed();
+        let Some(member) = self.membership.as_mut().filter(|_| index > before) else { return };
+        self.store.commit(index);
+        member.sent = member.sent.max(index);
+        if !member.has_started_by(before) {
+            sometimes!(io.host, "start.committed");
+            info!(io.host, "chain {} of {:?} is serving", member.chain, member.chain.epoch);
+            let route = member.chain.route();
+            self.learn_route(route);
+            self.heartbeat(io);
+        }
+        if !buggify!(io.host, "member.skip_ack") {
+            self.acknowledge(io);
+        }
+    }
+
+    fn acknowledge(&mut self, io: &mut Io<'_>) {
+        let index = self.store.committed();
+        if let Some(member) = self.membership.as_ref().filter(|member| member.has_started_by(index))
+            && let Some(upstream) = member.upstream
+        {
+            io.send(upstream, Message::Ack { epoch: member.chain.epoch, index });
+        }
+    }
+
+    /// Applies what is committed. The tail also answers for it.
+    pub(super) fn apply(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        while self.store.can_apply() {
+            let index = self.store.applied().index + 1;
+            let applied = self.store.apply_next(io.host)?;
+            let Some(tail) = self.membership.as_ref().filter(|member| member.downstream.is_none())
+            else {
+                continue;
+            };
+            if !tail.has_started_by(index) {
+                // Its gateway has to retry anyway, and may be long gone.
+                sometimes!(io.host, "tail.applies_inherited_entry");
+            } else if index == tail.start {
+                self.renew_lease(io);
+            } else if !buggify!(io.host, "tail.skip_reply") {
+                answer(io, applied);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn tick_replication(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(member) = &mut self.membership else { return };
+        let (committed, last) = (self.store.committed(), self.store.log.last().index);
+        let (was_committed, was_sent) = member.at_last_tick;
+        let epoch = member.chain.epoch;
+        let is_idle = committed == last && member.has_started_by(committed);
+        let is_forming = self.proposal.is_some()
+            || self.peers.heard(now).any(|(_, peer)| peer.proposing && peer.promised == epoch);
+        if is_idle || is_forming || committed > was_committed {
+            member.progress_at = now;
+        }
+        let acknowledged = committed.max(member.start - 1);
+        let is_overdue = committed == was_committed && was_sent > acknowledged;
+        if is_overdue || (member.sent > acknowledged && buggify!(io.host, "member.resend_early")) {
+            sometimes!(io.host, "append.resent");
+            member.sent = acknowledged;
+        }
+        self.forward(io);
+        if let Some(member) = &mut self.membership {
+            member.at_last_tick = (committed, member.sent);
+        }
+    }
+}
+
+fn answer(io: &mut Io<'_>, applied: Applied<'_>) {
+    match applied {
+        Applied::Nothing => {}
+        Applied::Registered { gateway, session } => {
+            io.send(gateway.node, Message::Registered { boot: gateway.boot, session });
+        }
+        Applied::Written { request, replies } => {
+            let replies = replies.map(Bytes::copy_from_slice);
+            io.send(request.node, Message::Written { request, replies });
+        }
+    }
+}

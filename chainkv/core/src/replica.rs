@@ -1,0 +1,121 @@
+//! One process: hands each event to the layer that it concerns.
+
+use crate::engine::StorageError;
+use crate::gateway::Gateway;
+use crate::io::{Io, Outbox, TICK, Timer, warning};
+use crate::message::is_node;
+use crate::protocol::Protocol;
+use crate::storage::{self, Store};
+use crate::{BootId, Config, Fact, Member, Message, Role};
+use alloc::string::String;
+use reprise_host::{Event, Host, Node, NodeId, announce, buggify, sometimes};
+
+/// A chainkv node.
+pub struct Replica {
+    gateway: Gateway,
+    protocol: Protocol,
+    outbox: Outbox,
+}
+
+impl Replica {
+    /// Recovers from the host's disk. If that cannot be done, exits and answers `None`.
+    pub fn boot(host: &mut dyn Host, config: Config) -> Option<Replica> {
+        assert!(is_node(config.node), "there is no node {}", config.node);
+        let me = Member { node: config.node, boot: BootId(host.random()) };
+        let store = Store::open(host, &config).map_err(|error| stop(host, &error)).ok()?;
+        announce!(host, Fact::Booted(me.boot));
+
+        let mut outbox = Outbox::default();
+        let mut io = Io { host, me: me.node, outbox: &mut outbox };
+        let protocol = Protocol::new(&mut io, me, config.settings, store);
+        // A random phase keeps nodes that boot together from acting together.
+        let phase = io.jitter(TICK);
+        io.set_timer(Timer::Tick, phase);
+        Some(Replica { gateway: Gateway::new(me, config.settings), protocol, outbox })
+    }
+
+    /// Whether the node plays this part, as far as it knows.
+    pub fn has_role(&self, role: Role) -> bool {
+        self.protocol.has_role(role)
+    }
+
+    /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
+    pub fn status(&self) -> String {
+        self.protocol.describe()
+    }
+
+    fn try_handle(&mut self, host: &mut dyn Host, event: Event<'_>) -> Result<(), StorageError> {
+        let Replica { gateway, protocol, outbox } = self;
+        let io = &mut Io { host, me: protocol.me.node, outbox };
+        match event {
+            Event::Message { from, bytes } => match Message::decode(bytes) {
+                Some(message) if is_node(from) => deliver(io, gateway, protocol, from, message)?,
+                _ => sometimes!(io.host, "wire.damaged_message"),
+            },
+            Event::Opened(conn) => gateway.opened(io, conn),
+            Event::Received { conn, bytes } => gateway.received(io, protocol, conn, bytes),
+            Event::Closed(conn) => gateway.closed(io, conn),
+            Event::Timer(timer) => match Timer::ALL[usize::from(timer.0)] {
+                Timer::Tick => {
+                    let hurry = buggify!(io.host, "tick.early");
+                    io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
+                    protocol.tick(io);
+                    gateway.tick(io, protocol);
+                }
+                Timer::Proposer => protocol.proposer_timer(io),
+            },
+            Event::Synced { result, .. } => {
+                sometimes!(io.host, result.is_err(), "log.sync_failed");
+                result?;
+                protocol.log_synced(io);
+            }
+            Event::JobDone(output) => protocol.job_done(io, output)?,
+        }
+        loop {
+            protocol.advance(io)?;
+            gateway.follow(io, protocol.route);
+            let Some(message) = io.outbox.to_self.pop_front() else { return Ok(()) };
+            deliver(io, gateway, protocol, io.me, message)?;
+        }
+    }
+}
+
+impl Node for Replica {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        if let Err(error) = self.try_handle(host, event) {
+            stop(host, &error);
+        }
+    }
+}
+
+fn deliver(
+    io: &mut Io<'_>,
+    gateway: &mut Gateway,
+    protocol: &mut Protocol,
+    from: NodeId,
+    message: Message,
+) -> Result<(), StorageError> {
+    match message {
+        Message::Registered { boot, session } => gateway.registered(io, boot, session),
+        Message::Written { request, replies } => gateway.written(io, protocol, request, replies),
+        Message::ReadDone { read, index, leased, replies } => {
+            gateway.read_done(io, protocol, read, (index, leased), &replies);
+        }
+        Message::ReadRefused { read, why } => gateway.read_refused(io, protocol, read, why),
+        message => protocol.receive(io, from, message)?,
+    }
+    Ok(())
+}
+
+/// Any storage error ends the process. After a failed write or sync, what memory believes about
+/// the disk cannot be trusted, and the chain is better off without this node until it recovers.
+fn stop(host: &mut dyn Host, error: &StorageError) {
+    if let StorageError::Damaged(_) = error {
+        sometimes!(host, "storage.damage_found_while_running");
+        announce!(host, Fact::DamageFound);
+        if let Err(error) = storage::mark_damaged(&*host.disk()) {
+            warning!(host, "the damage could not be recorded, and will be found again: {error}");
+        }
+    }
+    host.exit(format_args!("{error}"));
+}

@@ -1,0 +1,123 @@
+//! What an operator can tune. No setting affects safety, and nodes need not agree on them.
+
+use crate::engine::OpenEngine;
+use alloc::string::String;
+use reprise_host::NodeId;
+
+/// All that a replica is told at boot.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Which of the five it is.
+    pub node: NodeId,
+    /// Written to disk, so that a directory of another cluster is refused.
+    pub cluster: u64,
+    /// Sizes and timeouts.
+    pub settings: Settings,
+    /// The embedded engine.
+    pub open_engine: OpenEngine,
+}
+
+/// One setting's name and limits.
+#[derive(Clone, Copy, Debug)]
+pub struct SettingInfo {
+    /// The field of [`Settings`].
+    pub name: &'static str,
+    /// Its value in production unless changed.
+    pub default: u64,
+    /// The least legal value.
+    pub min: u64,
+    /// The greatest legal value.
+    pub max: u64,
+}
+
+/// A setting that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingError {
+    /// The name is not in [`Settings::ALL`].
+    #[error("there is no setting called `{0}`")]
+    Unknown(String),
+    /// The value is outside the limits.
+    #[error("setting `{}` must be from {} to {}", .0.name, .0.min, .0.max)]
+    OutOfRange(SettingInfo),
+}
+
+macro_rules! settings {
+    ($($(#[$doc:meta])+ $name:ident = $default:expr, $min:expr, $max:expr;)+) => {
+        /// Sizes and timeouts. Together they bound a replica's memory, whatever its data's size.
+        #[derive(Clone, Copy, Debug)]
+        pub struct Settings {
+            $($(#[$doc])+ pub $name: u64,)+
+        }
+
+        impl Default for Settings {
+            fn default() -> Settings {
+                Settings { $($name: $default,)+ }
+            }
+        }
+
+        impl Settings {
+            /// Every setting.
+            pub const ALL: &[SettingInfo] = &[
+                $(SettingInfo { name: stringify!($name), default: $default, min: $min, max: $max },)+
+            ];
+
+            fn field(&mut self, name: &str) -> Option<&mut u64> {
+                match name {
+                    $(stringify!($name) => Some(&mut self.$name),)+
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+// Each line gives the default, the least and the greatest value.
+settings! {
+    /// Applied log that triggers a checkpoint. Up to twice this much is held in memory.
+    checkpoint_bytes = 32 * MIB, KIB, 4 * GIB;
+    /// The engine's page cache.
+    cache_bytes = 128 * MIB, 16 * KIB, 64 * GIB;
+    /// The size at which a new log file is begun.
+    segment_bytes = 16 * MIB, KIB, GIB;
+    /// Checkpointed log that is kept so that an absent node can catch up without a snapshot.
+    log_retain_bytes = 256 * MIB, 0, 64 * GIB;
+    /// Further log that is kept while a peer copies a snapshot, for it to continue from.
+    log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
+    /// Uncommitted entries beyond which the head turns requests away.
+    window_entries = 256, 1, 4096;
+    /// The size at which a message of entries or of snapshot data is cut off.
+    chunk_bytes = MIB, 256, 8 * MIB;
+    /// Requests that a node has in flight for its clients, for writes and for each read mode.
+    lanes = 4, 1, 64;
+    /// The most keys in a request made of several commands.
+    request_keys = 512, 1, 512;
+    /// How long a node retries a client's command.
+    request_timeout_ms = 5_000, 500, 60_000;
+    /// How long it waits between those tries.
+    retry_ms = 500, 100, 2_000;
+    /// Open client connections beyond which new ones are refused.
+    connections_max = 4_096, 1, 1_000_000;
+    /// The silence after which a peer is taken for dead.
+    silence_ms = 1_250, 750, 10_000;
+    /// How long a chain may go without committing what it holds.
+    stall_ms = 2_000, 750, 20_000;
+    /// The most entries that a node may lack and still be put in a new chain.
+    join_lag_entries = 256, 0, 1_000_000;
+}
+
+impl Settings {
+    /// Changes one setting by name.
+    pub fn set(&mut self, name: &str, value: u64) -> Result<(), SettingError> {
+        let info = Settings::ALL.iter().find(|info| info.name == name);
+        let (info, field) = info.zip(self.field(name)).ok_or(SettingError::Unknown(name.into()))?;
+        if !(info.min..=info.max).contains(&value) {
+            return Err(SettingError::OutOfRange(*info));
+        }
+        *field = value;
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! The log's format on disk: numbered files, called segments, of checksummed batches.
+//!
+//! A batch is a marker, a length, a checksum and the encoded [`Batch`]. Its checksum is keyed by
+//! its segment and offset, so a batch that was written to the wrong place does not pass.
+
+use crate::{Entry, Epoch, Position, codec};
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const MARKER: [u8; 4] = *b"\xc7kv1";
+const HEADER_BYTES: usize = 16;
+
+/// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch<Entries = Vec<Entry>> {
+    /// One more than the batch before.
+    pub number: u64,
+    /// The node's promise. Carrying it here gives promises and entries one order and one sync.
+    pub promised: Epoch,
+    /// Whether the disk is blank.
+    pub blank: bool,
+    /// What `entries` follow. Whatever followed it in earlier batches is void. If they do not
+    /// hold it, a snapshot does, and they are void altogether.
+    pub after: Position,
+    /// The entries, if any.
+    pub entries: Entries,
+}
+
+impl Batch<&[Entry]> {
+    /// Replaces `buffer`'s contents with the batch, to be written at this place.
+    pub(super) fn encode(&self, segment: u64, offset: u64, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        buffer.resize(HEADER_BYTES, 0);
+        codec::encode(self, buffer);
+        let (header, body) = buffer.split_at_mut(HEADER_BYTES);
+        let length = u32::try_from(body.len()).expect("the window bounds a batch");
+        header[..4].copy_from_slice(&MARKER);
+        header[4..8].copy_from_slice(&length.to_le_bytes());
+        header[8..].copy_from_slice(&checksum(body, segment, offset).to_le_bytes());
+    }
+}
+
+impl Batch {
+    /// The batch at the front of `bytes`, which were read from this place, and its size.
+    pub fn decode(bytes: &[u8], segment: u64, offset: u64) -> Option<(Batch, usize)> {
+        let (length, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
+        let (expected, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        if checksum(body, segment, offset) != u64::from_le_bytes(*expected) {
+            return None;
+        }
+        Some((codec::decode(body)?, HEADER_BYTES + body.len()))
+    }
+}
+
+fn checksum(body: &[u8], segment: u64, offset: u64) -> u64 {
+    xxh3_64_with_seed(body, segment.rotate_left(32) ^ offset)
+}
+
+pub(super) fn segment_name(number: u64) -> String {
+    format!("log.{number:012}")
+}
+
+/// The number of the log segment that has this file name, if it is one.
+pub fn segment_number(name: &str) -> Option<u64> {
+    name.strip_prefix("log.")?.parse().ok()
+}

@@ -1,0 +1,97 @@
+//! The files of a data directory other than the log, and the steps that change them safely.
+
+use super::batch::segment_number;
+use super::summary::{Owner, Summary};
+use crate::Config;
+use crate::engine::{Engine, StorageError};
+use alloc::boxed::Box;
+use alloc::format;
+use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
+
+/// The engine's file.
+const STATE: &str = "state";
+/// An engine file that is still being filled.
+const INCOMING: &str = "state.incoming";
+/// While this exists, nothing else in the directory can be trusted.
+const DAMAGED: &str = "damaged";
+/// The prefix of files that were found damaged. They are kept for an operator to salvage.
+const ASIDE: &str = "aside.";
+
+/// Makes a file's bytes safe to rely on. The cache outlives a process, and may hold bytes that
+/// are not durable yet or, after a failed sync, never will be.
+pub(super) fn trust(file: &dyn File) -> Result<(), DiskError> {
+    file.sync()?;
+    file.drop_cache()
+}
+
+/// Opens the engine, first making an empty one if the directory is new.
+pub(super) fn open_engine(
+    disk: &dyn Disk,
+    instruments: &mut dyn Instruments,
+    config: &Config,
+) -> Result<Box<dyn Engine>, StorageError> {
+    disk.sync()?;
+    let names = disk.list()?;
+    let exists = |wanted: &str| names.iter().any(|name| name == wanted);
+    if exists(DAMAGED) {
+        return Err(StorageError::Damaged("an earlier process found damage".into()));
+    }
+    if exists(INCOMING) {
+        sometimes!(instruments, "recovery.unfinished_snapshot");
+        disk.remove(INCOMING)?;
+    }
+    if exists(STATE) {
+        let file = disk.open(STATE)?;
+        trust(&*file)?;
+        return (config.open_engine)(file, config.settings.cache_bytes as usize);
+    }
+    if names.iter().any(|name| segment_number(name).is_some()) {
+        return Err(StorageError::Damaged("there is a log but no checkpoint".into()));
+    }
+    sometimes!(instruments, "recovery.empty_disk");
+    let mut engine = create_incoming(disk, config)?;
+    engine.checkpoint(&[], &Summary::default().encode(Owner::of(config)))?;
+    adopt_incoming(disk)?;
+    Ok(engine)
+}
+
+/// An empty engine beside the present one.
+pub(super) fn create_incoming(
+    disk: &dyn Disk,
+    config: &Config,
+) -> Result<Box<dyn Engine>, StorageError> {
+    (config.open_engine)(disk.create(INCOMING)?, config.settings.cache_bytes as usize)
+}
+
+/// Puts that engine, which must have checkpointed, in the present one's place.
+pub(super) fn adopt_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
+    disk.rename(INCOMING, STATE)?;
+    disk.sync()
+}
+
+/// Tells every later process that the directory is damaged.
+pub(crate) fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
+    // Creating it afresh would remove it first, and power loss could keep only the removal.
+    if disk.open(DAMAGED).is_err() {
+        disk.create(DAMAGED)?;
+    }
+    disk.sync()
+}
+
+/// Moves the engine and the log out of the way, leaving a blank disk. The mark stays until all
+/// have moved, since half of a directory could pass for a whole one.
+pub(super) fn set_aside(
+    disk: &dyn Disk,
+    instruments: &mut dyn Instruments,
+) -> Result<(), DiskError> {
+    mark_damaged(disk)?;
+    let names = disk.list()?;
+    let earlier = names.iter().filter(|name| name.starts_with(ASIDE)).count();
+    for name in names.iter().filter(|name| *name == STATE || segment_number(name).is_some()) {
+        disk.rename(name, &format!("{ASIDE}{earlier}.{name}"))?;
+        sometimes!(instruments, "recovery.file_set_aside");
+    }
+    disk.sync()?;
+    disk.remove(DAMAGED)?;
+    disk.sync()
+}

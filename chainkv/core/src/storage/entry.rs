@@ -1,0 +1,52 @@
+//! What the log holds.
+
+use crate::{Chain, Member, Position};
+use bytes::Bytes;
+use reprise_host::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// One log entry. Its epoch is that of the latest `Start` up to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// Opens an epoch. Its commit also commits every entry before it.
+    Start(Chain),
+    /// Gives a process's gateway a session, in place of any that its machine had.
+    Register(Member),
+    /// Clients' commands.
+    Request {
+        /// The same in every retry.
+        request: RequestId,
+        /// Encoded [`Command`](crate::Command)s.
+        commands: Bytes,
+    },
+}
+
+/// Names a request, so that it takes effect once however often it is logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId {
+    /// The gateway's machine.
+    pub node: NodeId,
+    /// The index of the entry that registered it.
+    pub session: u64,
+    /// A gateway has one request in flight on each of its lanes.
+    pub lane: u8,
+    /// Rises with each request on the lane, from 1.
+    pub sequence: u64,
+}
+
+impl Entry {
+    /// This entry's position, if it follows `previous`.
+    pub fn position_after(&self, previous: Position) -> Position {
+        let epoch = if let Entry::Start(chain) = self { chain.epoch } else { previous.epoch };
+        Position { epoch, index: previous.index + 1 }
+    }
+
+    /// Roughly its size in bytes.
+    pub(crate) fn weight(&self) -> u64 {
+        const OVERHEAD: u64 = 16;
+        match self {
+            Entry::Request { commands, .. } => OVERHEAD + commands.len() as u64,
+            Entry::Start(_) | Entry::Register(_) => OVERHEAD,
+        }
+    }
+}

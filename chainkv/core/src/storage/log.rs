@@ -1,0 +1,267 @@
+//! The replicated log and the node's promise, with what is known about their durability.
+
+use super::batch::Batch;
+use super::segments::{Follows, Place, Segments};
+use crate::engine::StorageError;
+use crate::{Chain, Entry, Epoch, Position};
+use alloc::collections::VecDeque;
+use alloc::format;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use reprise_host::{Disk, Host, Instruments, buggify, sometimes};
+
+/// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
+pub(crate) struct Log {
+    segments: Segments,
+    contents: Contents,
+    /// The last index that is durable.
+    durable: u64,
+    /// Whether something other than new entries is waiting to be written.
+    dirty: bool,
+    /// The batch being synced, and the last index that it holds.
+    syncing: Option<(Place, u64)>,
+}
+
+/// What replaying the batches gives.
+#[derive(Default)]
+struct Contents {
+    batch_number: u64,
+    promised: Epoch,
+    blank: bool,
+    /// The position after which the log begins.
+    base: Position,
+    last: Position,
+    /// The position of each START after `base`, from which every entry's epoch follows.
+    starts: Vec<Position>,
+    /// The log's last entries: those that are not applied yet.
+    unapplied: VecDeque<Entry>,
+}
+
+impl Contents {
+    fn position(&self, index: u64) -> Option<Position> {
+        let start = self.starts.iter().rev().find(|start| start.index <= index);
+        let epoch = start.unwrap_or(&self.base).epoch;
+        (self.base.index..=self.last.index).contains(&index).then_some(Position { epoch, index })
+    }
+
+    fn contains(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    fn push(&mut self, entry: Entry) {
+        let position = entry.position_after(self.last);
+        if let Entry::Start(_) = entry {
+            assert!(position.epoch > self.last.epoch, "epochs rise along a log");
+            self.starts.push(position);
+        }
+        self.last = position;
+        self.unapplied.push_back(entry);
+    }
+
+    fn truncate(&mut self, last: Position) {
+        let dropped = (self.last.index - last.index) as usize;
+        self.unapplied.truncate(self.unapplied.len().saturating_sub(dropped));
+        self.starts.retain(|start| start.index <= last.index);
+        self.last = last;
+    }
+
+    fn restart_after(&mut self, snapshot: Position) {
+        (self.base, self.last) = (snapshot, snapshot);
+        self.starts.clear();
+        self.unapplied.clear();
+    }
+
+    fn replay(&mut self, batch: Batch, checkpoint: u64) -> Result<Follows, StorageError> {
+        if self.batch_number != 0 && batch.number != self.batch_number + 1 {
+            let missing = self.batch_number + 1;
+            return Err(StorageError::Damaged(format!("the log lacks batch {missing}")));
+        }
+        (self.batch_number, self.promised, self.blank) =
+            (batch.number, batch.promised, batch.blank);
+        let follows = if self.contains(batch.after) {
+            self.truncate(batch.after);
+            Follows::Log
+        } else {
+            self.restart_after(batch.after);
+            Follows::Snapshot
+        };
+        for entry in batch.entries {
+            self.push(entry);
+            if self.last.index <= checkpoint {
+                self.unapplied.clear();
+            }
+        }
+        Ok(follows)
+    }
+}
+
+impl Log {
+    /// Reads the log that continues from `checkpoint`.
+    pub(super) fn recover(
+        disk: Arc<dyn Disk>,
+        instruments: &mut dyn Instruments,
+        checkpoint: Position,
+    ) -> Result<Log, StorageError> {
+        let mut contents = Contents { blank: true, ..Contents::default() };
+        let replay = |batch| contents.replay(batch, checkpoint.index);
+        let segments = Segments::recover(disk, instruments, replay)?;
+        if contents.base.index > checkpoint.index {
+            let base = contents.base;
+            let hole =
+                format!("the log begins after {base:?}, the checkpoint ends at {checkpoint:?}");
+            return Err(StorageError::Damaged(hole));
+        }
+        let durable = contents.last.index;
+        let mut log = Log { segments, contents, durable, dirty: false, syncing: None };
+        if !log.contains(checkpoint) {
+            sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
+            log.restart_after(checkpoint);
+        }
+        Ok(log)
+    }
+
+    pub(crate) fn promised(&self) -> Epoch {
+        self.contents.promised
+    }
+
+    pub(crate) fn is_blank(&self) -> bool {
+        self.contents.blank
+    }
+
+    pub(crate) fn base(&self) -> Position {
+        self.contents.base
+    }
+
+    pub(crate) fn last(&self) -> Position {
+        self.contents.last
+    }
+
+    pub(crate) fn durable_index(&self) -> u64 {
+        self.durable
+    }
+
+    /// The last durable position.
+    pub(crate) fn rank(&self) -> Position {
+        self.position(self.durable).expect("the durable index is in the log")
+    }
+
+    /// Whether the disk holds all that memory does.
+    pub(crate) fn is_settled(&self) -> bool {
+        !self.dirty && self.syncing.is_none() && self.durable == self.contents.last.index
+    }
+
+    /// The number of the batch that is being synced.
+    pub(crate) fn syncing(&self) -> Option<u64> {
+        self.syncing.map(|_| self.contents.batch_number)
+    }
+
+    pub(crate) fn position(&self, index: u64) -> Option<Position> {
+        self.contents.position(index)
+    }
+
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        self.contents.contains(position)
+    }
+
+    /// The entries after index `after`, none of which may be applied yet.
+    pub(crate) fn unapplied_after(&self, after: u64) -> impl Iterator<Item = &Entry> {
+        let unapplied = &self.contents.unapplied;
+        unapplied.range(unapplied.len() - (self.contents.last.index - after) as usize..)
+    }
+
+    /// The chain of the last START that is not applied yet.
+    pub(super) fn unapplied_chain(&self) -> Option<&Chain> {
+        self.contents.unapplied.iter().rev().find_map(|entry| match entry {
+            Entry::Start(chain) => Some(chain),
+            _ => None,
+        })
+    }
+
+    /// Reads durable entries after index `after` from the disk, up to about `limit` bytes.
+    pub(crate) fn read(&self, after: u64, limit: u64) -> Result<Vec<Entry>, StorageError> {
+        self.segments.read(after, self.durable, limit)
+    }
+
+    pub(crate) fn promise(&mut self, epoch: Epoch) {
+        assert!(epoch > self.contents.promised, "a promise only rises");
+        self.contents.promised = epoch;
+        self.dirty = true;
+    }
+
+    pub(crate) fn clear_blank(&mut self) {
+        self.contents.blank = false;
+        self.dirty = true;
+    }
+
+    pub(crate) fn append(&mut self, entry: Entry) {
+        self.contents.push(entry);
+    }
+
+    /// Voids the entries after `last`. The disk keeps them until their replacements are durable.
+    pub(crate) fn truncate(&mut self, last: Position) {
+        assert!(self.syncing.is_none() && self.contains(last));
+        let dropped = self.contents.last.index - last.index;
+        assert!(dropped <= self.contents.unapplied.len() as u64, "applied entries are final");
+        self.contents.truncate(last);
+        self.durable = self.durable.min(last.index);
+        self.dirty = true;
+    }
+
+    /// Voids the whole log in favour of a durable snapshot.
+    pub(super) fn restart_after(&mut self, snapshot: Position) {
+        assert!(self.syncing.is_none());
+        self.contents.restart_after(snapshot);
+        self.segments.forget_batches();
+        self.durable = snapshot.index;
+        self.dirty = true;
+    }
+
+    pub(super) fn take_unapplied(&mut self) -> Entry {
+        self.contents.unapplied.pop_front().expect("only logged entries are applied")
+    }
+
+    /// Starts to make every change durable, unless a sync is under way.
+    pub(super) fn flush(
+        &mut self,
+        host: &mut dyn Host,
+        segment_bytes: u64,
+    ) -> Result<(), StorageError> {
+        if self.syncing.is_some() || self.is_settled() {
+            return Ok(());
+        }
+        let after = self.rank();
+        let contents = &mut self.contents;
+        let waiting = (contents.last.index - after.index) as usize;
+        let count = if waiting > 1 && buggify!(host, "log.short_batch") { 1 } else { waiting };
+        sometimes!(host, count > 1, "log.group_commit");
+        let unapplied = contents.unapplied.make_contiguous();
+        let entries = &unapplied[unapplied.len() - waiting..][..count];
+
+        contents.batch_number += 1;
+        let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
+        let batch = Batch { number, promised, blank, after, entries };
+        let place = self.segments.write(host, &batch, segment_bytes)?;
+        self.syncing = Some((place, after.index + count as u64));
+        self.dirty = false;
+        Ok(())
+    }
+
+    pub(crate) fn synced(&mut self) {
+        let (place, last) = self.syncing.take().expect("a sync was started");
+        self.segments.add(place);
+        self.durable = last;
+    }
+
+    /// Removes files that hold nothing after index `up_to`, keeping at least `retain` bytes.
+    /// Answers whether there were any.
+    pub(super) fn trim(&mut self, up_to: u64, retain: u64) -> Result<bool, StorageError> {
+        let mut trimmed = false;
+        while self.segments.remove_oldest(up_to, retain)? {
+            trimmed = true;
+            let base = self.segments.base().expect("a later batch remains");
+            self.contents.base = base;
+            self.contents.starts.retain(|start| start.index > base.index);
+        }
+        Ok(trimmed)
+    }
+}

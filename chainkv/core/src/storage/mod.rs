@@ -1,0 +1,257 @@
+//! One node's data: a log, the state that its committed entries produce, and checkpoints of that.
+//!
+//! This layer knows nothing of peers or clients. It is told what to append and what is committed.
+
+mod batch;
+mod directory;
+mod entry;
+mod log;
+mod offline;
+mod segments;
+mod snapshot;
+mod summary;
+mod table;
+
+pub use batch::{Batch, segment_number};
+pub(crate) use directory::mark_damaged;
+pub use entry::{Entry, RequestId};
+pub use offline::{Recovered, recover};
+pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming, Snapshot};
+pub(crate) use table::Checkpointed;
+
+use crate::engine::StorageError;
+use crate::io::{info, warning};
+use crate::{Chain, Command, Config, Fact, Member, Position, command};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::cmp::Ordering;
+use directory::trust;
+use log::Log;
+use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
+use summary::{Owner, Summary};
+use table::Table;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) struct Store {
+    pub(crate) log: Log,
+    pub(crate) config: Config,
+    table: Table,
+    summary: Summary,
+    /// The last index known to be committed. A restart forgets it back to the checkpoint.
+    committed: u64,
+    /// The last entry in the durable checkpoint, and in the one being written.
+    checkpoint: Position,
+    next_checkpoint: Position,
+    /// The weight of the entries applied since the latest checkpoint began.
+    unsaved_bytes: u64,
+}
+
+/// What the gateway that submitted an entry should be told.
+pub(crate) enum Applied<'a> {
+    Nothing,
+    Registered { gateway: Member, session: u64 },
+    Written { request: RequestId, replies: Option<&'a [u8]> },
+}
+
+impl Store {
+    /// Recovers what the disk holds. A damaged disk is set aside, and the node starts blank.
+    pub(crate) fn open(host: &mut dyn Host, config: &Config) -> Result<Store, StorageError> {
+        let (disk, hash_key) = (host.disk(), host.random());
+        sometimes!(host, "recovery.begun");
+        match Store::recover(disk.clone(), host, config, hash_key) {
+            Err(StorageError::Damaged(what)) => {
+                announce!(host, Fact::DamageFound);
+                warning!(host, "setting the data aside to start blank, because {what}");
+                directory::set_aside(&*disk, host)?;
+                Store::recover(disk, host, config, hash_key)
+            }
+            recovered => recovered,
+        }
+    }
+
+    fn recover(
+        disk: Arc<dyn Disk>,
+        instruments: &mut dyn Instruments,
+        config: &Config,
+        hash_key: u64,
+    ) -> Result<Store, StorageError> {
+        let table = Table::new(directory::open_engine(&*disk, instruments, config)?, hash_key)?;
+        let summary = Summary::decode(&table.view().summary()?, Owner::of(config))?;
+        let checkpoint = summary.applied;
+        Ok(Store {
+            log: Log::recover(disk, instruments, checkpoint)?,
+            config: config.clone(),
+            table,
+            summary,
+            committed: checkpoint.index,
+            checkpoint,
+            next_checkpoint: checkpoint,
+            unsaved_bytes: 0,
+        })
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub(crate) fn applied(&self) -> Position {
+        self.summary.applied
+    }
+
+    pub(crate) fn checkpoint(&self) -> Position {
+        self.checkpoint
+    }
+
+    /// The chain named by the log's last START.
+    pub(crate) fn last_chain(&self) -> Option<&Chain> {
+        self.log.unapplied_chain().or(self.summary.chain.as_ref())
+    }
+
+    pub(crate) fn commit(&mut self, index: u64) {
+        assert!(index <= self.log.last().index, "only logged entries commit");
+        self.committed = self.committed.max(index);
+    }
+
+    /// Whether memory is full until a checkpoint ends. No entries should be taken meanwhile.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.unsaved_bytes >= self.config.settings.checkpoint_bytes
+    }
+
+    pub(crate) fn can_apply(&self) -> bool {
+        let ready = self.committed.min(self.log.durable_index());
+        self.summary.applied.index < ready && !self.is_congested()
+    }
+
+    pub(crate) fn apply_next(
+        &mut self,
+        instruments: &mut dyn Instruments,
+    ) -> Result<Applied<'_>, StorageError> {
+        let entry = self.log.take_unapplied();
+        self.summary.applied = entry.position_after(self.summary.applied);
+        self.unsaved_bytes += entry.weight();
+        let index = self.summary.applied.index;
+        let (request, commands) = match entry {
+            Entry::Start(chain) => {
+                self.summary.chain = Some(chain);
+                return Ok(Applied::Nothing);
+            }
+            Entry::Register(gateway) => {
+                return Ok(Applied::Registered {
+                    gateway,
+                    session: self.summary.register(gateway),
+                });
+            }
+            Entry::Request { request, commands } => (request, commands),
+        };
+        let Some(lane) = self.summary.lane(request) else {
+            sometimes!(instruments, "session.replaced");
+            return Ok(Applied::Written { request, replies: None });
+        };
+        match request.sequence.cmp(&lane.sequence) {
+            Ordering::Less => {
+                sometimes!(instruments, "session.overtaken_request");
+                return Ok(Applied::Nothing);
+            }
+            Ordering::Equal => sometimes!(instruments, "session.repeated_request"),
+            Ordering::Greater => {
+                lane.sequence = request.sequence;
+                lane.replies.clear();
+                command::write(&mut self.table, &commands, &mut lane.replies)?;
+                let replies = &lane.replies;
+                announce!(
+                    instruments,
+                    Fact::Applied { request, index, reply_hash: xxh3_64(replies) }
+                );
+            }
+        }
+        Ok(Applied::Written { request, replies: Some(&lane.replies) })
+    }
+
+    /// The encoded replies to encoded reads, from the applied state.
+    pub(crate) fn read(&self, commands: &[u8]) -> Result<Vec<u8>, StorageError> {
+        let mut replies = Vec::with_capacity(64);
+        for command in Command::decode_all(commands) {
+            command::read(&self.table, &command, &mut replies)?;
+        }
+        Ok(replies)
+    }
+
+    /// Starts whatever disk work is due.
+    pub(crate) fn flush(&mut self, host: &mut dyn Host) -> Result<(), StorageError> {
+        if self.is_congested() {
+            self.begin_checkpoint(host);
+        }
+        self.log.flush(host, self.config.settings.segment_bytes)
+    }
+
+    /// Starts a checkpoint, unless one is under way or there is nothing to save.
+    pub(crate) fn begin_checkpoint(&mut self, host: &mut dyn Host) {
+        if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
+            return;
+        }
+        self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
+        self.next_checkpoint = self.summary.applied;
+        self.unsaved_bytes = 0;
+    }
+
+    /// Takes a finished checkpoint into use and trims the log, sparing if it can what follows
+    /// `pinned`, the oldest snapshot that a peer is copying.
+    pub(crate) fn end_checkpoint(
+        &mut self,
+        host: &mut dyn Host,
+        done: Checkpointed,
+        pinned: Option<u64>,
+    ) -> Result<(), StorageError> {
+        self.table.end_checkpoint(done.0?)?;
+        self.checkpoint = self.next_checkpoint;
+        sometimes!(host, self.is_congested(), "checkpoint.held_up_writes");
+        announce!(host, Fact::Checkpointed { index: self.checkpoint.index });
+
+        let settings = &self.config.settings;
+        let retain =
+            if buggify!(host, "log.retain_nothing") { 0 } else { settings.log_retain_bytes };
+        let saved = self.checkpoint.index;
+        let mut trimmed = self.log.trim(pinned.unwrap_or(saved), retain)?;
+        if pinned.is_some() {
+            sometimes!(host, "snapshot.pins_log");
+            trimmed |= self.log.trim(saved, retain + settings.log_pin_bytes)?;
+        }
+        info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
+        if trimmed {
+            sometimes!(host, "log.trimmed");
+            announce!(host, Fact::LogTrimmed);
+        }
+        Ok(())
+    }
+
+    /// The last checkpoint. It must be dropped before another snapshot is installed.
+    pub(crate) fn snapshot(&self) -> Snapshot {
+        let view = self.table.view().clone();
+        Snapshot { position: self.checkpoint, view, owner: Owner::of(&self.config) }
+    }
+
+    /// Whether no disk work is under way that an installed snapshot would undercut.
+    pub(crate) fn can_install(&self) -> bool {
+        self.log.is_settled() && !self.table.is_checkpointing()
+    }
+
+    /// Replaces the state and the log with a complete snapshot that the log does not reach.
+    pub(crate) fn install(
+        &mut self,
+        host: &mut dyn Host,
+        incoming: Incoming,
+    ) -> Result<(), StorageError> {
+        let (engine, summary) = incoming.engine.zip(incoming.summary).expect("it is complete");
+        let position = summary.applied;
+        assert!(self.can_install() && position.index > self.committed);
+        sometimes!(host, "snapshot.installing");
+        directory::adopt_incoming(&*host.disk())?;
+        self.table = Table::new(engine, host.random())?;
+        self.summary = summary;
+        self.log.restart_after(position);
+        (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
+        announce!(host, Fact::SnapshotInstalled);
+        info!(host, "installed a snapshot up to {position:?}");
+        Ok(())
+    }
+}

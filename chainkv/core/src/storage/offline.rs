@@ -1,0 +1,64 @@
+//! Recovery without a running node, for tools and checks that ask what a disk really holds.
+
+use super::Store;
+use crate::engine::StorageError;
+use crate::{Config, Entry, Epoch, Position};
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use core::fmt;
+use reprise_host::{Disk, Instruments, Level};
+
+/// What a boot would find.
+pub struct Recovered {
+    /// The last entry in the checkpoint.
+    pub checkpoint: Position,
+    /// The entries after it, committed or not.
+    pub entries: Vec<Entry>,
+    /// The log's last position.
+    pub rank: Position,
+    /// The node's promise.
+    pub promised: Epoch,
+    /// Whether the disk is blank.
+    pub blank: bool,
+    store: Store,
+}
+
+/// Runs a boot's recovery, which may write, so give it a copy. Damage is an error here.
+pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, StorageError> {
+    let store = Store::recover(disk, &mut Unwatched, config, 0)?;
+    let (checkpoint, log) = (store.applied(), &store.log);
+    Ok(Recovered {
+        checkpoint,
+        entries: log.unapplied_after(checkpoint.index).cloned().collect(),
+        rank: log.last(),
+        promised: log.promised(),
+        blank: log.is_blank(),
+        store,
+    })
+}
+
+impl Recovered {
+    /// Every key and value, after applying the log up to `index` or its end.
+    pub fn contents_at(mut self, index: u64) -> Result<BTreeMap<Bytes, Bytes>, StorageError> {
+        while self.store.applied().index < index.min(self.rank.index) {
+            self.store.apply_next(&mut Unwatched)?;
+        }
+        let mut contents: BTreeMap<_, _> =
+            self.store.snapshot().chunk(&[], u64::MAX)?.pairs.into_iter().collect();
+        for (key, value) in self.store.table.changes() {
+            match value {
+                Some(value) => contents.insert(key, value),
+                None => contents.remove(&key),
+            };
+        }
+        Ok(contents)
+    }
+}
+
+struct Unwatched;
+
+impl Instruments for Unwatched {
+    fn log(&mut self, _level: Level, _message: fmt::Arguments<'_>) {}
+}

@@ -1,0 +1,98 @@
+//! What a checkpoint holds besides keys.
+
+use crate::engine::StorageError;
+use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
+use alloc::format;
+use alloc::vec::Vec;
+use reprise_host::NodeId;
+use serde::{Deserialize, Serialize};
+
+const DISK_VERSION: u32 = 1;
+
+/// The replicated state other than keys. It is the same on every replica at the same position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// The last entry applied.
+    pub(crate) applied: Position,
+    /// The last START applied.
+    pub(crate) chain: Option<Chain>,
+    /// One for each machine's gateway, so the table never needs evicting by size.
+    sessions: [Option<Session>; NODES],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Session {
+    id: u64,
+    boot: BootId,
+    lanes: Vec<Lane>,
+}
+
+/// The last request executed on a lane, kept to answer its retries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lane {
+    pub(super) sequence: u64,
+    pub(super) replies: Vec<u8>,
+}
+
+/// Whose data a directory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    version: u32,
+    cluster: u64,
+    node: NodeId,
+}
+
+impl Owner {
+    pub(super) fn of(config: &Config) -> Owner {
+        Owner { version: DISK_VERSION, cluster: config.cluster, node: config.node }
+    }
+}
+
+impl Summary {
+    /// The session of `gateway`, made now if it has none. Its ID is the entry's index.
+    pub(super) fn register(&mut self, gateway: Member) -> u64 {
+        match &mut self.sessions[gateway.node.index()] {
+            Some(session) if session.boot == gateway.boot => session.id,
+            slot => {
+                let id = self.applied.index;
+                slot.insert(Session { id, boot: gateway.boot, lanes: Vec::new() }).id
+            }
+        }
+    }
+
+    /// The lane that `request` travels on, unless its session has been replaced.
+    pub(super) fn lane(&mut self, request: RequestId) -> Option<&mut Lane> {
+        let session = self.sessions[request.node.index()].as_mut()?;
+        if session.id != request.session {
+            return None;
+        }
+        let lane = usize::from(request.lane);
+        if session.lanes.len() <= lane {
+            session.lanes.resize_with(lane + 1, Lane::default);
+        }
+        Some(&mut session.lanes[lane])
+    }
+
+    /// The bytes that the engine keeps.
+    pub(super) fn encode(&self, owner: Owner) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        codec::encode(&(owner, self), &mut bytes);
+        bytes
+    }
+
+    pub(super) fn decode(mut bytes: &[u8], expected: Owner) -> Result<Summary, StorageError> {
+        let unreadable = || StorageError::Damaged("the checkpoint has no summary".into());
+        let owner: Owner = codec::take(&mut bytes).ok_or_else(unreadable)?;
+        if owner != expected {
+            let name = |Owner { version, cluster, node }| {
+                format!("node {node} of cluster {cluster:#x}, in format {version}")
+            };
+            return Err(StorageError::Foreign(format!(
+                "the data directory belongs to {}, but this is {}; check the configuration",
+                name(owner),
+                name(expected),
+            )));
+        }
+        codec::decode(bytes).ok_or_else(unreadable)
+    }
+}

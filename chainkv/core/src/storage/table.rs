@@ -1,0 +1,90 @@
+//! The keys: recent changes in memory, over the engine's last checkpoint.
+
+use crate::command::Keyspace;
+use crate::engine::{Change, Engine, StorageError, View};
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use reprise_host::{Host, sometimes};
+
+/// Never iterated without sorting, so its order cannot leak into a run.
+type Changes = hashbrown::HashMap<Bytes, Option<Bytes>, FixedState>;
+
+pub(super) struct Table {
+    recent: Changes,
+    /// The changes that a checkpoint job is writing.
+    frozen: Option<Arc<Changes>>,
+    view: Arc<dyn View>,
+    /// `None` while that job owns it. Declared after `view`, which must be dropped first.
+    engine: Option<Box<dyn Engine>>,
+}
+
+/// A checkpoint job's output.
+pub(crate) struct Checkpointed(pub(super) Result<Box<dyn Engine>, StorageError>);
+
+impl Table {
+    /// `hash_key` should be secret, so that clients cannot choose keys that collide.
+    pub(super) fn new(engine: Box<dyn Engine>, hash_key: u64) -> Result<Table, StorageError> {
+        let recent = Changes::with_hasher(FixedState::with_seed(hash_key));
+        Ok(Table { recent, frozen: None, view: engine.view()?, engine: Some(engine) })
+    }
+
+    pub(super) fn view(&self) -> &Arc<dyn View> {
+        &self.view
+    }
+
+    pub(super) fn is_checkpointing(&self) -> bool {
+        self.engine.is_none()
+    }
+
+    /// The changes since the last checkpoint, when none is under way.
+    pub(super) fn changes(&self) -> Vec<Change> {
+        sorted(&self.recent)
+    }
+
+    /// Hands the recent changes and the engine to a job, which answers with [`Checkpointed`].
+    pub(super) fn begin_checkpoint(&mut self, host: &mut dyn Host, summary: Vec<u8>) {
+        let mut engine = self.engine.take().expect("one checkpoint at a time");
+        let next =
+            Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
+        let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
+        self.frozen = Some(frozen.clone());
+        host.spawn(Box::new(move |host| {
+            sometimes!(host, "checkpoint.writing");
+            Box::new(Checkpointed(engine.checkpoint(&sorted(&frozen), &summary).map(|()| engine)))
+        }));
+    }
+
+    pub(super) fn end_checkpoint(&mut self, engine: Box<dyn Engine>) -> Result<(), StorageError> {
+        self.view = engine.view()?;
+        self.frozen = None;
+        self.engine = Some(engine);
+        Ok(())
+    }
+}
+
+fn sorted(changes: &Changes) -> Vec<Change> {
+    let mut sorted: Vec<Change> =
+        changes.iter().map(|(key, value)| (key.clone(), value.clone())).collect();
+    sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    sorted
+}
+
+impl Keyspace for Table {
+    fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError> {
+        let changed = self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key));
+        match changed {
+            Some(value) => Ok(look(value.as_deref())),
+            None => Ok(look(self.view.get(key)?.as_deref())),
+        }
+    }
+
+    fn put(&mut self, key: &[u8], value: Option<Bytes>) {
+        match self.recent.get_mut(key) {
+            Some(slot) => *slot = value,
+            None => drop(self.recent.insert(Bytes::copy_from_slice(key), value)),
+        }
+    }
+}
