@@ -7,6 +7,7 @@ mod answer;
 mod build_choice;
 mod commands;
 mod context;
+mod jobs;
 mod profile;
 mod show;
 mod subject;

@@ -170,7 +170,8 @@ pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<Sighting> {
     })
 }
 
-fn read_plan(path: &Path) -> Result<Plan> {
+/// A plan file. An error names the file and the field.
+pub fn read_plan(path: &Path) -> Result<Plan> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read plan {}", path.display()))?;
     Plan::from_json(&text).with_context(|| format!("plan {}", path.display()))

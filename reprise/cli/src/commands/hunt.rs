@@ -1,6 +1,7 @@
 //! `reprise hunt`
 
 use crate::build_choice::BuildChoice;
+use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
@@ -8,10 +9,6 @@ use anyhow::{Context as _, Result};
 use reprise_campaign::{Campaign, CampaignId, Goal, Report, SeedRange, State};
 use reprise_plan::Seed;
 use reprise_runner::{Build, Runner};
-use signal_hook::consts::{SIGINT, SIGTERM};
-use std::num::NonZero;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 /// With a compilation before it and some shrinking after, this makes about a minute.
@@ -34,9 +31,8 @@ pub struct Args {
     /// Shrink nothing, as when measuring how often seeds fail
     #[arg(long)]
     no_shrink: bool,
-    /// The number of cores to use [default: all]
-    #[arg(long, short, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
-    jobs: Option<u16>,
+    #[command(flatten)]
+    jobs: Jobs,
     /// Carry on with a campaign that was stopped or killed [default: the latest such]
     #[arg(
         long,
@@ -65,10 +61,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         Some(id) => resume(cx, &state, id)?,
         None => begin(cx, &state, &args)?,
     };
-    let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
-    let jobs = args.jobs.map_or_else(all_cores, usize::from);
+    let jobs = args.jobs.count();
 
-    let interrupted = catch_interrupts()?;
+    let interrupted = interrupted()?;
     let mut view = ProgressView::new(&campaign, jobs);
     let hunted =
         reprise_campaign::hunt(&state, campaign.id, &build, jobs, &interrupted, |progress| {
@@ -124,13 +119,4 @@ fn resume(cx: &Context, state: &State, id: Option<CampaignId>) -> Result<(Campai
     let build = (cx.builds().find(campaign.build_id.as_str()))
         .with_context(|| format!("{} can only be resumed with its own build", campaign.id))?;
     Ok((campaign, build))
-}
-
-/// A repeated signal does no more than the first, since `timeout` and `cargo` send each twice.
-fn catch_interrupts() -> Result<Arc<AtomicBool>> {
-    let interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
-    }
-    Ok(interrupted)
 }

@@ -8,6 +8,9 @@ mod plan;
 mod replay;
 mod report;
 mod seeds;
+mod shrink;
+mod verify;
+mod zoo;
 
 use crate::{Answer, Context};
 
@@ -17,6 +20,10 @@ pub enum Command {
     Hunt(hunt::Args),
     /// Repeat one run exactly
     Replay(replay::Args),
+    /// Reduce a failing run to the few faults that matter
+    Shrink(shrink::Args),
+    /// Test a fix with a finding's plan and many variations of it
+    Verify(verify::Args),
     /// Print the plan of a seed or a finding
     Plan(plan::Args),
     /// Compile the system under the simulator, and keep the result
@@ -29,6 +36,8 @@ pub enum Command {
     Report(report::Args),
     /// List a campaign's failing seeds
     Seeds(seeds::Args),
+    /// Hunt each planted bug and table the cost, or check the bugs' directed plans
+    Zoo(zoo::Args),
 }
 
 impl Command {
@@ -42,6 +51,9 @@ impl Command {
             Command::Campaigns(args) => campaigns::run(cx, args),
             Command::Report(args) => report::run(cx, args),
             Command::Seeds(args) => seeds::run(cx, args),
+            Command::Shrink(args) => shrink::run(cx, args),
+            Command::Verify(args) => verify::run(cx, args),
+            Command::Zoo(args) => zoo::run(cx, args),
         }
     }
 }

@@ -8,10 +8,10 @@ mod table;
 mod words;
 
 pub use finding::{finding_json, headline, label};
-pub use progress::ProgressView;
+pub use progress::{ProgressView, spinner};
 pub use summary::{Detail, profile_name, status, summary};
 pub use table::Table;
-pub use words::{flow, grouped, quoted};
+pub use words::{counted, flow, grouped, paragraph, percent, quoted, time};
 
 use std::io::Write;
 

@@ -90,3 +90,15 @@ fn standing(progress: &Progress<'_>) -> String {
     }
     parts.join(", ")
 }
+
+/// Shows, in a terminal only, that work of unknown length is going on.
+pub fn spinner(doing: &'static str, message: String) -> ProgressBar {
+    let look = ProgressStyle::with_template("{prefix:>12.cyan.bold} {spinner} {wide_msg}");
+    let bar = ProgressBar::new_spinner()
+        .with_style(look.expect("the template is well formed"))
+        .with_prefix(doing)
+        .with_message(message)
+        .with_finish(indicatif::ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}

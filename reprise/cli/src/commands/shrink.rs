@@ -1,0 +1,109 @@
+//! `reprise shrink`
+
+use crate::jobs::Jobs;
+use crate::show::{self, counted, note, quoted};
+use crate::subject::{Subject, SubjectChoice};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result};
+use console::style;
+use reprise_plan::Plan;
+use reprise_triage::{Hardened, TriageError, harden, shrink};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    subject: SubjectChoice,
+    /// Write the plan here [default: in the state directory]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Then give the faults room, so that the plan fails under most luck and outlasts edits
+    #[arg(long)]
+    harden: bool,
+    #[command(flatten)]
+    jobs: Jobs,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let subject = args.subject.resolve(cx)?;
+    let oracle = args.jobs.oracle(&subject.build)?;
+    let before = subject.plan.faults.len();
+    let spinner = show::spinner("Shrinking", format!("{}, with {before} faults", subject.named));
+    let shrunk = match shrink(&oracle, &subject.plan) {
+        Ok(shrunk) => shrunk,
+        Err(TriageError::Passes) => return Ok(passes(&subject)),
+        Err(TriageError::Run(error)) => return Err(subject.blame(error)),
+        Err(error) => return Err(error.into()),
+    };
+    let hardened = args.harden.then(|| harden(&oracle, &shrunk.plan)).transpose()?;
+    spinner.finish_and_clear();
+
+    let mut plan = hardened.as_ref().map_or(&shrunk.plan, |hardened| &hardened.plan).clone();
+    let headline = show::headline(&shrunk.failure);
+    plan.note = format!("{headline}, on build {}", subject.build.id().short());
+    let path = match args.out {
+        Some(path) => path,
+        None => default_path(cx, &subject, &plan)?,
+    };
+    write_plan(&path, &plan)?;
+    if !shrunk.minimal {
+        note("note: without one of its faults, the plan may still fail in some way");
+    }
+
+    let mut text = format!("{}\n", style(headline).red().bold());
+    text += &show::paragraph(&shrunk.failure.summary);
+    text += &format!(
+        "  {} shrunk from {} to {}, in {} and {} of CPU\n",
+        subject.named,
+        counted(before as u64, "fault"),
+        plan.faults.len(),
+        counted(shrunk.runs as u64, "run"),
+        show::time(shrunk.cpu),
+    );
+    if let Some(Hardened { failures, .. }) = hardened {
+        text += &format!("  hardened to fail under {failures} of {} lucks\n", Hardened::LUCKS);
+    }
+    let explain = format!("explain {} --build {}", quoted(&path), subject.build.id().short());
+    text += &format!("  {}\n  {}\n", style(quoted(&path)).dim(), style(cx.command(explain)).cyan());
+    let json = json!({
+        "build_id": subject.build.id(),
+        "plan": path.display().to_string(),
+        "faults_before": before,
+        "faults_after": plan.faults.len(),
+        "violation": shrunk.failure,
+        "minimal": shrunk.minimal,
+        "runs": shrunk.runs,
+        "cpu_seconds": shrunk.cpu.as_secs_f64(),
+    });
+    Ok(Answer { found: true, text, json })
+}
+
+fn passes(subject: &Subject) -> Answer {
+    let (build, faults) = (subject.build.id(), subject.plan.faults.len());
+    Answer {
+        found: false,
+        text: format!("{} passes on build {}: nothing to shrink.\n", subject.named, build.short()),
+        json: json!({
+            "build_id": build,
+            "plan": null,
+            "faults_before": faults,
+            "faults_after": faults,
+            "violation": null,
+        }),
+    }
+}
+
+/// A name made from the contents, so that no plan replaces a different one.
+fn default_path(cx: &Context, subject: &Subject, plan: &Plan) -> Result<PathBuf> {
+    let contents = xxhash_rust::xxh3::xxh3_64(plan.to_json().as_bytes()) as u32;
+    let name = format!("{}-{contents:08x}.json", subject.plan.luck);
+    Ok(std::path::absolute(cx.state()?.directory().join("shrunk").join(name))?)
+}
+
+/// Writes a plan file, and any directories that it needs.
+pub(super) fn write_plan(path: &Path, plan: &Plan) -> Result<()> {
+    std::fs::create_dir_all(path.parent().unwrap_or(Path::new(".")))
+        .and_then(|()| std::fs::write(path, plan.to_json()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

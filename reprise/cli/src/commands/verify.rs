@@ -1,0 +1,203 @@
+//! `reprise verify`
+
+use super::shrink::write_plan;
+use crate::build_choice::BuildChoice;
+use crate::jobs::Jobs;
+use crate::profile::ProfileChoice;
+use crate::show::{self, Table, grouped, note, quoted};
+use crate::subject::{Named, SubjectChoice};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result, bail};
+use console::style;
+use reprise_plan::{FailureKind, Plan};
+use reprise_runner::{Build, Input, Runner};
+use reprise_triage::{Hardened, Oracle, Tally, TriageError, Verdict, Verification, harden, verify};
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A finding's ID, or a plan file
+    #[arg(value_name = "FINDING|PLAN")]
+    subject: String,
+    #[command(flatten)]
+    build: BuildChoice,
+    /// The build that had the failure [default: the finding's, or the one in the plan's note]
+    #[arg(long, value_name = "ID")]
+    before: Option<String>,
+    /// The most variations to run; fewer are run once the answer is plain
+    #[arg(long, value_name = "N", default_value_t = 1024)]
+    variations: usize,
+    /// If it is fixed, keep a hardened plan in this file or directory, as a regression
+    #[arg(long, value_name = "PATH")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    jobs: Jobs,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let (subject, build) = (args.subject.clone(), BuildChoice::default());
+    let named = SubjectChoice { subject, profile: ProfileChoice::default(), build, tree: false }
+        .name(cx)?;
+    let (name, plan, own_build) = match &named {
+        Named::Seed(seed, _) => bail!(
+            "a seed means something else on each build; verify the plan that `{}` writes",
+            cx.command(format_args!("shrink {seed}"))
+        ),
+        Named::Finding(seen) => {
+            (seen.finding.id.to_string(), &seen.finding.plan, Some(seen.build_id.to_string()))
+        }
+        Named::Plan(path, plan) => {
+            let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+            (name, &**plan, build_of(cx, plan)?)
+        }
+    };
+    let before = match (&args.before, own_build) {
+        (Some(id), _) => {
+            let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
+            Some(choice.get(cx).context("--before")?)
+        }
+        (None, id) => id.and_then(|id| cx.builds().find(&id).ok()),
+    };
+    let after = args.build.get(cx)?;
+    let old = before.as_ref().map(|build| args.jobs.oracle(build)).transpose()?;
+    let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
+
+    let spinner = show::spinner("Verifying", named.to_string());
+    let progress = |done| spinner.set_message(format!("{named}: {done} variations"));
+    let mut verification = verify(old, &args.jobs.oracle(&after)?, plan, args.variations, progress)
+        .with_context(|| named.to_string())?;
+    if verification.counterexample.is_none() {
+        look_for_leak(&after, plan, &named, &mut verification)?;
+    }
+    spinner.finish_and_clear();
+
+    let mut answer = answer(&named, before.as_ref(), &after, &verification);
+    if let Some((plan, _)) = &verification.counterexample {
+        let file = format!("{name}-on-{}.json", after.id().short());
+        let path = cx.state()?.directory().join("verify").join(file);
+        write_plan(&path, plan)?;
+        let explain = format!("explain {} --build {}", quoted(&path), after.id().short());
+        answer.text += &format!("  {}\n", style(cx.command(explain)).cyan());
+        answer.json["failing_plan"] = path.display().to_string().into();
+    } else if let Some(path) = args.save {
+        let is_file = path.extension().is_some_and(|extension| extension == "json");
+        let path = if is_file { path } else { path.join(format!("{name}.json")) };
+        answer.text += &save(&path, plan, old)?;
+        answer.json["saved"] = path.display().to_string().into();
+    }
+    Ok(answer)
+}
+
+/// The build of the finding that has this plan, or the one that `shrink` named in its note.
+fn build_of(cx: &Context, plan: &Plan) -> Result<Option<String>> {
+    let finding = cx.state()?.latest_sightings()?.into_iter().find(|it| it.finding.plan == *plan);
+    let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.into());
+    Ok(finding.map(|sighting| sighting.build_id.to_string()).or(noted))
+}
+
+/// Variations are run once each, which cannot show that two runs differ.
+fn look_for_leak(
+    build: &Build,
+    plan: &Plan,
+    named: &Named,
+    verification: &mut Verification,
+) -> Result<()> {
+    const CHECKS_OF_A_LEAK: usize = 20;
+    let was_leak = matches!(named, Named::Finding(seen)
+        if seen.finding.failure.kind == FailureKind::Nondeterminism);
+    let mut runner = Runner::new(build);
+    for _ in 0..if was_leak { CHECKS_OF_A_LEAK } else { 1 } {
+        if let Some(failure) = runner.check(&Input::Plan(plan))?.failure {
+            verification.verdict = Verdict::NotFixed;
+            verification.after.plan_failed = true;
+            verification.counterexample = Some((plan.clone(), failure));
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn save(path: &Path, plan: &Plan, old: Option<&dyn Oracle>) -> Result<String> {
+    let Hardened { plan, failures } = match old.map(|old| harden(old, plan)) {
+        Some(Ok(hardened)) => hardened,
+        None | Some(Err(TriageError::Passes)) => {
+            note("note: the plan is saved as it is, since no build that fails it is at hand");
+            write_plan(path, plan)?;
+            return Ok(format!("  saved {}\n", quoted(path)));
+        }
+        Some(Err(error)) => return Err(error.into()),
+    };
+    write_plan(path, &plan)?;
+    let (path, lucks) = (quoted(path), Hardened::LUCKS);
+    Ok(format!("  saved {path}, which catches the old build under {failures} of {lucks} lucks\n"))
+}
+
+fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verification) -> Answer {
+    let mut table = Table::new(["", "build", "the plan", ">variations", ">failed", ">rate"]);
+    let sides =
+        [("before", before.zip(seen.before.as_ref())), ("after", Some((after, &seen.after)))];
+    let mut json = json!({
+        "build_id": after.id(),
+        "fixed": seen.verdict != Verdict::NotFixed,
+        "conclusive": seen.verdict != Verdict::Unproven,
+        "runs": seen.after.variations + 1,
+        "violation": seen.counterexample.as_ref().map(|(_, failure)| failure),
+        "cpu_seconds": seen.cpu.as_secs_f64(),
+    });
+    for (side, result) in sides {
+        json[side] = result.map_or(Value::Null, |(build, tally)| tally_json(build, tally));
+        let Some((build, tally)) = result else { continue };
+        table.row([
+            side.into(),
+            build.id().short().into(),
+            if tally.plan_failed { "fails" } else { "passes" }.into(),
+            grouped(tally.variations as u64),
+            grouped(tally.failed as u64),
+            show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
+        ]);
+    }
+    let mut text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen));
+    for (class, count) in &seen.after.unrelated {
+        text += &show::paragraph(&format!(
+            "Not counted: {count} variations break {class}, as they did before. That looks like \
+             another bug."
+        ));
+    }
+    Answer { found: seen.verdict == Verdict::NotFixed, text, json }
+}
+
+fn conclusion(seen: &Verification) -> String {
+    let (verdict, reason) = match (&seen.counterexample, &seen.before) {
+        (Some((_, failure)), _) => {
+            let reason = format!("{}. {}", show::headline(failure), failure.summary);
+            (style("Not fixed.").red(), reason)
+        }
+        (None, Some(_)) if seen.verdict == Verdict::Fixed => {
+            (style("Fixed.").green(), "The variations that caught the old build all pass.".into())
+        }
+        (None, Some(_)) => (
+            style("Passed, but that proves little.").yellow(),
+            "The variations hardly ever caught the old build either. Ask for more with \
+             --variations, or hunt again."
+                .into(),
+        ),
+        (None, None) => (
+            style("Passed, with nothing to compare.").yellow(),
+            "To learn whether these variations can catch the bug at all, name the build that had \
+             it with --before."
+                .into(),
+        ),
+    };
+    format!("{}\n{}", verdict.bold(), show::paragraph(&reason))
+}
+
+fn tally_json(build: &Build, tally: &Tally) -> Value {
+    json!({
+        "build_id": build.id(),
+        "plan_failed": tally.plan_failed,
+        "variations": tally.variations,
+        "failed": tally.failed,
+        "unrelated": tally.unrelated.values().sum::<usize>(),
+    })
+}

@@ -1,0 +1,115 @@
+//! Checks that the zoo has kept up with the code.
+
+use super::Args;
+use super::bug::{self, Bug};
+use crate::show::{self, Table, note};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result, bail, ensure};
+use console::style;
+use reprise_triage::{Oracle, try_lucks};
+use serde_json::json;
+use std::path::Path;
+use std::process::Command;
+
+/// A directed plan has to outlast edits, which deal the luck anew. So it is tried under a round
+/// of lucks at a time, until one round catches the bug.
+const ROUND: u64 = 16;
+const LUCKS_MAX: u64 = 32 * ROUND;
+
+/// How often a directed plan caught its bug.
+#[derive(Clone, Copy)]
+struct Proof {
+    failed: usize,
+    lucks: u64,
+}
+
+/// Checks that all patches apply, and that the `chosen` bugs' plans prove them.
+pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<Answer> {
+    let clean = match chosen {
+        [] => None,
+        _ => Some(args.jobs.oracle(&args.build(cx, None)?)?),
+    };
+    let mut results = Vec::new();
+    for bug in bugs {
+        let is_chosen = chosen.iter().any(|chosen| chosen.name == bug.name);
+        let result = match &clean {
+            Some(clean) if is_chosen => prove(cx, args, bug, clean).map(Some),
+            _ if !args.only.is_empty() => continue,
+            _ => applies(&bug.patch).and_then(|()| bug.directed_plan()).map(|_| None),
+        };
+        results.push((bug.name.clone(), result));
+    }
+    let leaks = args.dir.join("leaks");
+    if args.only.is_empty() && leaks.is_dir() {
+        for patch in bug::patches(&leaks)? {
+            results.push((format!("leaks/{}", bug::stem(&patch)), applies(&patch).map(|()| None)));
+        }
+    }
+    Ok(answer(&results))
+}
+
+fn applies(patch: &Path) -> Result<()> {
+    let output = Command::new("git").args(["apply", "--check"]).arg(patch).output();
+    let output = output.context("cannot run git")?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "the patch does not apply: {}", complaint.trim());
+    Ok(())
+}
+
+fn prove(cx: &Context, args: &Args, bug: &Bug, clean: &dyn Oracle) -> Result<Proof> {
+    note(format_args!("{:>12} {}", style("Checking").green().bold().for_stderr(), bug.name));
+    let plan = bug.directed_plan()?;
+    let patched = args.jobs.oracle(&args.build(cx, Some(bug))?)?;
+    let mut other = None;
+    for lucks in (ROUND..=LUCKS_MAX).step_by(ROUND as usize) {
+        let failures = try_lucks(&patched, &plan, lucks - ROUND..lucks)?.into_iter().flatten();
+        let (own, others): (Vec<_>, _) = failures.partition(|it| bug.breaks.contains(&it.property));
+        other = other.or(others.into_iter().next());
+        if own.is_empty() {
+            continue;
+        }
+        if let Some(failure) = try_lucks(clean, &plan, 0..lucks)?.into_iter().flatten().next() {
+            bail!("the plan fails without the patch too: {}", show::headline(&failure));
+        }
+        return Ok(Proof { failed: own.len(), lucks });
+    }
+    match other {
+        Some(other) => bail!("the plan breaks `{}`, which is not in the header", other.property),
+        None => bail!("the plan passes with the patch, under each of {LUCKS_MAX} lucks"),
+    }
+}
+
+fn answer(results: &[(String, Result<Option<Proof>>)]) -> Answer {
+    let mut table = Table::new(["patch", "", ""]);
+    let (mut rows, mut problems) = (Vec::new(), String::new());
+    for (name, result) in results {
+        let (verdict, detail) = match result {
+            Ok(None) => (style("applies").green(), String::new()),
+            Ok(Some(Proof { failed, lucks })) => (
+                style("proven").green(),
+                format!("fails under {failed} of {lucks} lucks, and under none without the patch"),
+            ),
+            Err(error) => {
+                problems += &format!("{}: {error:#}\n", style(name).bold());
+                (style("broken").red().bold(), String::new())
+            }
+        };
+        table.row([name.clone(), verdict.to_string(), detail]);
+        let proof = result.as_ref().ok().copied().flatten();
+        rows.push(json!({
+            "name": name,
+            "ok": result.is_ok(),
+            "problem": result.as_ref().err().map(|error| format!("{error:#}")),
+            "lucks": proof.map(|proof| proof.lucks),
+            "lucks_failed": proof.map(|proof| proof.failed),
+        }));
+    }
+    let ok = problems.is_empty();
+    let ending =
+        if ok { format!("{}\n", style("The zoo is sound.").green().bold()) } else { problems };
+    Answer {
+        found: !ok,
+        text: format!("{table}\n{ending}"),
+        json: json!({ "ok": ok, "bugs": rows }),
+    }
+}

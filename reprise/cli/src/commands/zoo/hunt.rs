@@ -1,0 +1,138 @@
+//! Hunts each bug up to its first shrunk finding, and tables the cost.
+
+use super::{Args, Bug};
+use crate::jobs::interrupted;
+use crate::show::{self, Table, grouped, note};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result};
+use console::style;
+use reprise_campaign::{Goal, Report, SeedRange, Sighting, State};
+use reprise_runner::{Input, Runner};
+use serde_json::{Value, json};
+use std::sync::atomic::Ordering;
+
+/// One bug's hunt.
+struct Row<'a> {
+    bug: &'a Bug,
+    seeds: u64,
+    /// Core-seconds up to the first failure, and after it.
+    searching: f64,
+    shrinking: f64,
+    /// The finding, and whether its plan passes on the clean build.
+    catch: Option<(Sighting, bool)>,
+}
+
+pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
+    // Planted bugs are kept apart from the user's own findings.
+    let state = State::open(&cx.state()?.directory().join("zoo")).context("--state")?;
+    let interrupted = interrupted()?;
+    let mut clean = Runner::new(&args.build(cx, None)?);
+    let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
+    let goal = Goal { first: true, ..Goal::new(seeds) };
+    let mut rows = Vec::new();
+    for &bug in bugs {
+        let spinner = show::spinner("Hunting", format!("{}: compiling", bug.name));
+        let build = args.build(cx, Some(bug));
+        if interrupted.load(Ordering::SeqCst) {
+            break;
+        }
+        let build = build.with_context(|| bug.name.clone())?;
+        let id = state.create_campaign(build.id(), &Runner::new(&build).catalog()?, &goal)?.id;
+        reprise_campaign::hunt(&state, id, &build, args.jobs.count(), &interrupted, |progress| {
+            spinner.set_message(format!("{}: {} seeds", bug.name, grouped(progress.seeds_checked)));
+        })?;
+        spinner.finish_and_clear();
+
+        let Report { totals, findings, .. } = Report::read(&state, id)?;
+        let mut catch = None;
+        if let Some(sighting) = findings.into_iter().next() {
+            let passes = clean.check(&Input::Plan(&sighting.finding.plan))?.failure.is_none();
+            catch = Some((sighting, passes));
+        }
+        let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
+        let shrinking = totals.shrink_cpu.as_secs_f64();
+        let row = Row { bug, seeds: totals.seeds_checked, searching, shrinking, catch };
+        let result = if row.is_found() { style("Found").green() } else { style("Missed").yellow() };
+        let result = result.bold().for_stderr();
+        note(format_args!("{result:>12} {} in {} seeds", bug.name, grouped(row.seeds)));
+        rows.push(row);
+    }
+    Ok(answer(&rows))
+}
+
+impl Row<'_> {
+    /// A failure that the clean build shows too is not the planted bug.
+    fn is_found(&self) -> bool {
+        matches!(self.catch, Some((_, true)))
+    }
+
+    fn faults_after(&self) -> Option<usize> {
+        self.catch.as_ref().map(|(sighting, _)| sighting.finding.plan.faults.len())
+    }
+
+    fn cells(&self) -> [String; 7] {
+        let (faults, shrinking, result) = match &self.catch {
+            None => (String::new(), String::new(), style("not found".to_string()).yellow()),
+            Some((Sighting { finding, .. }, passes_clean)) => (
+                format!("{} → {}", finding.faults_before, finding.plan.faults.len()),
+                format!("{:.1}", self.shrinking),
+                match passes_clean {
+                    true => style(finding.failure.property.clone()),
+                    false => {
+                        style(format!("seed {} fails unpatched too", finding.example_seed)).red()
+                    }
+                },
+            ),
+        };
+        let (name, area) = (self.bug.name.clone(), self.bug.area.clone());
+        let searching = format!("{:.1}", self.searching);
+        [name, area, grouped(self.seeds), searching, shrinking, faults, result.to_string()]
+    }
+
+    fn json(&self) -> Value {
+        let sighting = self.catch.as_ref().map(|(sighting, _)| sighting);
+        json!({
+            "name": self.bug.name,
+            "area": self.bug.area,
+            "found": self.is_found(),
+            "seeds": self.seeds,
+            "cpu_seconds": self.searching + self.shrinking,
+            "search_cpu_seconds": self.searching,
+            "shrink_cpu_seconds": self.shrinking,
+            "faults_before": sighting.map(|it| it.finding.faults_before),
+            "faults_after": self.faults_after(),
+            "build_id": sighting.map(|it| &it.build_id),
+            "example_seed": sighting.map(|it| it.finding.example_seed),
+            "property": sighting.map(|it| &it.finding.failure.property),
+            "plan": sighting.map(|it| it.plan_file.display().to_string()),
+            "passes_on_clean_build": self.catch.as_ref().map(|(_, passes)| passes),
+        })
+    }
+}
+
+fn answer(rows: &[Row<'_>]) -> Answer {
+    let mut table =
+        Table::new(["bug", "area", ">seeds", ">core-s to find", ">to shrink", ">faults", "broke"]);
+    rows.iter().for_each(|row| table.row(row.cells()));
+    let found: Vec<_> = rows.iter().filter(|row| row.is_found()).collect();
+    let mut text = format!("{table}\nFound {} of {}.\n", found.len(), rows.len());
+    let mut json = json!({ "bugs": rows.iter().map(Row::json).collect::<Vec<_>>() });
+    if !found.is_empty() {
+        let logs = found.iter().map(|row| (row.searching + row.shrinking).ln());
+        let mean = (logs.sum::<f64>() / found.len() as f64).exp();
+        let faults = median(found.iter().filter_map(|row| Some(row.faults_after()? as f64)));
+        let shrinking = median(found.iter().map(|row| row.shrinking));
+        text += &format!(
+            "  {mean:.1} core-seconds to a shrunk finding, as a geometric mean\n  \
+             the median shrink left {faults} faults and took {shrinking:.1} core-seconds\n"
+        );
+        json["geometric_mean_cpu_seconds"] = mean.into();
+    }
+    Answer { found: rows.iter().any(|row| row.catch.is_some()), text, json }
+}
+
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
+}

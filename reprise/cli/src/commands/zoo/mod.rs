@@ -1,0 +1,82 @@
+//! `reprise zoo`: measures the tester against planted bugs.
+
+mod bug;
+mod check;
+mod hunt;
+
+use crate::build_choice::BuildChoice;
+use crate::jobs::Jobs;
+use crate::{Answer, Context};
+use anyhow::{Result, ensure};
+use bug::Bug;
+use reprise_runner::Build;
+use std::path::PathBuf;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this bug; may be repeated
+    #[arg(long, value_name = "NAME")]
+    only: Vec<String>,
+    /// Only this many bugs, taken in rotation
+    #[arg(long, value_name = "N", conflicts_with = "only")]
+    rotate: Option<usize>,
+    /// Whose turn it is in the rotation [default: changes daily]
+    #[arg(long, value_name = "N", requires = "rotate")]
+    turn: Option<usize>,
+    /// Give up on a bug after this many reference seeds
+    #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]
+    seeds: u64,
+    /// The first of those seeds
+    #[arg(long, value_name = "SEED", default_value = "0")]
+    from: reprise_plan::Seed,
+    /// Hunt nothing; check that every patch applies, and that directed plans fail only with theirs
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    check: bool,
+    /// Check only that every patch applies, without compiling
+    #[arg(long, conflicts_with_all = ["seeds", "from", "rotate", "only"])]
+    apply_only: bool,
+    /// Where the patches are
+    #[arg(long, value_name = "DIR", default_value = "zoo")]
+    dir: PathBuf,
+    /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
+    #[arg(long, value_name = "NAME")]
+    package: Option<String>,
+    #[command(flatten)]
+    jobs: Jobs,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let bugs = Bug::read_all(&args.dir)?;
+    let chosen = if args.apply_only { Vec::new() } else { args.choose(&bugs)? };
+    if args.check || args.apply_only {
+        check::run(cx, &args, &bugs, &chosen)
+    } else {
+        hunt::run(cx, &args, &chosen)
+    }
+}
+
+impl Args {
+    fn choose<'a>(&self, bugs: &'a [Bug]) -> Result<Vec<&'a Bug>> {
+        for name in &self.only {
+            let names: Vec<_> = bugs.iter().map(|bug| bug.name.as_str()).collect();
+            ensure!(names.contains(&&**name), "--only: no bug `{name}`; try {}", names.join(", "));
+        }
+        let Some(count) = self.rotate else {
+            let wanted = |bug: &&Bug| self.only.is_empty() || self.only.contains(&bug.name);
+            return Ok(bugs.iter().filter(wanted).collect());
+        };
+        let today = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() / (24 * 60 * 60);
+        let (turn, count) = (self.turn.unwrap_or(today as usize), count.min(bugs.len()));
+        Ok(bugs.iter().cycle().skip(turn % bugs.len() * count).take(count).collect())
+    }
+
+    /// The working tree's build, with a bug or clean.
+    fn build(&self, cx: &Context, bug: Option<&Bug>) -> Result<Build> {
+        let patches = bug.iter().map(|bug| bug.patch.clone()).collect();
+        let choice = BuildChoice { patches, build: None, package: self.package.clone() };
+        let mut source = choice.source()?;
+        source.show_progress = bug.is_none();
+        Ok(cx.builds().make(&source)?)
+    }
+}

@@ -1,0 +1,40 @@
+//! How many cores a command uses, and how it is stopped.
+
+use anyhow::Result;
+use reprise_runner::Build;
+use reprise_triage::BuildOracle;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+/// The `--jobs` option.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Jobs {
+    /// The number of cores to use [default: all]
+    #[arg(long, short, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4096))]
+    jobs: Option<u16>,
+}
+
+impl Jobs {
+    /// The number of cores.
+    pub fn count(self) -> usize {
+        let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
+        self.jobs.map_or_else(all_cores, usize::from)
+    }
+
+    /// Runs plans of `build` on those cores.
+    pub fn oracle(self, build: &Build) -> Result<BuildOracle> {
+        Ok(BuildOracle::new(build, self.count())?)
+    }
+}
+
+/// A flag that Ctrl-C sets from now on, instead of ending the process. A repeated signal does no
+/// more than the first, since `timeout` and `cargo` send each twice.
+pub fn interrupted() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
+    }
+    Ok(interrupted)
+}
