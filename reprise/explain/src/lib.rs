@@ -16,7 +16,7 @@ mod story;
 mod terminal;
 mod words;
 
-pub use listing::{list_event, list_state};
+pub use listing::{States, list_event};
 
 use gather::{Excerpt, Survey};
 use reprise_plan::{Catalog, Failure, Outcome, Plan, TraceEvent};

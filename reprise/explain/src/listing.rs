@@ -3,7 +3,8 @@
 use crate::terminal::{ALARM, BOLD, DIM, FAULT};
 use crate::words::{self, printable};
 use anstyle::Style;
-use reprise_plan::{Effect, NodeId, Span, TraceEvent};
+use reprise_plan::{Actor, Effect, EventKind, NodeId, Span, TraceEvent};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 /// An event with all that it did, and its node's state if that was traced. Has ANSI styles.
@@ -35,16 +36,57 @@ pub fn list_event(event: &TraceEvent) -> String {
     text
 }
 
-/// A node's state under a heading, with the reason why it is down if it is. Has ANSI styles.
-pub fn list_state(node: NodeId, state: &str, down: Option<(Span, &str)>) -> String {
-    let mut text = format!("{BOLD}{node}{BOLD:#}");
-    if let Some((since, reason)) = down {
-        let (since, reason) = (words::clock(since), printable(reason));
-        let _ = write!(text, " {ALARM}down since {since} ({reason}){ALARM:#}; its last state was");
+/// Every node's state, as of the last event followed.
+#[derive(Debug, Default)]
+pub struct States {
+    nodes: BTreeMap<NodeId, Standing>,
+    last: Option<TraceEvent>,
+}
+
+#[derive(Debug, Default)]
+struct Standing {
+    state: String,
+    /// Since when and why.
+    down: Option<(Span, String)>,
+}
+
+impl States {
+    /// Takes in the next event of a trace with states.
+    pub fn follow(&mut self, mut event: TraceEvent) {
+        if let Actor::Node(node) = event.actor {
+            let standing = self.nodes.entry(node).or_default();
+            if event.kind == EventKind::Boot {
+                standing.down = None;
+            }
+            for effect in &event.effects {
+                if let Effect::Down(reason) = effect {
+                    standing.down = Some((event.at, reason.clone()));
+                }
+            }
+            if let Some(state) = event.state.take().filter(|_| standing.down.is_none()) {
+                standing.state = state;
+            }
+        }
+        self.last = Some(event);
     }
-    text.push('\n');
-    for line in state.lines() {
-        let _ = writeln!(text, "  {}", printable(line));
+
+    /// The last event, and the states of these nodes, or of all if none is named. Has ANSI styles.
+    pub fn list(&self, only: &[NodeId]) -> String {
+        let mut text = self.last.as_ref().map(list_event).unwrap_or_default();
+        for (node, standing) in &self.nodes {
+            if !only.is_empty() && !only.contains(node) {
+                continue;
+            }
+            let _ = write!(text, "\n{BOLD}{node}{BOLD:#}");
+            if let Some((since, reason)) = &standing.down {
+                let (since, reason) = (words::clock(*since), printable(reason));
+                let _ = write!(text, " {ALARM}down since {since} ({reason}){ALARM:#}; before that:");
+            }
+            text.push('\n');
+            for line in standing.state.lines() {
+                let _ = writeln!(text, "  {}", printable(line));
+            }
+        }
+        text
     }
-    text
 }
