@@ -11,6 +11,7 @@ mod jobs;
 mod profile;
 mod show;
 mod subject;
+mod view;
 
 use answer::Answer;
 use clap::Parser;

@@ -80,7 +80,8 @@ impl States {
             let _ = write!(text, "\n{BOLD}{node}{BOLD:#}");
             if let Some((since, reason)) = &standing.down {
                 let (since, reason) = (words::clock(*since), printable(reason));
-                let _ = write!(text, " {ALARM}down since {since} ({reason}){ALARM:#}; before that:");
+                let _ =
+                    write!(text, " {ALARM}down since {since} ({reason}){ALARM:#}; before that:");
             }
             text.push('\n');
             for line in standing.state.lines() {

@@ -2,6 +2,7 @@
 
 mod build;
 mod campaigns;
+mod explain;
 mod findings;
 mod hunt;
 mod plan;
@@ -18,6 +19,8 @@ use crate::{Answer, Context};
 pub enum Command {
     /// Check many seeds, and shrink and group those that fail
     Hunt(hunt::Args),
+    /// Tell what went wrong in a run, and how it came about
+    Explain(explain::Args),
     /// Repeat one run exactly
     Replay(replay::Args),
     /// Reduce a failing run to the few faults that matter
@@ -44,6 +47,7 @@ impl Command {
     pub fn run(self, cx: &Context) -> anyhow::Result<Answer> {
         match self {
             Command::Hunt(args) => hunt::run(cx, args),
+            Command::Explain(args) => explain::run(cx, args),
             Command::Replay(args) => replay::run(cx, args),
             Command::Plan(args) => plan::run(cx, args),
             Command::Build(args) => build::run(cx, args),

@@ -2,10 +2,11 @@
 
 use crate::show::{self, grouped, note};
 use crate::subject::{Named, Subject, SubjectChoice};
+use crate::view::View;
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, ensure};
 use console::style;
-use reprise_plan::{FailureKind, TraceOptions};
+use reprise_plan::FailureKind;
 use reprise_runner::{Input, Run, Runner};
 use serde_json::json;
 use std::fs::File;
@@ -19,29 +20,40 @@ pub struct Args {
     /// Write the full trace here, one event's JSON to a line
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
+    #[command(flatten)]
+    view: View,
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
+    let options = args.view.options(&mut runner)?;
     // A single run could not reproduce a mismatch between two.
     let run = runner.check(&input).map_err(|error| subject.blame(error))?;
     if let Some(path) = &args.trace {
         let cannot_write = || format!("--trace: cannot write {}", path.display());
         let mut file = BufWriter::new(File::create(path).with_context(cannot_write)?);
-        let traced = runner.write_trace(&input, &TraceOptions::default(), &mut file)?;
+        let traced = runner.write_trace(&input, &options, &mut file)?;
         file.flush().with_context(cannot_write)?;
-        ensure!(
-            traced.trace_hash == run.trace_hash || leaked(&run),
-            "the traced run has hash {}, not {}: something leaks into this run now and then",
-            traced.trace_hash,
-            run.trace_hash
-        );
+        same_run(&run, &traced)?;
     }
+    args.view.print(&mut runner, &input, &run, args.trace.is_some())?;
+    args.view.debug(cx, &args.subject.build, &subject, &run)?;
     if let (Named::Finding(sighting), None) = (&subject.named, &run.failure) {
         note(format_args!("note: {} did not show in this run", sighting.finding.id));
     }
     Ok(answer(cx, &subject, &run))
+}
+
+/// Checks that a trace is of the run that it is shown with.
+pub fn same_run(run: &Run, traced: &Run) -> Result<()> {
+    ensure!(
+        traced.trace_hash == run.trace_hash || leaked(run),
+        "the traced run has hash {}, not {}: something leaks into this run now and then",
+        traced.trace_hash,
+        run.trace_hash
+    );
+    Ok(())
 }
 
 fn leaked(run: &Run) -> bool {

@@ -11,11 +11,16 @@ pub use finding::{finding_json, headline, label};
 pub use progress::{ProgressView, spinner};
 pub use summary::{Detail, profile_name, status, summary};
 pub use table::Table;
-pub use words::{counted, flow, grouped, paragraph, percent, quoted, time};
+pub use words::{counted, flow, grouped, paragraph, percent, quoted, time, width};
 
 use std::io::Write;
 
 /// Writes a line to standard error. Work goes on even if nobody is there to read it.
 pub fn note(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{line}");
+}
+
+/// Text with ANSI styles, less those if standard output should have none.
+pub fn styled(text: String) -> String {
+    if console::colors_enabled() { text } else { console::strip_ansi_codes(&text).into_owned() }
 }

@@ -1,0 +1,99 @@
+//! `reprise explain`
+
+use crate::show::{counted, note, quoted, styled, width};
+use crate::subject::{Named, Subject, SubjectChoice};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result};
+use reprise_explain::{Case, Limits, explain};
+use reprise_plan::{FailureKind, TraceOptions};
+use reprise_runner::{Input, Run, Runner};
+use reprise_triage::{BuildOracle, shrink};
+use serde_json::json;
+use std::path::PathBuf;
+
+/// A plan file with more faults than this is taken not to have been shrunk.
+const FEW_FAULTS: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    subject: SubjectChoice,
+    /// Also write a page with a space-time diagram of the run
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Explain the run as it is. Otherwise a seed, or a plan of over 10 faults, is shrunk first
+    #[arg(long)]
+    no_shrink: bool,
+    /// Tell at most this many moments, besides the evidence
+    #[arg(long, value_name = "N", default_value_t = Limits::default().moments)]
+    moments: usize,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let mut subject = args.subject.resolve(cx)?;
+    let mut origin = format!("{} on build {}", subject.named, subject.build.id().short());
+    let mut runner = Runner::new(&subject.build);
+    let mut run = runner.check(&Input::Plan(&subject.plan)).map_err(|e| subject.blame(e))?;
+    if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
+        origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
+        note("Shrinking first; --no-shrink explains the whole run.");
+        subject = shrunk(cx, subject)?;
+        run = runner.check(&Input::Plan(&subject.plan))?;
+    }
+
+    let catalog = runner.catalog()?;
+    let case = Case {
+        catalog: &catalog,
+        plan: &subject.plan,
+        failure: run.failure.as_ref(),
+        outcome: run.outcome.as_ref(),
+        origin: &origin,
+        replay: &cx.command(format_args!("replay {}", subject.arguments())),
+    };
+    let limits = Limits { moments: args.moments, ..Limits::default() };
+    let options = TraceOptions { states: true, ..TraceOptions::default() };
+    let explanation = explain(&case, limits, |each| {
+        let traced = runner.trace(&Input::Plan(&subject.plan), &options, each)?;
+        super::replay::same_run(&run, &traced)
+    })?;
+
+    let mut text = styled(explanation.text(width()));
+    if let Some(path) = &args.html {
+        std::fs::write(path, explanation.html())
+            .with_context(|| format!("--html: cannot write {}", path.display()))?;
+        text += &format!("\nThe diagram is in {}\n", quoted(path));
+    }
+    let json = json!({
+        "build_id": subject.build.id(),
+        "trace_hash": run.trace_hash,
+        "violation": run.failure,
+        "story": explanation.json(),
+        "html": args.html,
+    });
+    Ok(Answer { found: run.failure.is_some(), text, json })
+}
+
+/// Shrinks the subject, and saves the result so that it can be replayed.
+fn shrunk(cx: &Context, subject: Subject) -> Result<Subject> {
+    let jobs = std::thread::available_parallelism().map_or(1, usize::from);
+    let plan = shrink(&BuildOracle::new(&subject.build, jobs)?, &subject.plan)?.plan;
+    let hash = Runner::new(&subject.build).run(&Input::Plan(&plan))?.trace_hash;
+    let directory = cx.state()?.directory().join("plans");
+    let path = directory.join(format!("{hash}.json"));
+    std::fs::create_dir_all(&directory)
+        .and_then(|()| std::fs::write(&path, plan.to_json()))
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(Subject { named: Named::Plan(path, Box::new(plan.clone())), plan, build: subject.build })
+}
+
+fn can_shrink(run: &Run) -> bool {
+    run.failure.as_ref().is_some_and(|failure| failure.kind != FailureKind::Nondeterminism)
+}
+
+fn needs_shrinking(subject: &Subject) -> bool {
+    match &subject.named {
+        Named::Seed(..) => true,
+        Named::Finding(sighting) => !sighting.finding.shrunk,
+        Named::Plan(_, plan) => plan.faults.len() > FEW_FAULTS,
+    }
+}

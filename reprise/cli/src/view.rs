@@ -1,0 +1,162 @@
+//! The options of `replay` that look inside a run.
+
+use crate::Context;
+use crate::build_choice::BuildChoice;
+use crate::show::note;
+use crate::subject::Subject;
+use anyhow::{Context as _, Result, bail, ensure};
+use reprise_explain::{States, list_event};
+use reprise_plan::{NodeId, Span, TraceEvent, TraceOptions, Window};
+use reprise_runner::{Build, Input, Run, Runner, Source};
+use std::io::Write;
+use std::str::FromStr;
+use std::sync::Arc;
+
+/// What to show of a run, besides how it ended.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Looking inside the run")]
+pub struct View {
+    /// List the events, each with all that it did. Implied by a filter, unless --trace is given
+    #[arg(long)]
+    show: bool,
+    /// Only these nodes' events and states, such as n2 or 0,3
+    #[arg(long = "node", value_name = "NODES", value_delimiter = ',', value_parser = parse_node)]
+    nodes: Vec<NodeId>,
+    /// Only events from this time on, such as 12.5s
+    #[arg(long, value_name = "TIME")]
+    from: Option<Span>,
+    /// Only events before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<Span>,
+    /// Give a node's state with each event that changes it
+    #[arg(long)]
+    states: bool,
+    /// Print the nodes' states just after this event, or at this time
+    #[arg(long, value_name = "EVENT|TIME")]
+    state_at: Option<Point>,
+    /// Run under gdb, and stop as this event's handler is about to start
+    #[arg(long, value_name = "EVENT", value_parser = parse_event, conflicts_with = "json")]
+    debug_at: Option<u64>,
+}
+
+/// A place in a run.
+#[derive(Clone, Copy)]
+enum Point {
+    Event(u64),
+    Time(Span),
+}
+
+impl FromStr for Point {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Point, String> {
+        let either = parse_event(text).map(Point::Event).or(text.parse().map(Point::Time));
+        either.map_err(|_| "give an event's number, like 1234, or a time, like 12.5s".into())
+    }
+}
+
+fn parse_event(text: &str) -> Result<u64, String> {
+    text.trim_start_matches('#').parse().map_err(|_| "give an event's number, like 1234".into())
+}
+
+fn parse_node(text: &str) -> Result<NodeId, String> {
+    let number = text.strip_prefix('n').unwrap_or(text).parse();
+    number.map(NodeId).map_err(|_| "give a node's name or number, like n2 or 2".into())
+}
+
+impl View {
+    /// The filters, checked against the build.
+    pub fn options(&self, runner: &mut Runner) -> Result<TraceOptions> {
+        let count = runner.catalog()?.nodes;
+        if let Some(node) = self.nodes.iter().find(|node| node.0 >= count) {
+            bail!("--node: there is no {node}; the nodes are n0 to n{}", count - 1);
+        }
+        let window = Window {
+            from: self.from.unwrap_or(Span::ZERO),
+            until: self.until.unwrap_or(Span::micros(u64::MAX)),
+        };
+        ensure!(window.from < window.until, "--until: it must be later than --from");
+        Ok(TraceOptions {
+            nodes: Some(self.nodes.clone()).filter(|nodes| !nodes.is_empty()),
+            window: self.from.or(self.until).map(|_| window),
+            states: self.states,
+        })
+    }
+
+    /// Prints events and states, as asked. `filed` says that the filters went to a trace file.
+    pub fn print(&self, runner: &mut Runner, input: &Input, run: &Run, filed: bool) -> Result<()> {
+        let options = self.options(runner)?;
+        let by_node = !self.nodes.is_empty() && self.state_at.is_none();
+        let filtered = by_node || options.window.is_some() || self.states;
+        let mut out = Out(Some(std::io::BufWriter::new(std::io::stdout())));
+        if self.show || (filtered && !filed) {
+            runner.trace(input, &options, |event| out.print(|| list_event(&event)))?;
+            out.print(|| "\n".into());
+        }
+        if let Some(point) = self.state_at {
+            if let Point::Event(event) = point {
+                exists("--state-at", event, run)?;
+            }
+            let passed = |event: &TraceEvent| match point {
+                Point::Event(number) => event.number <= number,
+                Point::Time(time) => event.at <= time,
+            };
+            let mut states = States::default();
+            let all = TraceOptions { states: true, ..TraceOptions::default() };
+            runner.trace(input, &all, |event| {
+                if passed(&event) {
+                    states.follow(event);
+                }
+            })?;
+            out.print(|| states.list(&self.nodes) + "\n");
+        }
+        Ok(())
+    }
+
+    /// Hands the terminal to gdb until it is quit, if that was asked for.
+    pub fn debug(&self, cx: &Context, from: &BuildChoice, of: &Subject, run: &Run) -> Result<()> {
+        let Some(event) = self.debug_at else { return Ok(()) };
+        exists("--debug-at", event, run)?;
+        let build = debuggable(cx, from, of, run).unwrap_or_else(|why| {
+            note(format_args!("note: gdb will show lines but no variables, since {why:#}"));
+            of.build.clone()
+        });
+        let mut plan = tempfile::NamedTempFile::with_suffix(".json")?;
+        plan.write_all(of.plan.to_json().as_bytes())?;
+        // Ctrl-C is for gdb, and must not end the driver beneath it.
+        signal_hook::flag::register(signal_hook::consts::SIGINT, Arc::default())?;
+        let status = build.debugger(plan.path(), event).status();
+        status.context("--debug-at: cannot start gdb; is it installed?")?;
+        Ok(())
+    }
+}
+
+fn exists(option: &str, event: u64, run: &Run) -> Result<()> {
+    let fatal = run.failure.as_ref().and_then(|failure| failure.handler.as_ref());
+    let last = run.events.saturating_sub(1).max(fatal.map_or(0, |handler| handler.number));
+    ensure!(event <= last, "{option}: there is no event {event}; this run's last is {last}");
+    Ok(())
+}
+
+/// The same code with full debug information, if the working tree still makes the same run.
+fn debuggable(cx: &Context, choice: &BuildChoice, subject: &Subject, run: &Run) -> Result<Build> {
+    let build = cx.builds().make(&Source { debuggable: true, ..choice.source()? })?;
+    let again = Runner::new(&build).run(&Input::Plan(&subject.plan))?;
+    ensure!(
+        again.trace_hash == run.trace_hash,
+        "the working tree is not the source of this build (name any patch with --patch)"
+    );
+    Ok(build)
+}
+
+/// Standard output, until its reader has had enough.
+struct Out(Option<std::io::BufWriter<std::io::Stdout>>);
+
+impl Out {
+    fn print(&mut self, text: impl FnOnce() -> String) {
+        let Some(out) = &mut self.0 else { return };
+        if out.write_all(crate::show::styled(text()).as_bytes()).is_err() {
+            self.0 = None;
+        }
+    }
+}
