@@ -97,6 +97,9 @@ pub struct FaultEffect {
     pub struck: Option<Span>,
     /// The nodes that it struck.
     pub nodes: Vec<NodeId>,
+    /// The roles that its node had just before, if it struck one node, and between handlers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roles: Vec<String>,
     /// How often it made a difference: processes killed, messages lost, firings and so on.
     pub count: u32,
     /// The first and last times that it did.

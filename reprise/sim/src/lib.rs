@@ -1,5 +1,23 @@
 //! The simulator: a seed expands into a plan, and a plan runs a [`System`] to an outcome.
+//!
+//! - `api` is what a system implements and is handed.
+//! - `profile` and `expand` turn a seed into a plan; `validate` checks a plan from anywhere.
+//! - `run` is the event loop, `world` all that it acts on, and `disk` the largest part of that.
+//!
+//! There is one thread, no floating point and no global state. Times are microseconds.
 
 mod api;
+mod arrivals;
+mod catalog;
+mod clock;
+mod digest;
+mod disk;
+mod luck;
+mod run;
+mod settings;
+mod validate;
+mod world;
 
 pub use api::*;
+pub use catalog::catalog;
+pub use run::run;

@@ -1,0 +1,117 @@
+//! When the workload's operations arrive.
+//!
+//! Time is cut into slots of one over the rate, counted from zero, and each slot holds one arrival
+//! that depends on nothing but its number and the luck in force. So trimming a burst, or dropping
+//! a client, leaves the other arrivals as they were.
+
+use crate::luck::{Purpose, mix};
+use crate::{Arrival, Dice};
+use reprise_plan::{Plan, Span};
+
+/// Bursts slower than this are counted as spells in the statistics.
+const BURST_RATE: u32 = 10_000;
+
+pub(crate) struct Arrivals<'p> {
+    plan: &'p Plan,
+    /// For each of the system's operations: the sum of weights up to it, and whether it is skipped.
+    operations: Vec<(u64, bool)>,
+    sources: Vec<Source>,
+}
+
+/// The background, or bursts of one rate that overlap.
+struct Source {
+    key: u64,
+    rate: u64,
+    from: u64,
+    until: u64,
+    next_slot: u64,
+    upcoming: Option<Arrival>,
+}
+
+impl<'p> Arrivals<'p> {
+    pub fn new(plan: &'p Plan, operations: &[&str]) -> Arrivals<'p> {
+        let load = &plan.workload;
+        let mut total = 0;
+        let weigh = |&name: &&str| {
+            total += u64::from(load.mix.get(name).copied().unwrap_or(0));
+            (total, load.skip_operations.iter().any(|skipped| skipped == name))
+        };
+        let operations = operations.iter().map(weigh).collect();
+
+        let ends_at = plan.calm_at + plan.calm_for;
+        let source = |purpose: Purpose, rate: u32, from: Span, until: Span| Source {
+            key: purpose.of(rate.into()),
+            rate: rate.into(),
+            from: from.as_micros(),
+            until: until.min(ends_at).as_micros(),
+            next_slot: from.as_micros() * u64::from(rate) / 1_000_000,
+            upcoming: None,
+        };
+        let mut sources = vec![source(Purpose::Background, load.rate, Span::ZERO, ends_at)];
+        let mut bursts = load.bursts.clone();
+        bursts.sort_by_key(|burst| (burst.rate, burst.at));
+        for burst in bursts {
+            let next = source(Purpose::Burst, burst.rate, burst.at, burst.at + burst.lasts);
+            match sources.last_mut().filter(|last| last.key == next.key && next.from <= last.until)
+            {
+                Some(last) => last.until = last.until.max(next.until),
+                None => sources.push(next),
+            }
+        }
+        sources.retain(|source| source.rate > 0 && total > 0);
+        Arrivals { plan, operations, sources }
+    }
+
+    pub fn source_count(&self) -> usize {
+        self.sources.len()
+    }
+
+    /// How many bursts, and how many gentler spells, have begun by `now`.
+    pub fn bursts_and_spells(&self, now: u64) -> (u64, u64) {
+        let begun = |fast: bool| {
+            let bursts = self.plan.workload.bursts.iter();
+            bursts
+                .filter(|burst| burst.at.as_micros() < now && (burst.rate >= BURST_RATE) == fast)
+                .count()
+        };
+        (begun(true) as u64, begun(false) as u64)
+    }
+
+    /// Prepares a source's next arrival, and says when it is due.
+    pub fn advance(&mut self, source: usize) -> Option<u64> {
+        let (load, source) = (&self.plan.workload, &mut self.sources[source]);
+        loop {
+            let slot = source.next_slot;
+            source.next_slot += 1;
+            let start = slot * 1_000_000 / source.rate;
+            if start >= source.until {
+                return None;
+            }
+            let changes = &self.plan.luck_changes;
+            let change = changes.iter().rfind(|change| change.at.as_micros() <= start);
+            let luck = change.map_or(self.plan.luck, |change| change.luck).0;
+            let mut dice = Dice::new(mix(slot, mix(luck, source.key)));
+
+            let at = start + dice.below(1_000_000 / source.rate);
+            let client = dice.below(load.clients.into()) as u32;
+            let weight = dice.below(self.operations.last()?.0);
+            let operation = self.operations.iter().position(|&(sum, _)| weight < sum)?;
+            let open = |windows: &Vec<reprise_plan::Window>| {
+                windows.iter().any(|window| window.contains(Span::micros(at)))
+            };
+            if (source.from..source.until).contains(&at)
+                && !self.operations[operation].1
+                && !load.skip_clients.contains(&client)
+                && load.only_during.as_ref().is_none_or(open)
+            {
+                source.upcoming = Some(Arrival { client, operation, dice });
+                return Some(at);
+            }
+        }
+    }
+
+    /// The arrival that [`Arrivals::advance`] prepared.
+    pub fn take(&mut self, source: usize) -> Arrival {
+        self.sources[source].upcoming.take().expect("an arrival was prepared")
+    }
+}

@@ -1,0 +1,45 @@
+//! The names that a build knows.
+
+use crate::System;
+use crate::settings::all_settings;
+use reprise_host::{SiteKind, sites};
+use reprise_plan::{Catalog, SiteInfo};
+
+/// Describes a system: everything that its plans and profiles may name.
+pub fn catalog<S: System>() -> Catalog {
+    let spec = S::spec();
+    assert!((1..=16).contains(&spec.nodes), "a system has 1 to 16 nodes, not {}", spec.nodes);
+    let owned = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
+    Catalog {
+        system: spec.name.into(),
+        nodes: spec.nodes,
+        roles: owned(spec.roles),
+        message_kinds: owned(spec.message_kinds),
+        operations: owned(spec.operations),
+        properties: spec
+            .properties
+            .iter()
+            .map(|&(name, text)| (name.into(), text.into()))
+            .collect(),
+        settings: all_settings(&spec),
+        probes: sites_by_name(SiteKind::Probe),
+        buggify_sites: sites_by_name(SiteKind::Buggify),
+    }
+}
+
+/// Sorted, so that nothing depends on the linker's order. Sites that share a name count as one.
+fn sites_by_name(kind: SiteKind) -> Vec<SiteInfo> {
+    let mut found: Vec<_> = sites().iter().filter(|site| site.kind == kind).collect();
+    found.sort_by_key(|site| (site.name, site.file, site.line));
+    found.dedup_by_key(|site| site.name);
+    let describe = |site: &reprise_host::Site| SiteInfo {
+        name: site.name.into(),
+        location: format!("{}:{}", site.file, site.line),
+    };
+    found.into_iter().map(describe).collect()
+}
+
+/// The place of a known name among sorted sites.
+pub(crate) fn site_number(sites: &[SiteInfo], name: &str) -> usize {
+    sites.binary_search_by(|site| site.name.as_str().cmp(name)).expect("the name was checked")
+}

@@ -1,0 +1,139 @@
+//! A node's two clocks, as functions of true time in microseconds.
+
+use reprise_host::WallTime;
+
+const MILLION: i64 = 1_000_000;
+
+/// True time zero, as wall clocks tell it: the start of 2025.
+const EPOCH: i64 = 1_735_689_600 * MILLION;
+
+#[derive(Default)]
+pub(crate) struct MonotonicClock {
+    /// It reads `base` until `from`, and runs on from there, `drift` parts per million fast.
+    base: u64,
+    from: u64,
+    drift: i64,
+    /// When it stood still.
+    suspensions: Vec<(u64, u64)>,
+}
+
+impl MonotonicClock {
+    #[inline]
+    pub fn read(&self, now: u64) -> u64 {
+        let elapsed = now.saturating_sub(self.from);
+        match self.drift {
+            0 => self.base + elapsed,
+            drift => self.base + elapsed * (MILLION + drift) as u64 / MILLION as u64,
+        }
+    }
+
+    /// The first true time at which it reads `reading`, unless that has long passed.
+    #[inline]
+    pub fn reaches(&self, reading: u64) -> u64 {
+        let ahead = reading.saturating_sub(self.base);
+        match self.drift {
+            0 => self.from + ahead,
+            drift => self.from + (ahead * MILLION as u64).div_ceil((MILLION + drift) as u64),
+        }
+    }
+
+    pub fn restart(&mut self, now: u64, reading: u64) {
+        (self.base, self.from) = (reading, now);
+    }
+
+    /// Says whether that is a change.
+    pub fn set_drift(&mut self, now: u64, drift: i64) -> bool {
+        (self.base, self.from) = (self.read(now), self.from.max(now));
+        std::mem::replace(&mut self.drift, drift) != drift
+    }
+
+    pub fn suspend(&mut self, from: u64, until: u64) {
+        let from = from.max(self.from);
+        if from < until {
+            (self.base, self.from) = (self.read(from), until);
+            self.suspensions.push((from, until));
+        }
+    }
+
+    /// Cuts any suspension short.
+    pub fn resume(&mut self, now: u64) {
+        self.from = self.from.min(now);
+        self.suspensions.iter_mut().for_each(|(_, until)| *until = now.min(*until));
+    }
+
+    pub fn suspended_for(&self, now: u64) -> u64 {
+        self.suspensions.iter().map(|&(from, until)| until.min(now).saturating_sub(from)).sum()
+    }
+}
+
+/// A wall clock's error through time, kept whole so that checks can ask about the past.
+pub(crate) struct WallClock {
+    /// In order of time, from zero. The last may lie in the future.
+    stretches: Vec<Stretch>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    from: u64,
+    error: i64,
+    drift: i64,
+}
+
+impl Stretch {
+    #[inline]
+    fn error_at(self, now: u64) -> i64 {
+        self.error + (now - self.from) as i64 * self.drift / MILLION
+    }
+}
+
+impl Default for WallClock {
+    fn default() -> WallClock {
+        WallClock { stretches: vec![Stretch::default()] }
+    }
+}
+
+impl WallClock {
+    #[inline]
+    fn stretch_at(&self, now: u64) -> Stretch {
+        *self.stretches.iter().rfind(|stretch| stretch.from <= now).expect("one starts at zero")
+    }
+
+    /// Microseconds ahead of true time.
+    #[inline]
+    pub fn error(&self, now: u64) -> i64 {
+        self.stretch_at(now).error_at(now)
+    }
+
+    #[inline]
+    pub fn read(&self, now: u64) -> WallTime {
+        WallTime(EPOCH + now as i64 + self.error(now))
+    }
+
+    /// Steps to `error`, drifts until the error is `limit`, and stays there.
+    pub fn steer(&mut self, now: u64, error: i64, drift: i64, limit: i64) {
+        self.stretches.retain(|stretch| stretch.from < now);
+        self.stretches.push(Stretch { from: now, error, drift });
+        if drift != 0 {
+            let from = now + ((limit - error) * MILLION / drift) as u64;
+            self.stretches.push(Stretch { from, error: limit, drift: 0 });
+        }
+    }
+
+    /// The least distance from another clock at any moment from `since` to `now`.
+    pub fn least_distance(&self, other: &WallClock, since: u64, now: u64) -> u64 {
+        let (mut least, mut until) = (u64::MAX, now);
+        loop {
+            let (mine, theirs) = (self.stretch_at(until), other.stretch_at(until));
+            let from = mine.from.max(theirs.from).max(since.min(now));
+            let [first, last] = [from, until].map(|at| mine.error_at(at) - theirs.error_at(at));
+            if first.signum() != last.signum() {
+                return 0;
+            }
+            least = least.min(first.unsigned_abs()).min(last.unsigned_abs());
+            if from <= since {
+                return least;
+            }
+            until = from - 1;
+        }
+    }
+}

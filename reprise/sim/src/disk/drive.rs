@@ -1,0 +1,234 @@
+//! A file system with latency and faults, and the point at which its process is cut off from it.
+//!
+//! A disk handle cannot reach the world, so the world leaves its orders here before a handler
+//! runs, and collects a [`Report`] afterwards.
+
+use super::filesystem::Ino;
+use super::{FileSystem, StrayWrite};
+use crate::luck::{Draws, Latency};
+use reprise_host::DiskError;
+
+/// No file may be longer, so that a wild offset is an error and not an allocation.
+const MAX_FILE_BYTES: u64 = 16 << 30;
+
+#[derive(Default)]
+pub(crate) struct Drive {
+    /// The truth.
+    pub files: FileSystem,
+    /// Once the process is dead, the copy on which its last handler and its destructors run on.
+    doomed: Option<FileSystem>,
+    pub condition: Condition,
+    pub orders: Orders,
+    pub report: Report,
+}
+
+/// The state of the hardware, which outlives a process. Faults are named by their place in the plan.
+#[derive(Default)]
+pub(crate) struct Condition {
+    pub luck: u64,
+    pub latency: Latency,
+    pub draws: Draws,
+    /// The fault, and when it ends.
+    pub stall: Option<(usize, u64)>,
+    pub full: Option<Full>,
+    pub failing_sync: Option<usize>,
+    pub misdirecting: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Full {
+    fault: usize,
+    until: u64,
+    capacity: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    pub tracing: bool,
+    /// The process dies after this many more calls.
+    pub calls_left: Option<u32>,
+    /// The process dies after this many more calls of at least this gravity.
+    pub ambush: Option<(Gravity, u32)>,
+    /// The process will be killed at this time, so a call that blocks until then never returns.
+    pub killed_at: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Report {
+    pub calls: u32,
+    pub traced: Vec<String>,
+    /// Faults that made a difference, and how.
+    pub effects: Vec<(usize, &'static str)>,
+    pub stray_write: Option<(usize, StrayWrite)>,
+}
+
+/// How much a call changes.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Gravity {
+    Read,
+    Write,
+    /// A sync, or a change of name.
+    Milestone,
+}
+
+/// The changes to one file that a sync covers.
+#[derive(Clone, Copy)]
+pub(crate) struct SyncPoint {
+    pub(super) ino: Ino,
+    pub(super) changes: u64,
+}
+
+impl SyncPoint {
+    pub fn digest(self) -> u64 {
+        (self.ino as u64) << 40 ^ self.changes
+    }
+}
+
+impl Drive {
+    pub fn holding(files: FileSystem) -> Drive {
+        Drive { files, ..Drive::default() }
+    }
+
+    /// From here on, nothing that the process does reaches the real disk.
+    pub fn cut(&mut self) {
+        self.doomed.get_or_insert_with(|| self.files.clone());
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.doomed.is_some()
+    }
+
+    /// Cuts the process off, and returns the drive that the next one will find.
+    pub fn hand_over(&mut self) -> Drive {
+        self.cut();
+        let mut next = Drive::holding(std::mem::take(&mut self.files));
+        next.condition = std::mem::take(&mut self.condition);
+        next.files.close_all();
+        next
+    }
+
+    /// The files as the process sees them.
+    pub(super) fn view(&mut self) -> &mut FileSystem {
+        self.doomed.as_mut().unwrap_or(&mut self.files)
+    }
+
+    /// Counts a call that is about to be made. The process may die here.
+    pub(super) fn admit(&mut self, gravity: Gravity) {
+        let spent = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_none();
+        let ambush = self.orders.ambush.as_mut().filter(|(least, _)| gravity >= *least);
+        if self.orders.calls_left.as_mut().is_some_and(spent)
+            || ambush.is_some_and(|(_, left)| spent(left))
+        {
+            self.cut();
+        }
+        self.report.calls = self.report.calls.saturating_add(u32::from(!self.is_cut()));
+    }
+
+    /// The stall that is in force, and when it ends.
+    pub fn stall(&self, now: u64) -> Option<(usize, u64)> {
+        self.condition.stall.filter(|&(_, until)| now < until)
+    }
+
+    /// Waits for the device, and returns the time afterwards.
+    pub(super) fn block(&mut self, now: u64) -> u64 {
+        if self.is_cut() {
+            return now;
+        }
+        let stall = self.stall(now);
+        self.report.effects.extend(stall.map(|(fault, _)| (fault, "a sync stalled")));
+        let Condition { luck, latency, draws, .. } = &mut self.condition;
+        let done = stall.map_or(now, |(_, until)| until) + latency.draw(draws.next(*luck, now));
+        if self.orders.killed_at.is_some_and(|killed_at| killed_at <= done) {
+            self.cut();
+            return now;
+        }
+        done
+    }
+
+    /// The name of the file that a sync concerns, for traces.
+    pub fn name_of(&self, point: SyncPoint) -> &str {
+        let named = self.files.names.iter().find(|&(_, &ino)| ino == point.ino);
+        named.map_or("a removed file", |(name, _)| name)
+    }
+
+    /// Ends a sync, and lets go of the handle that it held.
+    pub fn finish_sync(&mut self, point: SyncPoint) -> Result<(), DiskError> {
+        let failure = if self.is_cut() { None } else { self.condition.failing_sync.take() };
+        self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
+        let files = self.view();
+        if failure.is_some() {
+            files.inode(point.ino).fail_sync(point.changes);
+            files.generation += 1;
+        } else if files.inode(point.ino).sync(point.changes) {
+            files.generation += 1;
+        }
+        files.close(point.ino);
+        failure.map_or(Ok(()), |_| Err(sync_error()))
+    }
+
+    /// Leaves no room but what the system frees from now on.
+    pub fn fill(&mut self, fault: usize, until: u64) {
+        let until = self.condition.full.map_or(until, |full| full.until.max(until));
+        self.condition.full = Some(Full { fault, until, capacity: self.files.bytes_used() });
+    }
+
+    /// Refuses if the disk cannot take `growth` more bytes.
+    pub(super) fn make_room(&mut self, growth: u64, now: u64) -> Result<(), DiskError> {
+        match self.condition.full {
+            Some(full) if growth > 0 && now < full.until && !self.is_cut() => {
+                if growth <= full.capacity.saturating_sub(self.files.bytes_used()) as u64 {
+                    return Ok(());
+                }
+                self.report.effects.push((full.fault, "the disk was full"));
+                Err(DiskError::Full)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn make_room_in(&mut self, ino: Ino, end: u64, now: u64) -> Result<(), DiskError> {
+        if end > MAX_FILE_BYTES {
+            return Err(DiskError::Full);
+        }
+        let len = self.view().inode(ino).cache().len() as u64;
+        self.make_room(end.saturating_sub(len), now)
+    }
+
+    pub(super) fn resize(&mut self, ino: Ino, len: u64, now: u64) -> Result<(), DiskError> {
+        self.make_room_in(ino, len, now)?;
+        self.view().inode(ino).resize(len as usize);
+        Ok(())
+    }
+
+    pub(super) fn write(
+        &mut self,
+        ino: Ino,
+        offset: u64,
+        bytes: &[u8],
+        now: u64,
+    ) -> Result<(), DiskError> {
+        let room = self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now);
+        let offset = offset as usize;
+        if room.is_err() {
+            // What fits in the file's last page is still written.
+            let inode = self.view().inode(ino);
+            let fits =
+                inode.cache().len().next_multiple_of(super::image::PAGE).saturating_sub(offset);
+            inode.write(offset, &bytes[..fits.min(bytes.len().saturating_sub(1))]);
+            return room;
+        }
+        if !self.is_cut()
+            && let Some(fault) = self.condition.misdirecting.take()
+        {
+            let old = self.files.inode(ino).cache().to_vec(offset..offset + bytes.len());
+            self.report.stray_write =
+                Some((fault, StrayWrite { ino, offset, old, new: bytes.into() }));
+        }
+        self.view().inode(ino).write(offset, bytes);
+        Ok(())
+    }
+}
+
+pub(crate) fn sync_error() -> DiskError {
+    DiskError::Io("input/output error".into())
+}

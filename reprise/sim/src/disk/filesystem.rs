@@ -1,0 +1,133 @@
+//! One flat directory, whose changes are volatile until it is synced.
+
+use super::inode::Inode;
+use reprise_host::DiskError;
+use std::collections::BTreeMap;
+
+/// An inode's number. Numbers are not reused.
+pub(super) type Ino = usize;
+
+type Names = BTreeMap<String, Ino>;
+
+/// A copy is cheap, since it shares its pages with the original.
+#[derive(Clone, Default)]
+pub(crate) struct FileSystem {
+    pub(super) inodes: Vec<Option<Box<Inode>>>,
+    pub(super) names: Names,
+    pub(super) durable_names: Names,
+    pub(super) unsynced: Vec<NameChange>,
+    /// See [`Inspector::durable_generation`](crate::Inspector::durable_generation).
+    pub(super) generation: u64,
+}
+
+/// Gives a file a name, or none, in place of the one that it had. So a rename is atomic.
+#[derive(Clone)]
+pub(super) struct NameChange {
+    ino: Ino,
+    name: Option<String>,
+}
+
+impl NameChange {
+    pub fn apply(&self, names: &mut Names) {
+        names.retain(|_, ino| *ino != self.ino);
+        names.extend(self.name.clone().map(|name| (name, self.ino)));
+    }
+}
+
+impl FileSystem {
+    pub(super) fn inode(&mut self, ino: Ino) -> &mut Inode {
+        self.inodes[ino].as_mut().expect("an inode lives while it is named or open")
+    }
+
+    pub(super) fn find(&self, name: &str) -> Result<Ino, DiskError> {
+        self.names.get(name).copied().ok_or(DiskError::NotFound)
+    }
+
+    pub(super) fn create(&mut self, name: &str) -> Ino {
+        if let Ok(old) = self.find(name) {
+            self.set_name(old, None);
+        }
+        self.inodes.push(Some(Box::default()));
+        self.set_name(self.inodes.len() - 1, Some(name));
+        self.inodes.len() - 1
+    }
+
+    pub(super) fn set_name(&mut self, ino: Ino, name: Option<&str>) {
+        let change = NameChange { ino, name: name.map(String::from) };
+        change.apply(&mut self.names);
+        self.unsynced.push(change);
+    }
+
+    pub(super) fn sync_names(&mut self) {
+        if !self.unsynced.is_empty() {
+            self.unsynced.clear();
+            self.durable_names.clone_from(&self.names);
+            self.generation += 1;
+            self.free_orphans();
+        }
+    }
+
+    pub(super) fn close(&mut self, ino: Ino) {
+        self.inode(ino).handles -= 1;
+        self.free_if_orphan(ino);
+    }
+
+    /// What a process's death does: the cache stays as it is.
+    pub fn close_all(&mut self) {
+        self.inodes.iter_mut().flatten().for_each(|inode| inode.handles = 0);
+        self.free_orphans();
+    }
+
+    pub(super) fn free_orphans(&mut self) {
+        (0..self.inodes.len()).for_each(|ino| self.free_if_orphan(ino));
+    }
+
+    fn free_if_orphan(&mut self, ino: Ino) {
+        if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles == 0)
+            && !self.durable_names.values().any(|&named| named == ino)
+            && !self.unsynced.iter().any(|change| change.ino == ino)
+        {
+            self.inodes[ino] = None;
+        }
+    }
+
+    /// The total length of the files that are named or open.
+    pub(super) fn bytes_used(&self) -> usize {
+        let live = |(ino, inode): (Ino, &Option<Box<Inode>>)| {
+            let inode = inode.as_ref()?;
+            (inode.handles > 0 || self.names.values().any(|&named| named == ino))
+                .then(|| inode.cache().len())
+        };
+        self.inodes.iter().enumerate().filter_map(live).sum()
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn durable_files(&self) -> Vec<String> {
+        self.durable_names.keys().cloned().collect()
+    }
+
+    pub fn read_durable(&mut self, name: &str, offset: u64, into: &mut Vec<u8>) {
+        if let Some(&ino) = self.durable_names.get(name) {
+            self.inode(ino).read_durable(offset as usize, into);
+        }
+    }
+
+    /// This file system with every unsynced change lost.
+    pub fn durable_copy(&mut self) -> FileSystem {
+        let mut copy = FileSystem::default();
+        for (name, ino) in self.durable_names.clone() {
+            copy.names.insert(name, copy.inodes.len());
+            copy.inodes.push(Some(Box::new(Inode::holding(self.inode(ino).unwind().0))));
+        }
+        copy.durable_names = copy.names.clone();
+        copy
+    }
+
+    /// Swaps the medium for another.
+    pub fn replace_with(&mut self, other: FileSystem) {
+        *self = FileSystem { generation: self.generation + 1, ..other };
+    }
+}

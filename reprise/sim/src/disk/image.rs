@@ -1,0 +1,94 @@
+//! A file's bytes, in sparse pages that copies share until one of them writes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(super) const PAGE: usize = 4096;
+
+/// Bytes past `len` are always zero, so growing needs no work.
+#[derive(Clone, Default)]
+pub(super) struct Image {
+    pages: Vec<Option<Arc<[u8; PAGE]>>>,
+    len: usize,
+}
+
+/// Splits `len` bytes at `offset` into (page number, range in the page, range in the bytes).
+fn pieces(offset: usize, len: usize) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let (page, start) = ((offset + done) / PAGE, (offset + done) % PAGE);
+        let step = (PAGE - start).min(len - done);
+        done += step;
+        (step > 0).then(|| (page, start..start + step, done - step..done))
+    })
+}
+
+impl Image {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    fn page(&self, number: usize) -> &[u8; PAGE] {
+        self.pages.get(number).and_then(Option::as_deref).unwrap_or(&[0; PAGE])
+    }
+
+    /// Fills `buffer`, with zeros past the end.
+    pub fn read(&self, offset: usize, buffer: &mut [u8]) {
+        for (page, inside, outside) in pieces(offset, buffer.len()) {
+            buffer[outside].copy_from_slice(&self.page(page)[inside]);
+        }
+    }
+
+    /// Appends a range to `into`, with zeros past the end.
+    pub fn append_to(&self, range: Range<usize>, into: &mut Vec<u8>) {
+        into.reserve(range.len());
+        for (page, inside, _) in pieces(range.start, range.len()) {
+            into.extend_from_slice(&self.page(page)[inside]);
+        }
+    }
+
+    pub fn to_vec(&self, range: Range<usize>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.append_to(range, &mut bytes);
+        bytes
+    }
+
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.len = self.len.max(offset + bytes.len());
+        for (number, inside, outside) in pieces(offset, bytes.len()) {
+            if self.pages.len() <= number {
+                self.pages.resize(number + 1, None);
+            }
+            let page = self.pages[number].get_or_insert_with(blank_page);
+            Arc::make_mut(page)[inside].copy_from_slice(&bytes[outside]);
+        }
+    }
+
+    /// Writes those of `bytes` that fall before the end.
+    pub fn overwrite(&mut self, offset: usize, bytes: &[u8]) {
+        if offset < self.len {
+            self.write(offset, &bytes[..bytes.len().min(self.len - offset)]);
+        }
+    }
+
+    pub fn resize(&mut self, len: usize) {
+        if len < self.len {
+            self.pages.truncate(len.div_ceil(PAGE));
+            if let Some(Some(last)) = self.pages.get_mut(len / PAGE) {
+                Arc::make_mut(last)[len % PAGE..].fill(0);
+            }
+        }
+        self.len = len;
+    }
+
+    /// The numbers of the pages that hold anything but zeros.
+    pub fn used_pages(&self) -> Vec<usize> {
+        (0..self.pages.len()).filter(|&number| self.page(number) != &[0; PAGE]).collect()
+    }
+}
+
+/// Built in place: `Arc::new` would fill a page on the stack and then copy it.
+fn blank_page() -> Arc<[u8; PAGE]> {
+    let zeros: Arc<[u8]> = std::iter::repeat_n(0, PAGE).collect();
+    zeros.try_into().expect("it is one page long")
+}

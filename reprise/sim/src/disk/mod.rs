@@ -1,0 +1,16 @@
+//! The simulated disk, from bytes up: an [`image::Image`] holds pages, an [`inode::Inode`] knows
+//! which changes to them are volatile, a [`FileSystem`] names inodes, a [`Drive`] adds time and
+//! faults, and a [`Mount`] is one process's way in.
+
+mod damage;
+mod drive;
+mod filesystem;
+mod image;
+mod inode;
+mod mount;
+mod power_loss;
+
+pub(crate) use damage::StrayWrite;
+pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};
+pub(crate) use filesystem::FileSystem;
+pub(crate) use mount::Mount;

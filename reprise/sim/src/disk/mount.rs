@@ -1,0 +1,296 @@
+//! One process's handles on its drive.
+//!
+//! The host interface wants handles that could cross threads, hence the lock. A simulation has
+//! one thread, so the atomics are only a way to share the commonest news without taking it.
+
+use super::filesystem::Ino;
+use super::{Drive, Gravity, SyncPoint};
+use crate::digest::{Digest, hash_bytes};
+use reprise_host::{Disk, DiskError, File};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub(crate) struct Mount {
+    drive: Mutex<Drive>,
+    /// The caller's time, which blocking calls advance.
+    now: AtomicU64,
+    /// The hash of the calls that the world has not yet collected; zero if there are none.
+    digest: AtomicU64,
+    /// Whether there is more to collect than that.
+    eventful: AtomicBool,
+    /// Set while [`Mount::begin_sync`] asks a handle which file it is.
+    asking: AtomicBool,
+    /// The answer: an inode's number and its count of changes.
+    answer: [AtomicU64; 2],
+}
+
+impl Mount {
+    pub fn new(drive: Drive) -> Arc<Mount> {
+        Arc::new(Mount {
+            drive: Mutex::new(drive),
+            now: AtomicU64::new(0),
+            digest: AtomicU64::new(0),
+            eventful: AtomicBool::new(false),
+            asking: AtomicBool::new(false),
+            answer: Default::default(),
+        })
+    }
+
+    pub fn directory(self: &Arc<Mount>) -> Arc<dyn Disk> {
+        Arc::new(Directory(self.clone()))
+    }
+
+    pub fn drive(&self) -> MutexGuard<'_, Drive> {
+        self.drive.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    #[inline]
+    pub fn now(&self) -> u64 {
+        self.now.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn set_now(&self, now: u64) {
+        self.now.store(now, Relaxed);
+    }
+
+    /// The hash of the calls made since last time, if any, and whether the drive has more to tell.
+    #[inline]
+    pub fn take_news(&self) -> Option<(u64, bool)> {
+        let digest = self.digest.load(Relaxed);
+        if digest == 0 {
+            return None;
+        }
+        let eventful = self.eventful.load(Relaxed);
+        self.digest.store(0, Relaxed);
+        self.eventful.store(false, Relaxed);
+        Some((digest, eventful))
+    }
+
+    /// Notes what a background sync of `file` must cover, and holds the file open for it.
+    pub fn begin_sync(&self, file: &dyn File) -> SyncPoint {
+        self.asking.store(true, Relaxed);
+        let answered = file.sync().is_ok() && !self.asking.load(Relaxed);
+        assert!(answered, "a process can only sync files that it opened on its own disk");
+        let [ino, changes] = self.answer.each_ref().map(|word| word.load(Relaxed));
+        SyncPoint { ino: ino as Ino, changes }
+    }
+
+    /// Makes one call. `work` returns the result, and a hash of all that went in and came out.
+    #[inline]
+    fn call<T>(
+        &self,
+        gravity: Gravity,
+        describe: impl FnOnce() -> String,
+        work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let mut drive = self.drive();
+        let before = self.now();
+        drive.admit(gravity);
+        let mut content = Digest(gravity as u64);
+        let result = work(&mut drive, &mut content);
+
+        let mut digest = Digest(self.digest.load(Relaxed));
+        if !drive.is_cut() {
+            digest.add(content.0 ^ u64::from(result.is_ok()));
+            if drive.orders.tracing {
+                let failure = result.as_ref().err().map(|error| format!(": {error}"));
+                let line = format!("{} #{:08x}", describe(), content.0 >> 32);
+                drive.report.traced.push(line + &failure.unwrap_or_default());
+            }
+        }
+        self.digest.store(digest.0 | 1, Relaxed);
+        let report = &drive.report;
+        if drive.is_cut() || self.now() != before || result.is_err() || report.stray_write.is_some()
+        {
+            self.eventful.store(true, Relaxed);
+        }
+        result
+    }
+}
+
+struct Directory(Arc<Mount>);
+
+impl Directory {
+    fn handle(&self, drive: &mut Drive, ino: Ino, name: &str) -> Arc<dyn File> {
+        drive.view().inode(ino).handles += 1;
+        let key = hash_bytes(name.as_bytes());
+        Arc::new(Handle { mount: self.0.clone(), ino, name: name.into(), key })
+    }
+}
+
+impl Disk for Directory {
+    fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        self.0.call(
+            Gravity::Milestone,
+            || format!("create {name}"),
+            |drive, content| {
+                content.add(hash_bytes(name.as_bytes()));
+                drive.make_room(1, self.0.now())?;
+                let ino = drive.view().create(name);
+                Ok(self.handle(drive, ino, name))
+            },
+        )
+    }
+
+    fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
+        self.0.call(
+            Gravity::Read,
+            || format!("open {name}"),
+            |drive, content| {
+                content.add(hash_bytes(name.as_bytes()));
+                let ino = drive.view().find(name)?;
+                Ok(self.handle(drive, ino, name))
+            },
+        )
+    }
+
+    fn list(&self) -> Result<Vec<String>, DiskError> {
+        self.0.call(
+            Gravity::Read,
+            || "list".into(),
+            |drive, content| {
+                let names: Vec<String> = drive.view().names.keys().cloned().collect();
+                names.iter().for_each(|name| content.add(hash_bytes(name.as_bytes())));
+                Ok(names)
+            },
+        )
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        self.0.call(
+            Gravity::Milestone,
+            || format!("rename {from} to {to}"),
+            |drive, content| {
+                content.add(hash_bytes(from.as_bytes()));
+                content.add(hash_bytes(to.as_bytes()));
+                let files = drive.view();
+                files.find(from).map(|ino| files.set_name(ino, Some(to)))
+            },
+        )
+    }
+
+    fn remove(&self, name: &str) -> Result<(), DiskError> {
+        self.0.call(
+            Gravity::Milestone,
+            || format!("remove {name}"),
+            |drive, content| {
+                content.add(!hash_bytes(name.as_bytes()));
+                let files = drive.view();
+                files.find(name).map(|ino| files.set_name(ino, None))
+            },
+        )
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        self.0.call(
+            Gravity::Milestone,
+            || "sync the directory".into(),
+            |drive, _| {
+                self.0.set_now(drive.block(self.0.now()));
+                drive.view().sync_names();
+                Ok(())
+            },
+        )
+    }
+}
+
+struct Handle {
+    mount: Arc<Mount>,
+    ino: Ino,
+    /// The name by which it was opened, and that name's hash.
+    name: String,
+    key: u64,
+}
+
+impl Handle {
+    fn sync_point(&self, drive: &mut Drive) -> SyncPoint {
+        let inode = drive.view().inode(self.ino);
+        inode.handles += 1;
+        SyncPoint { ino: self.ino, changes: inode.changes() }
+    }
+}
+
+impl File for Handle {
+    fn size(&self) -> Result<u64, DiskError> {
+        self.mount.call(
+            Gravity::Read,
+            || format!("measure {}", self.name),
+            |drive, content| {
+                let size = drive.view().inode(self.ino).cache().len() as u64;
+                content.add(self.key ^ size);
+                Ok(size)
+            },
+        )
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        let len = buffer.len() as u64;
+        let describe = || format!("read {len} bytes of {} at {offset}", self.name);
+        self.mount.call(Gravity::Read, describe, |drive, content| {
+            content.add(self.key ^ offset);
+            let cache = drive.view().inode(self.ino).cache();
+            if offset.saturating_add(len) > cache.len() as u64 {
+                return Err(DiskError::PastEnd);
+            }
+            cache.read(offset as usize, buffer);
+            // The bytes were hashed when they were written, and every fault since is hashed too.
+            content.add(len);
+            Ok(())
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        let describe = || format!("write {} bytes to {} at {offset}", bytes.len(), self.name);
+        self.mount.call(Gravity::Write, describe, |drive, content| {
+            content.add(self.key ^ offset);
+            content.add(hash_bytes(bytes));
+            drive.write(self.ino, offset, bytes, self.mount.now())
+        })
+    }
+
+    fn resize(&self, size: u64) -> Result<(), DiskError> {
+        let describe = || format!("resize {} to {size}", self.name);
+        self.mount.call(Gravity::Write, describe, |drive, content| {
+            content.add(self.key ^ size);
+            drive.resize(self.ino, size, self.mount.now())
+        })
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        let mount = &*self.mount;
+        if mount.asking.load(Relaxed) {
+            let point = self.sync_point(&mut mount.drive());
+            mount.answer[0].store(point.ino as u64, Relaxed);
+            mount.answer[1].store(point.changes, Relaxed);
+            mount.asking.store(false, Relaxed);
+            return Ok(());
+        }
+        mount.call(
+            Gravity::Milestone,
+            || format!("sync {}", self.name),
+            |drive, content| {
+                content.add(self.key);
+                mount.set_now(drive.block(mount.now()));
+                let point = self.sync_point(drive);
+                drive.finish_sync(point)
+            },
+        )
+    }
+
+    fn drop_cache(&self) -> Result<(), DiskError> {
+        let describe = || format!("drop the cache of {}", self.name);
+        self.mount.call(Gravity::Read, describe, |drive, content| {
+            content.add(!self.key);
+            drive.view().inode(self.ino).drop_cache();
+            Ok(())
+        })
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.mount.drive().view().close(self.ino);
+    }
+}

@@ -1,0 +1,219 @@
+//! Handing events to a process, or holding them while it cannot run.
+
+use super::Simulation;
+use crate::Observation;
+use crate::digest::hash_bytes;
+use crate::disk::sync_error;
+use crate::world::{Context, Due, Flow, Input, Parcel, Power, Task};
+use reprise_host::{ConnId, Event, NodeId};
+use reprise_plan::{Actor, Effect, EventKind};
+
+impl Simulation<'_, '_> {
+    /// Does what a machine does by itself, and passes the rest on to its process.
+    #[inline]
+    pub(super) fn reach_machine(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
+        let wanted = match input {
+            Input::Message { from, breaks, .. } => {
+                if let Some(fault) = self.world.lost_in_flight(from, node, breaks) {
+                    self.begin_fault(Actor::World, fault, Some(parcel.cause));
+                    return self
+                        .world
+                        .took_effect(fault, || format!("a message to {node} was lost"));
+                }
+                true
+            }
+            Input::Timer(timer) => self.world.timer_came_up(node, timer),
+            Input::Upstream { conn, flow, .. } => flow != Flow::Open || self.world.accept(conn),
+            Input::Synced { life, .. } | Input::Job { life, .. } | Input::JobDone { life, .. } => {
+                life == self.world.machine(node).life
+            }
+        };
+        let machine = self.world.machine(node);
+        if !wanted || machine.power != Power::Running {
+            return;
+        }
+        if machine.blocked {
+            machine.held.push_back(std::mem::replace(parcel, Parcel::new(Due::End)));
+        } else {
+            self.reach_process(node, input, parcel);
+        }
+    }
+
+    pub(super) fn wake(&mut self, node: NodeId) {
+        let now = self.world.now;
+        while self.world.violation.is_none() {
+            let machine = self.world.machine(node);
+            if !machine.blocked || now < machine.held_until {
+                return;
+            }
+            if std::mem::take(&mut machine.was_paused) {
+                self.world.shuffle_held(node);
+            }
+            let machine = self.world.machine(node);
+            let Some(mut parcel) = machine.held.pop_front() else {
+                machine.blocked = false;
+                return;
+            };
+            if let Due::Inbound(_, input) = parcel.due {
+                self.reach_process(node, input, &mut parcel);
+            }
+        }
+    }
+
+    /// The device finishes a sync, unless it is stalled. A dead process's sync is never finished,
+    /// which leaves its data as volatile as can be.
+    pub(super) fn end_sync(&mut self, parcel: &mut Parcel) {
+        let Due::SyncEnds { node, life, token, point } = parcel.due else { return };
+        let (now, machine) = (self.world.now, self.world.machine(node));
+        if machine.life != life || machine.power != Power::Running {
+            return;
+        }
+        let mut drive = machine.mount.drive();
+        if let Some((fault, until)) = drive.stall(now) {
+            drop(drive);
+            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.world.took_effect(fault, || "a sync stalled".into());
+            self.world.queue.push(until, parcel.due, parcel.cause);
+            return;
+        }
+        let failed = drive.finish_sync(point).is_err();
+        let failure = drive.report.effects.pop();
+        drop(drive);
+        if let Some((fault, what)) = failure {
+            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.world.took_effect(fault, || what.into());
+        }
+        self.world.counts.syncs += 1;
+        let input = Input::Synced { life, token, point, failed };
+        parcel.due = Due::Inbound(node, input);
+        self.reach_machine(node, input, parcel);
+    }
+
+    #[inline]
+    fn reach_process(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
+        let (actor, mut cause) = (Actor::Node(node), parcel.cause);
+        let event = match input {
+            Input::Message { from, kind, .. } => {
+                let (label, bytes) = (self.world.vocabulary.label(kind), &*parcel.bytes);
+                self.begin(actor, EventKind::Message, label, parcel.digest ^ u64::from(from.0));
+                let describe = self.world.vocabulary.describe_message;
+                self.world.recorder.describe(|event| {
+                    (event.from, event.cause) = (Some(Actor::Node(from)), Some(cause));
+                    event.detail = describe(bytes);
+                });
+                if !self.observe(Observation::Delivered { from, to: node, bytes }) {
+                    return;
+                }
+                Event::Message { from, bytes }
+            }
+            Input::Upstream { client, conn, flow } => {
+                let Some(flow) = self.world.reaches_process(conn, flow, &mut parcel.bytes) else {
+                    return;
+                };
+                if flow == Flow::Backlog {
+                    parcel.digest = hash_bytes(&parcel.bytes);
+                }
+                let conn = ConnId(conn.into());
+                self.begin(actor, EventKind::Connection, flow.label(), parcel.digest ^ conn.0);
+                self.describe_stream(Actor::Client(client), parcel);
+                match flow {
+                    Flow::Open => Event::Opened(conn),
+                    Flow::Bytes | Flow::Backlog => Event::Received { conn, bytes: &parcel.bytes },
+                    Flow::Close => Event::Closed(conn),
+                }
+            }
+            Input::Timer(timer) => {
+                let Some(set_by) = self.world.fire_timer(node, timer) else { return };
+                cause = set_by;
+                self.begin(
+                    actor,
+                    EventKind::Timer,
+                    (self.world.vocabulary.timer_name)(timer),
+                    timer.0.into(),
+                );
+                Event::Timer(timer)
+            }
+            Input::Synced { token, point, failed, .. } => {
+                let label = if failed { "sync_failed" } else { "synced" };
+                self.begin(
+                    actor,
+                    EventKind::Synced,
+                    label,
+                    token.rotate_left(1) ^ u64::from(failed),
+                );
+                let mount = &self.world.machines[node.index()].mount;
+                self.world.recorder.note(|| {
+                    let verb = if failed { "failed to sync" } else { "synced" };
+                    Effect::Disk(format!("{verb} {}", mount.drive().name_of(point)))
+                });
+                Event::Synced { token, result: if failed { Err(sync_error()) } else { Ok(()) } }
+            }
+            Input::Job { job, .. } => return self.start_job(node, job, parcel),
+            Input::JobDone { job, .. } => {
+                self.begin(actor, EventKind::JobDone, "job_done", job.into());
+                let outputs = &mut self.world.machine(node).outputs;
+                let place = outputs.iter().position(|&(id, _)| id == job).expect("the job ran");
+                Event::JobDone(outputs.remove(place).1)
+            }
+        };
+        self.world.recorder.describe(|event| event.cause = Some(cause));
+        let processes = &mut *self.processes;
+        Context::run(&mut self.world, self.checks, node, Task::Handler, |host| {
+            processes.handle(node, host, event);
+        });
+        self.trace_state(node);
+    }
+
+    fn start_job(&mut self, node: NodeId, job: u32, parcel: &Parcel) {
+        let now = self.world.now;
+        let stall = self.world.machine(node).mount.drive().stall(now);
+        if let Some((fault, until)) = stall {
+            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.world.took_effect(fault, || "a job stalled".into());
+            self.world.queue.push(until, parcel.due, parcel.cause);
+        } else {
+            self.run_job(node, job);
+        }
+    }
+
+    /// Runs a job as one event. The time that it spends waiting for the disk delays only its answer.
+    pub(super) fn run_job(&mut self, node: NodeId, id: u32) {
+        self.begin(Actor::Node(node), EventKind::Job, "job", id.into());
+        self.world.counts.jobs += 1;
+        let machine = self.world.machine(node);
+        let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
+        let job = machine.jobs.remove(place);
+        self.world.recorder.describe(|event| event.cause = Some(job.cause));
+        let output =
+            Context::run(&mut self.world, self.checks, node, Task::Job, |host| (job.work)(host));
+
+        let machine = self.world.machine(node);
+        machine.outputs.push((id, output));
+        let (at, life) = (machine.mount.now() + job.remaining, machine.life);
+        self.world.schedule(at, Due::Inbound(node, Input::JobDone { life, job: id }));
+    }
+
+    #[inline]
+    pub(super) fn trace_state(&mut self, node: NodeId) {
+        if self.world.recorder.traced.is_some() && self.world.recorder.wants_states() {
+            self.describe_state(node);
+        }
+    }
+
+    /// A process that was cut off has run on, so its state never existed.
+    #[cold]
+    fn describe_state(&mut self, node: NodeId) {
+        let cut_off =
+            self.world.machine(node).power != Power::Running && self.world.violation.is_none();
+        let Some(mut state) = self.processes.describe(node).filter(|_| !cut_off) else { return };
+        let roles = self.world.vocabulary.spec.roles;
+        if !roles.is_empty() {
+            let held = roles.iter().copied().filter(|role| self.processes.has_role(node, role));
+            state = format!("roles: {}\n{state}", held.collect::<Vec<_>>().join(", "));
+        }
+        if self.states[node.index()].as_ref() != Some(&state) {
+            self.states[node.index()] = Some(state.clone());
+            self.world.recorder.describe(|event| event.state = Some(state));
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Processes starting and dying, and damage to their disks.
+
+use super::Simulation;
+use crate::disk::{FileSystem, Gravity};
+use crate::luck::{Purpose, mix};
+use crate::world::{Context, Due, Power, Task};
+use crate::{Damage, DamageKind, Dice, Observation, Survival};
+use reprise_host::{Host, NodeId, Span};
+use reprise_plan::{Action, Actor, Effect, EventKind};
+
+/// A supervisor restarts a process after this long, doubled for each quick exit in a row.
+const RESTART_DELAY: u64 = 100_000;
+const MAX_DOUBLINGS: u32 = 4;
+const QUICK_EXIT: u64 = 2_000_000;
+
+impl Simulation<'_, '_> {
+    pub(super) fn boot(&mut self, node: NodeId, cause: u64) {
+        let now = self.world.now;
+        let mut dice = Dice::new(mix(now, self.world.key(Purpose::Boot, node.0.into())));
+        let machine = self.world.machine(node);
+        if machine.has_process() || now < machine.restart_at {
+            return;
+        }
+        (machine.power, machine.booted_at) = (Power::Running, now);
+        machine.monotonic.restart(now, dice.log_uniform(0, 1 << 42));
+        let first = machine.life == 0;
+
+        self.begin(Actor::Node(node), EventKind::Boot, "boot", 0);
+        self.world.recorder.describe(|event| event.cause = (!first).then_some(cause));
+        self.world.counts.boots += 1;
+        self.world.reset_connections(node);
+        if !self.observe(Observation::Booting(node)) {
+            return;
+        }
+        let processes = &mut *self.processes;
+        Context::run(&mut self.world, self.checks, node, Task::Handler, |host| {
+            if !processes.boot(node, host) {
+                host.exit(format_args!("it did not start"));
+            }
+        });
+        self.states[node.index()] = None;
+        self.trace_state(node);
+    }
+
+    /// Ends a process, for a fault or because it exited. A fault also acts on a node that is down.
+    pub(super) fn kill(&mut self, node: NodeId, fault: Option<usize>, cause: u64) {
+        let (now, calm_at) = (self.world.now, self.world.calm_at);
+        let machine = self.world.machine(node);
+        let doomed = machine.power == Power::Doomed;
+        if now < machine.local_time {
+            let later = machine.local_time;
+            self.world.queue.push(later, Due::Kill { node, fault }, cause);
+            return;
+        }
+        match fault {
+            None if doomed => self.exit(node, cause),
+            Some(fault) if now < calm_at => self.kill_by_fault(node, fault, cause),
+            _ => {}
+        }
+    }
+
+    fn exit(&mut self, node: NodeId, cause: u64) {
+        self.begin(Actor::Node(node), EventKind::Fault, "exit", 0);
+        self.world.recorder.describe(|event| event.cause = Some(cause));
+        self.world.counts.exits += 1;
+        self.bury(node);
+        self.world.reset_connections(node);
+        let (now, machine) = (self.world.now, self.world.machine(node));
+        let quick = now < machine.booted_at + QUICK_EXIT;
+        machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
+        let restart_at = now + (RESTART_DELAY << machine.quick_exits);
+        self.restart_at(node, restart_at);
+        self.observe(Observation::Down(node));
+    }
+
+    fn kill_by_fault(&mut self, node: NodeId, index: usize, cause: u64) {
+        let action = &self.world.faults[index].fault.action;
+        let damage = match action {
+            Action::Wipe => Some(DamageKind::Wipe),
+            Action::Rollback { .. } => Some(DamageKind::Rollback),
+            _ => None,
+        };
+        match damage {
+            Some(kind) if self.guard(node, kind) == Survival::Nothing => {
+                return self.world.withhold(index, node);
+            }
+            Some(_) => {}
+            None => self.interrupt_job(node, index),
+        }
+
+        self.begin_fault(Actor::Node(node), index, Some(cause));
+        let power = self.world.machine(node).power;
+        let had_process = self.world.machine(node).has_process();
+        if had_process {
+            self.world.counts.crashes += 1;
+            self.world.counts.crashes_mid_task += u64::from(power == Power::Doomed);
+            self.bury(node);
+        }
+        let what = if *action == Action::Crash {
+            self.world.machine(node).power = if had_process { Power::Idle } else { power };
+            had_process.then(|| format!("{node} was killed"))
+        } else {
+            self.cut_power(node, index, had_process)
+        };
+        if let Some(what) = what {
+            self.world.took_effect(index, || what);
+        }
+        if power == Power::Running {
+            self.world.recorder.note(|| Effect::Down(action.kind().replace('_', " ")));
+        }
+        if self.world.machine(node).power == Power::Idle {
+            self.world.reset_connections(node);
+        }
+        self.restart_at(node, self.world.fault_end(index, self.world.now));
+
+        // Checks hear of damage first, so that they never judge a ruined disk as an intact one.
+        if let Some(kind) = damage {
+            self.record_damage(node, kind);
+        }
+        if had_process {
+            self.observe(Observation::Down(node));
+        }
+    }
+
+    /// Says what that did, if anything.
+    fn cut_power(&mut self, node: NodeId, index: usize, had_process: bool) -> Option<String> {
+        let mut dice = self.world.fault_dice(index, node, 3);
+        let (state, machine) =
+            (&mut self.world.faults[index], &mut self.world.machines[node.index()]);
+        machine.power = Power::Off;
+        machine.stray_write = None;
+        let files = &mut machine.mount.drive().files;
+        match state.fault.action {
+            Action::Wipe => {
+                files.replace_with(FileSystem::default());
+                Some(format!("{node} lost power, and its disk was wiped"))
+            }
+            Action::Rollback { by } => {
+                files.replace_with(std::mem::take(&mut state.remembered[node.index()]));
+                let then = state.fault.at.saturating_sub(by);
+                Some(format!("{node} lost power, and its disk went back to how it was at {then}"))
+            }
+            _ => {
+                let harmed = files.lose_power(&mut dice);
+                self.world.counts.unsynced_changes_harmed += harmed as u64;
+                let what = format!("{node} lost power; unsynced changes lost or torn: {harmed}");
+                (had_process || harmed > 0).then_some(what)
+            }
+        }
+    }
+
+    /// A job that is pending when its process dies was partly done: run it up to some disk call.
+    fn interrupt_job(&mut self, node: NodeId, fault: usize) {
+        let (now, mut dice) = (self.world.now, self.world.fault_dice(fault, node, 4));
+        let machine = self.world.machine(node);
+        let Some(id) = dice.pick(&machine.jobs).map(|job| job.id) else { return };
+        let mut drive = machine.mount.drive();
+        if machine.power == Power::Running && drive.stall(now).is_none() {
+            drive.orders.ambush = Some(match dice.percent(60) {
+                true => (Gravity::Milestone, dice.log_uniform(0, 7) as u32),
+                false => (Gravity::Write, dice.log_uniform(1, 300) as u32),
+            });
+            drop(drive);
+            self.run_job(node, id);
+        }
+    }
+
+    /// The process is dropped last, when nothing that its destructors do can reach the disk.
+    fn bury(&mut self, node: NodeId) {
+        let now = self.world.now;
+        self.world.machine(node).bury(now);
+        self.world.snuff_fuses(node);
+        self.world.orphan_connections(node);
+        self.processes.kill(node);
+    }
+
+    fn restart_at(&mut self, node: NodeId, at: u64) {
+        let (now, calm_at) = (self.world.now, self.world.calm_at);
+        let at = if now < calm_at { at.min(calm_at) } else { at };
+        let machine = self.world.machine(node);
+        machine.restart_at = machine.restart_at.max(at);
+        self.world.schedule(at, Due::Boot(node));
+    }
+
+    pub(super) fn remember_disks(&mut self, fault: usize) {
+        let disks =
+            self.world.machines.iter().map(|machine| machine.mount.drive().files.durable_copy());
+        self.world.faults[fault].remembered = disks.collect();
+    }
+
+    /// Bit rot, or a misdirected write that has just been made.
+    pub(super) fn damage(&mut self, fault: usize, node: NodeId, cause: u64) {
+        let rot = self.world.faults[fault].fault.action == Action::BitRot;
+        let stray_write = self.world.machine(node).stray_write.take_if(|_| !rot);
+        if self.guard(node, DamageKind::Corruption) == Survival::Nothing {
+            return self.world.withhold(fault, node);
+        }
+        let mut dice = self.world.fault_dice(fault, node, 5);
+        let mut drive = self.world.machine(node).mount.drive();
+        let what = match rot {
+            true => drive.files.rot(&mut dice),
+            false => stray_write.and_then(|write| drive.files.misdirect(&write, &mut dice)),
+        };
+        drop(drive);
+        if let Some(what) = what {
+            self.begin_fault(Actor::Node(node), fault, Some(cause));
+            self.world.recorder.digest.add(crate::digest::hash_bytes(what.as_bytes()));
+            self.world.took_effect(fault, || what);
+            self.record_damage(node, DamageKind::Corruption);
+        }
+    }
+
+    /// What the system would claim after this damage too.
+    fn guard(&self, node: NodeId, kind: DamageKind) -> Survival {
+        let damage = Damage { node, kind, at: Span::micros(self.world.now) };
+        (self.world.vocabulary.survives)(&[&self.world.damage[..], &[damage]].concat())
+    }
+
+    fn record_damage(&mut self, node: NodeId, kind: DamageKind) {
+        let damage = Damage { node, kind, at: Span::micros(self.world.now) };
+        self.world.survival = self.guard(node, kind);
+        self.world.damage.push(damage);
+        self.observe(Observation::Damaged(damage));
+    }
+}

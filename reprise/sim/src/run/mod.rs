@@ -1,0 +1,241 @@
+//! The event loop, where the world meets the system.
+
+mod inputs;
+mod lifecycle;
+mod subject;
+
+pub(crate) use subject::Checks;
+
+use crate::arrivals::Arrivals;
+use crate::validate::validate;
+use crate::world::{Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
+use crate::{ClientEvent, Observation, Setup, System, Watcher, catalog};
+use reprise_host::{ConnId, NodeId, Span};
+use reprise_plan::{Actor, EventKind, Outcome, Plan, PlanError, TraceHash};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use subject::{ProcessTable, Processes};
+
+/// Runs a plan to its end or its first violation. The outcome depends on nothing else.
+///
+/// # Panics
+///
+/// If the system does.
+pub fn run<S: System>(plan: &Plan, watcher: &mut dyn Watcher) -> Result<Outcome, PlanError> {
+    let catalog = catalog::<S>();
+    let settings = validate(plan, &catalog)?;
+    let mut system = S::new(&Setup {
+        settings: &settings,
+        workload: &plan.workload,
+        calm_at: plan.calm_at,
+        ends_at: plan.calm_at + plan.calm_for,
+    })?;
+    let mut processes = ProcessTable::<S, _>::new(system.booter(), catalog.nodes);
+    let world = World::new(plan, &catalog, &settings, Vocabulary::of::<S>(), watcher);
+    let mut outcome = simulate(world, &mut system, &mut processes);
+    system.stats(&mut outcome.stats);
+    Ok(outcome)
+}
+
+fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Processes) -> Outcome {
+    let arrivals = Arrivals::new(world.plan, world.vocabulary.spec.operations);
+    let states = vec![None; world.machines.len()];
+    let mut simulation = Simulation { world, checks, processes, arrivals, states };
+    // A violation inside a handler unwinds to here. Anything else is the system's own panic.
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run()))
+        && simulation.world.violation.is_none()
+    {
+        resume_unwind(panic);
+    }
+    simulation.outcome()
+}
+
+struct Simulation<'s, 'a> {
+    world: World<'a>,
+    checks: &'s mut dyn Checks,
+    processes: &'s mut dyn Processes,
+    arrivals: Arrivals<'a>,
+    /// Each node's state as last traced.
+    states: Vec<Option<String>>,
+}
+
+impl Simulation<'_, '_> {
+    fn run(&mut self) {
+        self.begin(Actor::World, EventKind::Phase, "start", 0);
+        self.drive(ClientEvent::Start);
+        (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
+
+        let mut parcel = Parcel::new(Due::End);
+        while self.world.violation.is_none() {
+            self.world.recorder.end();
+            self.world.now = self.world.queue.pop(&mut parcel);
+            match parcel.due {
+                Due::Inbound(node, input) => self.reach_machine(node, input, &mut parcel),
+                Due::SyncEnds { .. } => self.end_sync(&mut parcel),
+                Due::Arrival { source } => self.arrive(source),
+                Due::Downstream { client, conn, flow } => {
+                    self.reach_client(client, conn, flow, &parcel)
+                }
+                Due::ClientTimer(token) => {
+                    self.begin(Actor::World, EventKind::Timer, "client_timer", token);
+                    self.world.recorder.describe(|event| event.cause = Some(parcel.cause));
+                    self.drive(ClientEvent::Timer(token));
+                }
+                Due::End => return self.finish(),
+                _ => self.handle_rare(&parcel),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn handle_rare(&mut self, parcel: &Parcel) {
+        let calm = self.world.now >= self.world.calm_at;
+        match parcel.due {
+            Due::Luck(luck) => self.world.set_luck(luck),
+            Due::Departure(from, outgoing) => {
+                if matches!(outgoing, Outgoing::Message(to) if self.world.link_is_faulty(from, to))
+                {
+                    self.begin(Actor::World, EventKind::Fault, "late_message", parcel.digest);
+                    self.world.recorder.describe(|event| event.cause = Some(parcel.cause));
+                }
+                self.world.depart(from, outgoing, parcel);
+            }
+            Due::Remember { fault } => self.remember_disks(fault),
+            Due::Arm { fault } => self.world.arm(fault),
+            Due::Strike { fault } => self.strike(fault, parcel.cause),
+            Due::Land { fault, node } => {
+                if self.world.stop_waiting(fault, node) {
+                    self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+                    self.world.land(fault, node);
+                }
+            }
+            Due::Lift { fault } => {
+                self.begin_fault(Actor::World, fault, Some(parcel.cause));
+                self.world.lift(fault);
+            }
+            Due::Kill { node, fault } => self.kill(node, fault, parcel.cause),
+            Due::Damage { fault, node } if !calm => self.damage(fault, node, parcel.cause),
+            Due::Retune(node) => {
+                self.begin(Actor::Node(node), EventKind::Fault, "time_sync", 0);
+                self.world.retune(node);
+            }
+            Due::Calm => {
+                self.begin(Actor::World, EventKind::Phase, "calm", 0);
+                self.world.calm();
+                self.drive(ClientEvent::Calm);
+            }
+            Due::Boot(node) => self.boot(node, parcel.cause),
+            Due::Wake(node) => self.wake(node),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn begin(&mut self, actor: Actor, kind: EventKind, label: &'static str, content: u64) {
+        self.world.recorder.begin(self.world.now, actor, kind, label, content);
+    }
+
+    fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {
+        self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0);
+        self.world.recorder.describe(|event| event.cause = cause);
+    }
+
+    #[inline]
+    fn drive(&mut self, event: ClientEvent<'_>) {
+        if let Err(violation) = self.checks.drive(&mut self.world, event) {
+            self.world.fail(violation);
+        }
+    }
+
+    /// Says whether the run goes on.
+    #[inline]
+    fn observe(&mut self, seen: Observation<'_>) -> bool {
+        if let Err(violation) = self.checks.observe(&self.world, seen) {
+            self.world.fail(violation);
+        }
+        self.world.violation.is_none()
+    }
+
+    fn strike(&mut self, fault: usize, cause: u64) {
+        let triggered = self.world.faults[fault].fault.on.is_some();
+        self.begin_fault(Actor::World, fault, triggered.then_some(cause));
+        let (nodes, processes) = (self.world.machines.len() as u8, &*self.processes);
+        let holders = |role: &str| -> NodeSet {
+            (0..nodes).map(NodeId).filter(|&node| processes.has_role(node, role)).collect()
+        };
+        self.world.strike(fault, &holders);
+    }
+
+    fn schedule_arrival(&mut self, source: usize) {
+        if let Some(at) = self.arrivals.advance(source) {
+            self.world.schedule(at, Due::Arrival { source });
+        }
+    }
+
+    fn arrive(&mut self, source: usize) {
+        let arrival = self.arrivals.take(source);
+        let label = self.world.vocabulary.spec.operations[arrival.operation];
+        let content = arrival.dice.clone().roll() ^ arrival.operation as u64;
+        self.begin(Actor::Client(arrival.client), EventKind::Arrival, label, content);
+        self.world.counts.arrivals += 1;
+        self.drive(ClientEvent::Arrival(arrival));
+        self.schedule_arrival(source);
+    }
+
+    fn reach_client(&mut self, client: u32, conn: u32, flow: Flow, parcel: &Parcel) {
+        let Some(node) = self.world.reaches_client(conn, flow) else { return };
+        let (conn, bytes) = (ConnId(conn.into()), &*parcel.bytes);
+        self.begin(
+            Actor::Client(client),
+            EventKind::Connection,
+            flow.label(),
+            parcel.digest ^ conn.0,
+        );
+        self.describe_stream(Actor::Node(node), parcel);
+        self.drive(match flow {
+            Flow::Close => ClientEvent::Closed(conn),
+            _ => ClientEvent::Received { conn, bytes },
+        });
+    }
+
+    #[inline]
+    fn describe_stream(&mut self, from: Actor, parcel: &Parcel) {
+        let describe = self.world.vocabulary.describe_stream;
+        self.world.recorder.describe(|event| {
+            (event.from, event.cause) = (Some(from), Some(parcel.cause));
+            if !parcel.bytes.is_empty() {
+                event.detail = describe(&parcel.bytes);
+            }
+        });
+    }
+
+    fn finish(&mut self) {
+        self.begin(Actor::World, EventKind::Phase, "end", 0);
+        if let Err(violation) = self.checks.finish(&self.world) {
+            self.world.fail(violation);
+        }
+    }
+
+    fn outcome(mut self) -> Outcome {
+        if let Some(node) = self.world.running {
+            self.trace_state(node);
+        }
+        let mut world = self.world;
+        world.recorder.end();
+        let (bursts, spells) = self.arrivals.bursts_and_spells(world.now);
+        let stats =
+            world.counts.by_name().into_iter().chain([("bursts", bursts), ("spells", spells)]);
+        let probes = world.sites.probes.iter();
+        let last_hits =
+            probes.clone().map(|probe| (probe.hits > 0).then_some(Span::micros(probe.last_hit)));
+        Outcome {
+            trace_hash: TraceHash(world.recorder.digest.0),
+            events: world.recorder.events,
+            simulated: Span::micros(world.now),
+            stats: stats.map(|(name, count)| (name.into(), count)).collect(),
+            probe_hits: probes.map(|probe| probe.hits).collect(),
+            probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),
+            violation: world.violation,
+            faults: world.faults.into_iter().map(|state| state.effect).collect(),
+        }
+    }
+}

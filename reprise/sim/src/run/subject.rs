@@ -1,0 +1,78 @@
+//! A [`System`] with its types erased, in two halves, since its checks watch while a node runs.
+
+use crate::{ClientEvent, Clients, Inspector, Observation, System};
+use reprise_host::{Event, Host, Node, NodeId};
+use reprise_plan::Violation;
+
+/// The clients and the checks.
+pub(crate) trait Checks {
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
+    -> Result<(), Violation>;
+    fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation>;
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
+}
+
+impl<S: System> Checks for S {
+    fn drive(
+        &mut self,
+        clients: &mut dyn Clients,
+        event: ClientEvent<'_>,
+    ) -> Result<(), Violation> {
+        System::drive(self, clients, event)
+    }
+
+    fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        System::observe(self, world, seen)
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        System::finish(self, world)
+    }
+}
+
+/// The nodes' processes.
+pub(super) trait Processes {
+    /// Says whether a process started.
+    fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
+    fn handle(&mut self, node: NodeId, host: &mut dyn Host, event: Event<'_>);
+    fn kill(&mut self, node: NodeId);
+    fn has_role(&self, node: NodeId, role: &str) -> bool;
+    fn describe(&self, node: NodeId) -> Option<String>;
+}
+
+pub(super) struct ProcessTable<S: System, B> {
+    booter: B,
+    processes: Vec<Option<S::Node>>,
+}
+
+impl<S: System, B> ProcessTable<S, B> {
+    pub fn new(booter: B, nodes: u8) -> Self {
+        ProcessTable { booter, processes: (0..nodes).map(|_| None).collect() }
+    }
+}
+
+impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for ProcessTable<S, B> {
+    fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool {
+        self.processes[node.index()] = (self.booter)(node, host);
+        self.processes[node.index()].is_some()
+    }
+
+    fn handle(&mut self, node: NodeId, host: &mut dyn Host, event: Event<'_>) {
+        self.processes[node.index()]
+            .as_mut()
+            .expect("only live nodes get events")
+            .handle(host, event);
+    }
+
+    fn kill(&mut self, node: NodeId) {
+        self.processes[node.index()] = None;
+    }
+
+    fn has_role(&self, node: NodeId, role: &str) -> bool {
+        self.processes[node.index()].as_ref().is_some_and(|process| S::has_role(process, role))
+    }
+
+    fn describe(&self, node: NodeId) -> Option<String> {
+        self.processes[node.index()].as_ref().map(S::describe_node)
+    }
+}

@@ -1,0 +1,56 @@
+//! The simulator's own settings.
+
+use crate::Spec;
+use crate::luck::Latency;
+use reprise_plan::Setting;
+use std::collections::BTreeMap;
+
+/// Name, default, least and greatest.
+const SETTINGS: [(&str, u64, u64, u64); 9] = [
+    ("network_latency_us", 250, 1, 10_000_000),
+    ("network_tail_us", 50_000, 0, 60_000_000),
+    ("network_reorders", 0, 0, 1),
+    ("stream_split_percent", 2, 0, 100),
+    ("sync_latency_us", 1_000, 1, 10_000_000),
+    ("sync_tail_us", 100_000, 0, 60_000_000),
+    ("job_latency_us", 10_000, 1, 10_000_000),
+    ("skew_bound_ms", 500, 0, 3_600_000),
+    ("timer_slack_percent", 25, 0, 100),
+];
+
+/// The simulator's settings and then the system's. One that both name is shared, within the
+/// system's limits.
+pub(crate) fn all_settings(spec: &Spec) -> Vec<Setting> {
+    SETTINGS
+        .into_iter()
+        .filter(|(name, ..)| spec.settings.iter().all(|theirs| theirs.name != *name))
+        .map(|(name, default, min, max)| Setting { name: name.into(), default, min, max })
+        .chain(spec.settings.iter().cloned())
+        .collect()
+}
+
+/// The simulator's settings for one run.
+pub(crate) struct Physics {
+    pub network: Latency,
+    pub network_reorders: bool,
+    pub stream_split_percent: u32,
+    pub sync: Latency,
+    pub job: Latency,
+    pub skew_bound: i64,
+    pub timer_slack_percent: u64,
+}
+
+impl Physics {
+    pub fn new(settings: &BTreeMap<String, u64>) -> Physics {
+        let latency = |typical, longest| Latency { typical: settings[typical], longest };
+        Physics {
+            network: latency("network_latency_us", settings["network_tail_us"]),
+            network_reorders: settings["network_reorders"] != 0,
+            stream_split_percent: settings["stream_split_percent"] as u32,
+            sync: latency("sync_latency_us", settings["sync_tail_us"]),
+            job: latency("job_latency_us", settings["job_latency_us"] * 8),
+            skew_bound: settings["skew_bound_ms"] as i64 * 1_000,
+            timer_slack_percent: settings["timer_slack_percent"],
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Checks that a plan makes sense for a build, so that a run never has to.
+
+use reprise_plan::{
+    Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Setting, SiteInfo, Span, Target,
+    Workload,
+};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+/// The longest time that a plan may mention. Sums of a few such times still fit the event queue.
+pub(crate) const MAX_SPAN: Span = Span::secs(10 * 24 * 3600);
+pub(crate) const MAX_CLIENTS: u32 = 10_000;
+pub(crate) const MAX_KEYS: u32 = 100_000_000;
+pub(crate) const MAX_KEY_SKEW: u32 = 16;
+pub(crate) const MAX_VALUE_BYTES: u32 = 16 << 20;
+pub(crate) const MAX_RATE: u32 = 1_000_000;
+pub(crate) const MAX_DRIFT: i32 = 10_000;
+pub(crate) const MAX_ARRIVALS: u64 = 1_000_000_000;
+
+type Checked = Result<(), PlanError>;
+
+/// Checks everything, and returns every setting's value.
+pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String, u64>, PlanError> {
+    span("calm_at", plan.calm_at)?;
+    span("calm_for", plan.calm_for)?;
+    let mut earliest = Span::ZERO;
+    for (index, change) in plan.luck_changes.iter().enumerate() {
+        within(format_args!("luck_changes[{index}].at"), change.at, earliest, MAX_SPAN * 2)?;
+        earliest = change.at;
+    }
+    workload(&plan.workload, plan.calm_at + plan.calm_for, catalog)?;
+    for (index, fault) in plan.faults.iter().enumerate() {
+        FaultCheck { fault, catalog }.all().map_err(|error| {
+            PlanError::new(format_args!("faults[{index}].{}", error.field), error.problem)
+        })?;
+    }
+
+    let mut values: BTreeMap<_, _> =
+        catalog.settings.iter().map(|setting| (setting.name.clone(), setting.default)).collect();
+    for (name, &value) in &plan.settings {
+        let limits = setting(name, catalog)?;
+        within(format_args!("settings.{name}"), value, limits.min, limits.max)?;
+        values.insert(name.clone(), value);
+    }
+    Ok(values)
+}
+
+pub(crate) fn within<T: PartialOrd + Display>(
+    field: impl Display,
+    value: T,
+    min: T,
+    max: T,
+) -> Checked {
+    if min <= value && value <= max {
+        return Ok(());
+    }
+    Err(PlanError::new(field, format_args!("{value} is out of range; use {min} to {max}")))
+}
+
+/// Finds `name` among `choices`, or lists them.
+pub(crate) fn one_of<'a>(
+    field: impl Display,
+    name: &str,
+    choices: impl Iterator<Item = &'a str> + Clone,
+) -> Result<usize, PlanError> {
+    choices.clone().position(|choice| choice == name).ok_or_else(|| {
+        let advice = match choices.collect::<Vec<_>>().join(", ") {
+            list if list.is_empty() => "this system has none".into(),
+            list => format!("use one of: {list}"),
+        };
+        PlanError::new(field, format_args!("`{name}` is unknown; {advice}"))
+    })
+}
+
+pub(crate) fn named(field: impl Display, name: &str, choices: &[String]) -> Checked {
+    one_of(field, name, choices.iter().map(String::as_str)).map(drop)
+}
+
+pub(crate) fn site(field: impl Display, name: &str, sites: &[SiteInfo]) -> Checked {
+    one_of(field, name, sites.iter().map(|site| site.name.as_str())).map(drop)
+}
+
+pub(crate) fn setting<'a>(name: &str, catalog: &'a Catalog) -> Result<&'a Setting, PlanError> {
+    let names = catalog.settings.iter().map(|setting| setting.name.as_str());
+    Ok(&catalog.settings[one_of(format_args!("settings.{name}"), name, names)?])
+}
+
+fn span(field: impl Display, value: Span) -> Checked {
+    within(field, value, Span::ZERO, MAX_SPAN)
+}
+
+fn chance(field: impl Display, value: Chance) -> Checked {
+    within(field, value.0, 0, Chance::CERTAIN.0)
+}
+
+fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
+    within("workload.clients", load.clients, 1, MAX_CLIENTS)?;
+    within("workload.keys", load.keys, 1, MAX_KEYS)?;
+    within("workload.key_skew", load.key_skew, 1, MAX_KEY_SKEW)?;
+    within("workload.value_bytes_max", load.value_bytes_max, 0, MAX_VALUE_BYTES)?;
+    within("workload.value_bytes_min", load.value_bytes_min, 0, load.value_bytes_max)?;
+    for name in load.mix.keys() {
+        named(format_args!("workload.mix.{name}"), name, &catalog.operations)?;
+    }
+    for (index, name) in load.skip_operations.iter().enumerate() {
+        named(format_args!("workload.skip_operations[{index}]"), name, &catalog.operations)?;
+    }
+    for (index, window) in load.only_during.iter().flatten().enumerate() {
+        let field = format_args!("workload.only_during[{index}].from");
+        within(field, window.from, Span::ZERO, window.until)?;
+    }
+
+    let mut arrivals = 0;
+    let mut offer = |field: &dyn Display, rate: u32, lasts: Span| {
+        within(field, rate, 0, MAX_RATE)?;
+        arrivals += lasts.min(duration).as_micros() * u64::from(rate) / 1_000_000;
+        if arrivals > MAX_ARRIVALS {
+            let problem = format!("this makes over {MAX_ARRIVALS} operations in one run; lower it");
+            return Err(PlanError::new(field, problem));
+        }
+        Ok(())
+    };
+    offer(&"workload.rate", load.rate, duration)?;
+    for (index, burst) in load.bursts.iter().enumerate() {
+        span(format_args!("workload.bursts[{index}].at"), burst.at)?;
+        span(format_args!("workload.bursts[{index}].lasts"), burst.lasts)?;
+        offer(&format_args!("workload.bursts[{index}].rate"), burst.rate, burst.lasts)?;
+    }
+    Ok(())
+}
+
+/// Names fields relative to the fault.
+struct FaultCheck<'a> {
+    fault: &'a Fault,
+    catalog: &'a Catalog,
+}
+
+impl FaultCheck<'_> {
+    fn all(&self) -> Checked {
+        span("at", self.fault.at)?;
+        span("lasts", self.fault.lasts)?;
+        if let Some(trigger) = &self.fault.on {
+            site("on.probe", &trigger.probe, &self.catalog.probes)?;
+            span("on.delay", trigger.delay)?;
+        }
+        self.target("target", &self.fault.target)?;
+        self.action().map_err(|error| {
+            let kind = self.fault.action.kind();
+            PlanError::new(format_args!("do.{kind}.{}", error.field), error.problem)
+        })
+    }
+
+    fn action(&self) -> Checked {
+        match &self.fault.action {
+            Action::Partition { from: Some(from), .. } => self.target("from", from),
+            Action::Loss(pick)
+            | Action::Duplicate(pick)
+            | Action::Corrupt(pick)
+            | Action::Clog(pick) => self.pick("", pick),
+            Action::Reorder { pick, by } => self.pick("pick.", pick).and(span("by", *by)),
+            Action::Rollback { by } => span("by", *by),
+            Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
+                let limit = MAX_SPAN.as_micros() as i64;
+                within("micros", *micros, -limit, limit)
+            }
+            Action::ClockDrift { per_million } => {
+                within("per_million", *per_million, -MAX_DRIFT, MAX_DRIFT)
+            }
+            Action::Buggify { site: name, per_million } => {
+                site("site", name, &self.catalog.buggify_sites)?;
+                chance("per_million", *per_million)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn pick(&self, prefix: &str, pick: &Pick) -> Checked {
+        chance(format_args!("{prefix}per_million"), pick.per_million)?;
+        if let Some(kind) = &pick.kind {
+            named(format_args!("{prefix}kind"), kind, &self.catalog.message_kinds)?;
+        }
+        pick.to.iter().try_for_each(|to| self.target(&format!("{prefix}to"), to))
+    }
+
+    fn target(&self, field: &str, target: &Target) -> Checked {
+        match target {
+            Target::Prober if self.fault.on.is_none() => {
+                Err(PlanError::new(field, "`prober` needs a trigger; add `on`, or name a node"))
+            }
+            Target::All | Target::Prober => Ok(()),
+            Target::Nodes(nodes) => {
+                nodes.iter().try_for_each(|node| within(field, node.0, 0, self.catalog.nodes - 1))
+            }
+            Target::Role(role) => named(field, role, &self.catalog.roles),
+            Target::AnyOf(targets) => targets.iter().try_for_each(|one| self.target(field, one)),
+            Target::AllBut(target) => self.target(field, target),
+        }
+    }
+}

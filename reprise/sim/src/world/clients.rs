@@ -1,0 +1,67 @@
+//! The world as clients see it.
+
+use super::connections::Direction;
+use super::{Due, Flow, World};
+use crate::digest::hash_bytes;
+use crate::luck::Purpose;
+use crate::{Clients, Dice};
+use reprise_host::{ConnId, NodeId, Span};
+use reprise_plan::{Actor, Effect};
+use std::fmt;
+
+/// Clients this far apart share a count of draws, though not a key.
+pub(super) const LUCK_SLOTS: usize = 256;
+
+impl Clients for World<'_> {
+    fn connect(&mut self, client: u32, node: NodeId) -> ConnId {
+        let word = u64::from(client) << 8 | u64::from(node.0);
+        self.recorder.call(b'o', word, || format!("c{client} connects to {node}"));
+        ConnId(self.open_connection(client, node).into())
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        let Some(node) = self.node_of(conn.0).filter(|_| !bytes.is_empty()) else { return };
+        let digest = hash_bytes(bytes);
+        self.note_stream(Actor::Node(node), conn, digest, bytes);
+        let cause = self.recorder.current();
+        self.carry(conn.0 as u32, Direction::ToNode, Flow::Bytes, cause, digest, bytes);
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        if let Some(node) = self.node_of(conn.0) {
+            self.recorder.call(b'c', conn.0, || format!("close connection {} to {node}", conn.0));
+            self.close_by_client(conn.0 as u32);
+        }
+    }
+
+    fn set_timer(&mut self, token: u64, after: Span) {
+        self.recorder.digest.add(token);
+        self.recorder.call(b't', after.as_micros(), || format!("set timer {token} for {after}"));
+        self.schedule(self.now.saturating_add(after.as_micros()), Due::ClientTimer(token));
+    }
+
+    fn dice(&mut self, client: u32) -> Dice {
+        let key = self.key(Purpose::Client, client.into());
+        let bits = self.client_draws[client as usize % LUCK_SLOTS].next(key, self.now);
+        self.recorder.call(b'r', bits, || format!("c{client} draws {bits:016x}"));
+        Dice::new(bits)
+    }
+
+    fn log(&mut self, message: fmt::Arguments<'_>) {
+        self.recorder.note(|| Effect::Log(message.to_string()));
+    }
+}
+
+impl World<'_> {
+    /// Hashes and traces bytes written to a connection.
+    #[inline]
+    pub(super) fn note_stream(&mut self, to: Actor, conn: ConnId, digest: u64, bytes: &[u8]) {
+        self.recorder.digest.add(digest ^ conn.0);
+        let describe = self.vocabulary.describe_stream;
+        self.recorder.note(|| Effect::Sent {
+            to,
+            label: Flow::Bytes.label().into(),
+            detail: describe(bytes),
+        });
+    }
+}

@@ -1,0 +1,147 @@
+//! Everything that can be scheduled.
+
+use crate::disk::SyncPoint;
+use reprise_host::{NodeId, TimerId};
+
+/// Faults are named by their place in the plan, and connections by their ID.
+#[derive(Clone, Copy)]
+pub(crate) enum Due {
+    Luck(u64),
+    /// What a handler sent after it had waited for a pause or the disk leaves at that later time.
+    Departure(NodeId, Outgoing),
+
+    /// A rollback remembers the disk that it will bring back.
+    Remember {
+        fault: usize,
+    },
+    /// A fault starts to wait for its probe.
+    Arm {
+        fault: usize,
+    },
+    Strike {
+        fault: usize,
+    },
+    /// A fault stops waiting for a chance to land inside a handler.
+    Land {
+        fault: usize,
+        node: NodeId,
+    },
+    Lift {
+        fault: usize,
+    },
+    /// Without a fault, the process exited.
+    Kill {
+        node: NodeId,
+        fault: Option<usize>,
+    },
+    Damage {
+        fault: usize,
+        node: NodeId,
+    },
+    /// Clock faults that had to wait take effect.
+    Retune(NodeId),
+    Calm,
+    End,
+
+    Boot(NodeId),
+    /// A node may be free to handle what was held for it.
+    Wake(NodeId),
+    /// The device finishes a background sync, whether or not the process is running.
+    SyncEnds {
+        node: NodeId,
+        life: u32,
+        token: u64,
+        point: SyncPoint,
+    },
+    /// Something reaches a machine.
+    Inbound(NodeId, Input),
+
+    Arrival {
+        source: usize,
+    },
+    ClientTimer(u64),
+    /// Something reaches a client.
+    Downstream {
+        client: u32,
+        conn: u32,
+        flow: Flow,
+    },
+}
+
+/// What a process handles, and what is held for it while it cannot. `life` counts its deaths.
+#[derive(Clone, Copy)]
+pub(crate) enum Input {
+    Message { from: NodeId, kind: u16, breaks: u32 },
+    Upstream { client: u32, conn: u32, flow: Flow },
+    Timer(TimerId),
+    Synced { life: u32, token: u64, point: SyncPoint, failed: bool },
+    Job { life: u32, job: u32 },
+    JobDone { life: u32, job: u32 },
+}
+
+/// What travels along a connection.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Flow {
+    Open,
+    Bytes,
+    /// The node reads again, and takes the next of what it had left unread.
+    Backlog,
+    Close,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Outgoing {
+    Message(NodeId),
+    Stream { conn: u32, flow: Flow },
+}
+
+impl Due {
+    /// The rank among things due at the same moment. Those of one lane keep their order.
+    #[inline]
+    pub fn lane(&self) -> u32 {
+        let (class, party) = match *self {
+            Due::Luck(_) => (0, 0),
+            Due::Departure(node, _) => (1, node.0.into()),
+            Due::Kill { node, .. } | Due::Damage { node, .. } => (2, node.0.into()),
+            Due::Lift { .. } => (3, 0),
+            Due::Remember { .. } | Due::Arm { .. } | Due::Strike { .. } | Due::Land { .. } => {
+                (4, 0)
+            }
+            Due::Retune(node) => (5, node.0.into()),
+            Due::Calm => (6, 0),
+            Due::Boot(node) => (7, node.0.into()),
+            Due::Wake(node) => (8, node.0.into()),
+            Due::SyncEnds { node, .. } => (9, node.0.into()),
+            Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
+            Due::Downstream { client, .. } => (11, client & 0xffff),
+            Due::Arrival { source } => (12, source as u32 & 0xffff),
+            Due::ClientTimer(_) => (13, 0),
+            Due::End => (14, 0),
+        };
+        class << 16 | party
+    }
+}
+
+impl Input {
+    /// Who it comes from, in twelve bits. Inputs from one source are never reordered.
+    #[inline]
+    pub fn source(&self) -> u32 {
+        match *self {
+            Input::Message { from, .. } => from.0.into(),
+            Input::Synced { .. } => 16,
+            Input::Job { .. } | Input::JobDone { .. } => 17,
+            Input::Timer(timer) => 256 + u32::from(timer.0),
+            Input::Upstream { client, .. } => 2048 + (client & 2047),
+        }
+    }
+}
+
+impl Flow {
+    pub fn label(self) -> &'static str {
+        match self {
+            Flow::Open => "opened",
+            Flow::Bytes | Flow::Backlog => "bytes",
+            Flow::Close => "closed",
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! Faults striking and lifting.
+
+use super::targets::{Aim, far_side, mentions_role, pick_of};
+use super::{Due, NodeSet, Power, World};
+use crate::Dice;
+use crate::catalog::site_number;
+use crate::digest::hash_bytes;
+use crate::disk::FileSystem;
+use crate::luck::{Purpose, mix};
+use reprise_host::NodeId;
+use reprise_plan::{Action, Catalog, Effect, Fault, FaultEffect, Span};
+
+pub(crate) struct FaultState<'a> {
+    pub fault: &'a Fault,
+    /// The key of its own draws. It leaves out time, target and strength, so that the shrinker can
+    /// change those and keep the rest; and a crash and a power loss land on the same call.
+    key: u64,
+    /// The numbers of its trigger's probe, its buggify site and its kind of message.
+    pub(super) probe: Option<usize>,
+    site: Option<usize>,
+    pub(super) message_kind: Option<u16>,
+
+    pub(super) prober: Option<NodeId>,
+    pub(super) nodes: NodeSet,
+    /// Those of `nodes` that it has already dealt with.
+    pub(super) done: NodeSet,
+    pub(super) active: bool,
+    pub(super) from: u64,
+    pub(super) until: u64,
+    /// For a rollback, the disks of the past.
+    pub remembered: Vec<FileSystem>,
+    pub effect: FaultEffect,
+}
+
+impl<'a> FaultState<'a> {
+    pub fn new(fault: &'a Fault, catalog: &Catalog) -> FaultState<'a> {
+        let (kind, site) = match &fault.action {
+            Action::Buggify { site, .. } => {
+                (format!("buggify:{site}"), Some(site_number(&catalog.buggify_sites, site)))
+            }
+            action => (action.kind().into(), None),
+        };
+        let family = if kills_in_place(&fault.action) { "crash" } else { &kind };
+        let message_kind = pick_of(&fault.action).and_then(|pick| {
+            catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
+        });
+        FaultState {
+            fault,
+            key: mix(hash_bytes(family.as_bytes()), fault.salt.into()),
+            probe: fault.on.as_ref().map(|trigger| site_number(&catalog.probes, &trigger.probe)),
+            site,
+            message_kind: message_kind.map(|kind| kind as u16),
+            prober: None,
+            nodes: NodeSet::default(),
+            done: NodeSet::default(),
+            active: false,
+            from: 0,
+            until: 0,
+            remembered: Vec::new(),
+            effect: FaultEffect {
+                kind,
+                struck: None,
+                nodes: Vec::new(),
+                roles: Vec::new(),
+                count: 0,
+                between: None,
+            },
+        }
+    }
+
+    /// This fault's luck for one occasion, given that occasion's own random bits.
+    #[inline]
+    pub(super) fn dice_for(&self, occasion: u64) -> Dice {
+        Dice::new(mix(self.key, occasion))
+    }
+}
+
+/// Whether an action ends the process and leaves it its disk, so that the moment matters.
+pub(super) fn kills_in_place(action: &Action) -> bool {
+    matches!(action, Action::Crash | Action::PowerLoss)
+}
+
+impl World<'_> {
+    pub(super) fn schedule_faults(&mut self) {
+        for (index, fault) in self.plan.faults.iter().enumerate() {
+            if fault.at >= self.plan.calm_at {
+                continue;
+            }
+            if let Action::Rollback { by } = fault.action {
+                self.schedule(
+                    fault.at.saturating_sub(by).as_micros(),
+                    Due::Remember { fault: index },
+                );
+            }
+            let due = match fault.on {
+                Some(_) => Due::Arm { fault: index },
+                None => Due::Strike { fault: index },
+            };
+            self.schedule(fault.at.as_micros(), due);
+        }
+        self.foretell_kills();
+    }
+
+    /// Works out when each node is next certain to be killed.
+    fn foretell_kills(&mut self) {
+        for node in self.nodes() {
+            let certain = self.faults.iter().filter(|state| {
+                kills_in_place(&state.fault.action)
+                    && state.fault.on.is_none()
+                    && state.effect.struck.is_none()
+                    && state.fault.at < self.plan.calm_at
+                    && self.fixed_targets(state.fault, None).contains(node)
+            });
+            let killed_at = certain.map(|state| state.fault.at.as_micros()).min();
+            let machine = self.machine(node);
+            machine.killed_at = killed_at;
+            machine.mount.drive().orders.killed_at = killed_at;
+        }
+    }
+
+    /// The nodes that a fault is sure to strike: none, if that depends on roles.
+    pub(super) fn fixed_targets(&self, fault: &Fault, prober: Option<NodeId>) -> NodeSet {
+        if mentions_role(fault) {
+            return NodeSet::default();
+        }
+        Aim { everyone: self.nodes().collect(), prober, role: &|_| None }.resolve(&fault.target)
+    }
+
+    /// A fault's own luck for what it does to one node. `aspect` tells its decisions apart.
+    pub fn fault_dice(&self, fault: usize, node: NodeId, aspect: u64) -> Dice {
+        self.faults[fault].dice_for(self.key(Purpose::Fault, aspect << 8 | u64::from(node.0)))
+    }
+
+    /// When a fault that takes hold at `from` lets go.
+    pub fn fault_end(&self, fault: usize, from: u64) -> u64 {
+        (from + self.faults[fault].fault.lasts.as_micros()).min(self.calm_at).max(from)
+    }
+
+    /// Records that a fault made a difference.
+    pub fn took_effect(&mut self, index: usize, what: impl FnOnce() -> String) {
+        let now = crate::Inspector::now(self);
+        let state = &mut self.faults[index];
+        let (first, last) = state.effect.between.unwrap_or((now, now));
+        state.effect.between = Some((first.min(now), last.max(now)));
+        state.effect.count = state.effect.count.saturating_add(1);
+        self.recorder.digest.add(state.key);
+        self.recorder.note(|| Effect::Fault { index, what: what() });
+    }
+
+    /// Takes a node off the list of those that a fault struck.
+    pub fn withhold(&mut self, fault: usize, node: NodeId) {
+        let state = &mut self.faults[fault];
+        state.nodes = state.nodes.without([node].into_iter().collect());
+        state.effect.nodes.retain(|&struck| struck != node);
+        if state.effect.nodes.is_empty() {
+            state.effect.struck = None;
+        }
+    }
+
+    /// Starts a fault. `holders` gives the nodes that have a role.
+    pub fn strike(&mut self, index: usize, holders: &dyn Fn(&str) -> NodeSet) {
+        let (now, fault) = (self.now, self.faults[index].fault);
+        let preference = |node: &NodeId| self.fault_dice(index, *node, 0).roll();
+        let aim = Aim {
+            everyone: self.nodes().collect(),
+            prober: self.faults[index].prober,
+            role: &|role| holders(role).iter().max_by_key(preference),
+        };
+        let nodes = aim.resolve(&fault.target);
+        let far_side = far_side(&fault.action).map_or(aim.everyone, |side| aim.resolve(side));
+        if nodes == NodeSet::default() {
+            return;
+        }
+
+        let until = self.fault_end(index, now);
+        let has = |role: &&&str| nodes.only().is_some_and(|node| holders(role).contains(node));
+        let roles =
+            self.vocabulary.spec.roles.iter().filter(has).map(|&role| role.into()).collect();
+        let state = &mut self.faults[index];
+        (state.nodes, state.from, state.until) = (nodes, now, until);
+        state.effect.struck = Some(Span::micros(now));
+        state.effect.nodes = nodes.iter().collect();
+        state.effect.roles = roles;
+        state.active = lasts_a_while(&fault.action);
+        self.recorder.note(|| {
+            let what = format!("{} strikes {:?}", state.effect.kind, state.effect.nodes);
+            Effect::Fault { index, what }
+        });
+        if state.active {
+            self.schedule(until, Due::Lift { fault: index });
+        }
+        self.afflict_links(index, far_side);
+        for node in nodes.without(self.faults[index].done).iter() {
+            self.strike_node(index, node);
+        }
+        if kills_in_place(&fault.action) {
+            self.foretell_kills();
+        }
+    }
+
+    fn strike_node(&mut self, index: usize, node: NodeId) {
+        let FaultState { fault, until, site, .. } = self.faults[index];
+        let mount = self.machine(node).mount.clone();
+        match fault.action {
+            Action::Crash | Action::PowerLoss | Action::Pause | Action::Suspend => {
+                if !self.lie_in_wait(index, node) {
+                    self.land(index, node);
+                }
+            }
+            Action::Wipe | Action::Rollback { .. } => self.land(index, node),
+            Action::Partition { clients: true, .. } => self.cut_off_clients(index, node),
+            Action::BreakConnections => self.break_connections(index, node),
+            Action::DiskStall => {
+                let mut drive = mount.drive();
+                if drive.stall(until).is_none() {
+                    drive.condition.stall = Some((index, until));
+                }
+            }
+            Action::DiskFull => mount.drive().fill(index, until),
+            Action::SyncFailure => mount.drive().condition.failing_sync = Some(index),
+            Action::MisdirectedWrite => mount.drive().condition.misdirecting = Some(index),
+            Action::BitRot => self.schedule(self.now, Due::Damage { fault: index, node }),
+            Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
+                self.retune(node);
+            }
+            Action::Buggify { .. } => self.sites.enable(site, node, index),
+            _ => {}
+        }
+    }
+
+    /// Pauses or kills a process between two of its handlers.
+    pub fn land(&mut self, fault: usize, node: NodeId) {
+        match self.faults[fault].fault.action {
+            Action::Pause | Action::Suspend => drop(self.freeze(fault, node, self.now)),
+            _ => self.schedule(self.now, Due::Kill { node, fault: Some(fault) }),
+        }
+    }
+
+    /// Pauses or suspends a process, and returns when it wakes.
+    pub(super) fn freeze(&mut self, fault: usize, node: NodeId, from: u64) -> Option<u64> {
+        let until = self.fault_end(fault, from);
+        let suspend = self.faults[fault].fault.action == Action::Suspend;
+        let still_from = self.machine(node).local_time.max(from);
+        if self.machine(node).power != Power::Running || until == from {
+            return None;
+        }
+        if suspend && !self.suspend_clock(node, still_from, until) {
+            self.withhold(fault, node);
+            return None;
+        }
+        self.machine(node).was_paused = true;
+        self.block(node, until);
+        self.schedule(until, Due::Lift { fault });
+        self.took_effect(fault, || format!("{node} stopped for {}", Span::micros(until - from)));
+        Some(until)
+    }
+
+    pub fn lift(&mut self, index: usize) {
+        self.recorder.note(|| Effect::FaultEnded(index));
+        self.faults[index].active = false;
+        self.links.iter_mut().for_each(|link| link.relieve(index));
+        let FaultState { fault, nodes, site, .. } = self.faults[index];
+        for node in nodes.iter() {
+            match fault.action {
+                Action::ClockOffset { .. }
+                | Action::ClockDrift { .. }
+                | Action::ClockBreak { .. } => {
+                    self.retune(node);
+                }
+                Action::Buggify { .. } => self.sites.disable(site, node, index),
+                _ => {}
+            }
+        }
+    }
+
+    /// Lets every fault that still waits for its moment lapse. Those with an end have ended.
+    pub fn calm(&mut self) {
+        self.sites.disarm();
+        for node in self.nodes() {
+            let machine = self.machine(node);
+            machine.fuses.clear();
+            let mut drive = machine.mount.drive();
+            drive.orders.calls_left = None;
+            (drive.condition.failing_sync, drive.condition.misdirecting) = (None, None);
+        }
+    }
+}
+
+/// Whether an action holds from its strike until a [`Due::Lift`].
+fn lasts_a_while(action: &Action) -> bool {
+    pick_of(action).is_some()
+        || matches!(
+            action,
+            Action::Partition { .. }
+                | Action::Swizzle
+                | Action::DiskStall
+                | Action::DiskFull
+                | Action::ClockOffset { .. }
+                | Action::ClockDrift { .. }
+                | Action::ClockBreak { .. }
+                | Action::Buggify { .. }
+        )
+}

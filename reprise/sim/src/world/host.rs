@@ -1,0 +1,322 @@
+//! The world as a running handler or job sees it.
+
+use super::connections::Direction;
+use super::machine::PendingJob;
+use super::network::Letter;
+use super::triggers::Boundary;
+use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
+use crate::digest::hash_bytes;
+use crate::luck::Purpose;
+use crate::run::Checks;
+use crate::{Dice, Observation};
+use reprise_host::{
+    ConnId, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Site, Span,
+    TimerId, WallTime,
+};
+use reprise_plan::{Actor, Effect, Violation};
+use std::any::Any;
+use std::fmt;
+use std::sync::Arc;
+
+pub(crate) struct Context<'c, 'a> {
+    world: &'c mut World<'a>,
+    checks: &'c mut dyn Checks,
+    node: NodeId,
+    task: Task,
+}
+
+impl<'c, 'a> Context<'c, 'a> {
+    /// Runs some of a node's code, as part of the event that has just begun.
+    #[inline]
+    pub fn run<T>(
+        world: &'c mut World<'a>,
+        checks: &'c mut dyn Checks,
+        node: NodeId,
+        task: Task,
+        code: impl FnOnce(&mut Context<'c, 'a>) -> T,
+    ) -> T {
+        let (now, machine) = (world.now, &mut world.machines[node.index()]);
+        machine.local_time = now;
+        machine.mount.set_now(now);
+        world.recorder.describe(|event| {
+            event.skew = machine.wall.error(now);
+            machine.mount.drive().orders.tracing = true;
+        });
+        world.running = Some(node);
+
+        let mut context = Context { world, checks, node, task };
+        let result = code(&mut context);
+        context.settle(Boundary::End);
+
+        let world = context.world;
+        world.running = None;
+        let machine = &mut world.machines[node.index()];
+        world.recorder.describe(|_| machine.mount.drive().orders.tracing = false);
+        if machine.local_time > now {
+            let until = machine.local_time;
+            world.block(node, until);
+        }
+        result
+    }
+
+    /// Brings the world up to date with the process, and says whether that still lives.
+    #[inline]
+    fn settle(&mut self, boundary: Boundary) -> bool {
+        let machine = &self.world.machines[self.node.index()];
+        let mut eventful = !machine.fuses.is_empty();
+        if let Some((digest, more)) = machine.mount.take_news() {
+            self.world.recorder.digest.add(digest);
+            eventful |= more || self.world.recorder.traced.is_some();
+        }
+        if eventful && machine.power == Power::Running {
+            self.world.catch_up(self.node, self.task, boundary);
+        }
+        self.world.machines[self.node.index()].power == Power::Running
+    }
+
+    /// Begins a host call, before which a fault may fall. Says whether the call has any effect.
+    #[inline]
+    fn step(&mut self) -> bool {
+        self.settle(Boundary::Call)
+    }
+
+    #[inline]
+    fn local_time(&self) -> u64 {
+        self.world.machines[self.node.index()].local_time
+    }
+
+    /// Schedules a send for later if the handler has run ahead of the world, and says so.
+    #[inline]
+    fn postpone(&mut self, outgoing: Outgoing, digest: u64, bytes: &[u8]) -> bool {
+        let (at, world) = (self.local_time(), &mut *self.world);
+        if at > world.now {
+            let due = Due::Departure(self.node, outgoing);
+            world.queue.push_bytes(at, due, world.recorder.current(), digest, bytes);
+        }
+        at > world.now
+    }
+
+    fn send_to_client(&mut self, conn: ConnId, flow: Flow, digest: u64, bytes: &[u8]) {
+        let conn = conn.0 as u32;
+        if !self.postpone(Outgoing::Stream { conn, flow }, digest, bytes) {
+            let cause = self.world.recorder.current();
+            self.world.carry(conn, Direction::ToClient, flow, cause, digest, bytes);
+        }
+    }
+
+    #[inline]
+    fn observe(&mut self, seen: Observation<'_>) {
+        if let Err(violation) = self.checks.observe(self.world, seen) {
+            self.stop(violation);
+        }
+    }
+
+    /// Ends the run here. The handler is left by unwinding, as in production, so that nothing it
+    /// might do next, such as panicking or spinning, can hide the violation.
+    #[cold]
+    fn stop(&mut self, violation: Violation) {
+        self.world.fail(violation);
+        self.world.machine(self.node).power = Power::Doomed;
+        self.world.machine(self.node).mount.drive().cut();
+        if cfg!(panic = "unwind") {
+            std::panic::resume_unwind(Box::new(()));
+        }
+    }
+}
+
+impl World<'_> {
+    /// Sends what a handler postponed.
+    pub fn depart(&mut self, from: NodeId, outgoing: Outgoing, parcel: &Parcel) {
+        let (cause, digest, bytes) = (parcel.cause, parcel.digest, &*parcel.bytes);
+        match outgoing {
+            Outgoing::Message(to) => {
+                let kind = self.vocabulary.kind_of(bytes);
+                self.transmit(Letter { from, to, kind, cause, digest, bytes });
+            }
+            Outgoing::Stream { conn, flow } => {
+                self.carry(conn, Direction::ToClient, flow, cause, digest, bytes);
+            }
+        }
+    }
+}
+
+impl Host for Context<'_, '_> {
+    fn now(&mut self) -> Instant {
+        let alive = self.step();
+        let reading = self.world.machines[self.node.index()].monotonic.read(self.local_time());
+        if alive {
+            self.world.recorder.call(b'n', reading, || format!("now: {}", Span::micros(reading)));
+        }
+        Instant(Span::micros(reading))
+    }
+
+    fn wall_time(&mut self) -> WallTime {
+        let alive = self.step();
+        let reading = self.world.machines[self.node.index()].wall.read(self.local_time());
+        if alive {
+            self.world
+                .recorder
+                .call(b'w', reading.0 as u64, || format!("wall time: {}", reading.0));
+        }
+        reading
+    }
+
+    fn random(&mut self) -> u64 {
+        let alive = self.step();
+        let (key, now) = (self.world.key(Purpose::Random, self.node.0.into()), self.local_time());
+        let bits = self.world.machine(self.node).random_draws.next(key, now);
+        if alive {
+            self.world.recorder.call(b'r', bits, || format!("random: {bits:016x}"));
+        }
+        bits
+    }
+
+    fn set_timer(&mut self, timer: TimerId, after: Span) {
+        if self.step() {
+            let (word, name) =
+                (after.as_micros() << 8 | u64::from(timer.0), self.world.vocabulary.timer_name);
+            self.world.recorder.call(b't', word, || format!("set {} for {after}", name(timer)));
+            self.world.set_timer(self.node, timer, after.as_micros());
+        }
+    }
+
+    fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        if !self.step() {
+            return;
+        }
+        let (from, world) = (self.node, &mut *self.world);
+        assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
+        let (digest, kind) = (hash_bytes(bytes), world.vocabulary.kind_of(bytes));
+        world.recorder.digest.add(digest ^ u64::from(to.0));
+        world.recorder.note(|| Effect::Sent {
+            to: Actor::Node(to),
+            label: world.vocabulary.label(kind).into(),
+            detail: (world.vocabulary.describe_message)(bytes),
+        });
+        self.observe(Observation::Sent { from, to, bytes });
+        if !self.postpone(Outgoing::Message(to), digest, bytes) {
+            let cause = self.world.recorder.current();
+            self.world.transmit(Letter { from, to, kind, cause, digest, bytes });
+        }
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        if self.step()
+            && !bytes.is_empty()
+            && let Some(client) = self.world.client_of(conn.0, self.node)
+        {
+            let digest = hash_bytes(bytes);
+            self.world.note_stream(Actor::Client(client), conn, digest, bytes);
+            self.send_to_client(conn, Flow::Bytes, digest, bytes);
+        }
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        if self.step()
+            && let Some(client) = self.world.client_of(conn.0, self.node)
+        {
+            let (word, verb) =
+                (conn.0 << 1 | u64::from(reading), if reading { "resume" } else { "stop" });
+            self.world.recorder.call(b'p', word, || format!("{verb} reading from c{client}"));
+            self.world.set_reading(conn.0 as u32, reading, self.local_time());
+        }
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        if self.step()
+            && let Some(client) = self.world.client_of(conn.0, self.node)
+        {
+            self.world.recorder.call(b'c', conn.0, || format!("close c{client}'s connection"));
+            self.world.close_at_node(conn.0 as u32);
+            self.send_to_client(conn, Flow::Close, 0, &[]);
+        }
+    }
+
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.world.machine(self.node).directory.clone()
+    }
+
+    fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        if !self.step() {
+            return;
+        }
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        let key = !world.key(Purpose::Sync, node.0.into());
+        let machine = &mut world.machines[node.index()];
+        let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
+        let ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        world.recorder.digest.add(token ^ point.digest());
+        world.recorder.note(|| {
+            Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
+        });
+        world.schedule(ends, Due::SyncEnds { node, life, token, point });
+    }
+
+    fn spawn(&mut self, work: Job) {
+        if !self.step() {
+            return;
+        }
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        let key = world.key(Purpose::Job, node.0.into());
+        let machine = &mut world.machines[node.index()];
+        let mut dice = Dice::new(machine.job_draws.next(key, now));
+        let duration = world.physics.job.draw(dice.roll());
+        let (before, id, life) = (dice.below(duration), machine.jobs_spawned, machine.life);
+        machine.jobs_spawned += 1;
+        let cause = world.recorder.current();
+        machine.jobs.push(PendingJob { id, work, remaining: duration - before, cause });
+        world.recorder.call(b'j', duration, || "spawn a job".into());
+        world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));
+    }
+
+    fn exit(&mut self, reason: fmt::Arguments<'_>) {
+        if self.step() {
+            self.world.doom(self.node, || format!("exit: {reason}"));
+            self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
+        }
+    }
+}
+
+impl JobHost for Context<'_, '_> {
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        Host::disk(self)
+    }
+}
+
+impl Instruments for Context<'_, '_> {
+    /// Not a point at which faults fall, so that adding a log line leaves a failure as it was.
+    fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
+        if self.settle(Boundary::None) {
+            let prefix = if level == Level::Warn { "warning: " } else { "" };
+            self.world.recorder.note(|| Effect::Log(format!("{prefix}{message}")));
+        }
+    }
+
+    fn probe(&mut self, site: &'static Site) {
+        if self.step() {
+            self.world.hit_probe(site, self.node, self.task);
+        }
+    }
+
+    fn buggify(&mut self, site: &'static Site) -> bool {
+        self.step() && self.world.reach_buggify(site, self.node)
+    }
+
+    /// Not a point at which faults fall either: a fact belongs to the moment of the call before.
+    fn announce(&mut self, fact: &dyn Any) {
+        if self.settle(Boundary::None) {
+            self.observe(Observation::Announced { node: self.node, fact });
+        }
+    }
+
+    fn violated(&mut self, invariant: &'static str) {
+        if self.settle(Boundary::None) {
+            let summary = format!("{} broke the invariant `{invariant}`.", self.node);
+            self.stop(Violation {
+                nodes: vec![self.node],
+                events: vec![self.world.recorder.current()],
+                ..Violation::new(invariant, "invariant broken", summary)
+            });
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The world as checks see it.
+
+use super::World;
+use crate::disk::{Drive, Mount};
+use crate::{Damage, Inspector, Survival};
+use reprise_host::{Disk, NodeId, Span};
+use std::sync::{Arc, MutexGuard};
+
+impl World<'_> {
+    fn drive(&self, node: NodeId) -> MutexGuard<'_, Drive> {
+        self.machines[node.index()].mount.drive()
+    }
+
+    /// The time for whoever is running, which a wait inside a handler puts ahead of the world's.
+    #[inline]
+    fn present(&self) -> u64 {
+        self.running.map_or(self.now, |node| self.machines[node.index()].local_time)
+    }
+}
+
+impl Inspector for World<'_> {
+    fn now(&self) -> Span {
+        Span::micros(self.present())
+    }
+
+    fn event_number(&self) -> u64 {
+        self.recorder.current()
+    }
+
+    fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span {
+        let [a, b] = [a, b].map(|node| &self.machines[node.index()].wall);
+        Span::micros(a.least_distance(b, since.as_micros(), self.present()))
+    }
+
+    fn suspended_for(&self, node: NodeId) -> Span {
+        Span::micros(self.machines[node.index()].monotonic.suspended_for(self.present()))
+    }
+
+    fn damage(&self) -> &[Damage] {
+        &self.damage
+    }
+
+    fn survival(&self) -> Survival {
+        self.survival
+    }
+
+    fn durable_files(&self, node: NodeId) -> Vec<String> {
+        self.drive(node).files.durable_files()
+    }
+
+    fn read_durable(&self, node: NodeId, name: &str, offset: u64, into: &mut Vec<u8>) {
+        self.drive(node).files.read_durable(name, offset, into);
+    }
+
+    fn durable_generation(&self, node: NodeId) -> u64 {
+        self.drive(node).files.generation()
+    }
+
+    fn durable_copy(&self, node: NodeId) -> Arc<dyn Disk> {
+        Mount::new(Drive::holding(self.drive(node).files.durable_copy())).directory()
+    }
+}

@@ -1,0 +1,174 @@
+//! A machine, and when its process is able to run.
+//!
+//! A handler runs in one go, but may wait inside for a pause or a sync. Its clock then runs
+//! *ahead* of the world's, and what it sends leaves at that later time. What it wrote or announced
+//! cannot be taken back, so the process must not die before the world has caught up. A kill that
+//! the plan foretells cuts the handler short at the wait; any other is put off until the wait ends.
+
+use super::timers::Timer;
+use super::triggers::Fuse;
+use super::{Due, Input, NEVER, Parcel, World};
+use crate::Dice;
+use crate::clock::{MonotonicClock, WallClock};
+use crate::disk::{Drive, Mount, StrayWrite};
+use crate::luck::{Draws, Purpose, mix};
+use reprise_host::{Disk, Job, NodeId};
+use reprise_plan::Effect;
+use std::any::Any;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Power {
+    /// The process is alive, though perhaps paused.
+    Running,
+    /// It has been cut off in the middle of something, and is about to be killed.
+    Doomed,
+    /// There is no process, but the machine answers.
+    Idle,
+    Off,
+}
+
+/// What is running on a machine.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Task {
+    Handler,
+    Job,
+}
+
+pub(crate) struct Machine {
+    pub power: Power,
+    /// How many processes have died here.
+    pub life: u32,
+    pub booted_at: u64,
+    pub restart_at: u64,
+    /// How many processes in a row exited soon after they started.
+    pub quick_exits: u32,
+
+    /// The time that its latest handler has reached.
+    pub local_time: u64,
+    /// While set, inputs wait in `held`. A [`Due::Wake`] at or after `held_until` clears it.
+    pub blocked: bool,
+    pub held_until: u64,
+    pub held: VecDeque<Parcel>,
+    pub was_paused: bool,
+    /// When the plan is next certain to kill it.
+    pub killed_at: Option<u64>,
+    pub fuses: Vec<Fuse>,
+
+    pub monotonic: MonotonicClock,
+    pub wall: WallClock,
+    pub time_sync: super::time_sync::TimeSync,
+    pub timers: Vec<Timer>,
+
+    pub mount: Arc<Mount>,
+    pub directory: Arc<dyn Disk>,
+    pub stray_write: Option<StrayWrite>,
+    pub jobs: Vec<PendingJob>,
+    pub outputs: Vec<(u32, Box<dyn Any + Send>)>,
+    pub jobs_spawned: u32,
+
+    pub random_draws: Draws,
+    pub sync_draws: Draws,
+    pub job_draws: Draws,
+}
+
+pub(crate) struct PendingJob {
+    pub id: u32,
+    pub work: Job,
+    /// The part of its duration that follows the moment at which it runs.
+    pub remaining: u64,
+    pub cause: u64,
+}
+
+impl Machine {
+    pub fn new() -> Machine {
+        let mount = Mount::new(Drive::default());
+        Machine {
+            power: Power::Idle,
+            life: 0,
+            booted_at: 0,
+            restart_at: 0,
+            quick_exits: 0,
+            local_time: 0,
+            blocked: false,
+            held_until: 0,
+            held: VecDeque::new(),
+            was_paused: false,
+            killed_at: None,
+            fuses: Vec::new(),
+            monotonic: MonotonicClock::default(),
+            wall: WallClock::default(),
+            time_sync: Default::default(),
+            timers: Vec::new(),
+            directory: mount.directory(),
+            mount,
+            stray_write: None,
+            jobs: Vec::new(),
+            outputs: Vec::new(),
+            jobs_spawned: 0,
+            random_draws: Draws::default(),
+            sync_draws: Draws::default(),
+            job_draws: Draws::default(),
+        }
+    }
+
+    pub fn has_process(&self) -> bool {
+        matches!(self.power, Power::Running | Power::Doomed)
+    }
+
+    /// Forgets the process. Whatever still holds its disk handles writes to a copy from now on.
+    pub fn bury(&mut self, now: u64) {
+        let drive = self.mount.drive().hand_over();
+        self.mount = Mount::new(drive);
+        self.mount.drive().orders.killed_at = self.killed_at;
+        self.directory = self.mount.directory();
+        self.power = Power::Idle;
+        self.life += 1;
+        (self.blocked, self.was_paused, self.held_until) = (false, false, 0);
+        self.held.clear();
+        self.timers.clear();
+        self.jobs.clear();
+        self.outputs.clear();
+        self.monotonic.resume(now);
+    }
+}
+
+impl World<'_> {
+    /// Holds a node's inputs until then.
+    pub fn block(&mut self, node: NodeId, until: u64) {
+        let machine = self.machine(node);
+        machine.blocked = true;
+        if until > machine.held_until {
+            machine.held_until = until;
+            self.schedule(until, Due::Wake(node));
+        }
+    }
+
+    /// Discards all that the running process does from here on. A kill must follow.
+    pub fn doom(&mut self, node: NodeId, reason: impl FnOnce() -> String) {
+        let machine = self.machine(node);
+        if machine.power == Power::Running {
+            (machine.power, machine.blocked, machine.held_until) = (Power::Doomed, true, NEVER);
+            machine.mount.drive().cut();
+            self.recorder.digest.add(NEVER);
+            self.recorder.note(|| Effect::Down(reason()));
+        }
+    }
+
+    /// After a pause, everything is overdue at once, and a real process may meet it in any order.
+    pub fn shuffle_held(&mut self, node: NodeId) {
+        let mut dice = Dice::new(mix(self.now, self.key(Purpose::Wake, node.0.into())));
+        let (style, salt) = (dice.below(4), dice.roll());
+        self.machine(node).held.make_contiguous().sort_by_key(|parcel| {
+            let Due::Inbound(_, input) = parcel.due else { return 0 };
+            let timer = matches!(input, Input::Timer(_));
+            match style {
+                0 => 0,
+                1 => u64::from(timer),
+                2 => u64::from(!timer),
+                _ => mix(salt, input.source().into()),
+            }
+        });
+    }
+}

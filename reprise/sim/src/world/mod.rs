@@ -1,0 +1,210 @@
+//! Everything in a run except the system itself: machines, network, faults and what is due.
+//!
+//! Nothing here is generic, so an edit to a system does not recompile its world.
+
+mod clients;
+mod connections;
+mod due;
+mod faults;
+mod host;
+mod inspector;
+mod machine;
+mod network;
+mod queue;
+mod recorder;
+mod sites;
+mod targets;
+mod time_sync;
+mod timers;
+mod triggers;
+
+pub(crate) use due::{Due, Flow, Input, Outgoing};
+pub(crate) use host::Context;
+pub(crate) use machine::{Power, Task};
+pub(crate) use queue::Parcel;
+pub(crate) use targets::NodeSet;
+
+use crate::luck::{Draws, Purpose, mix};
+use crate::settings::Physics;
+use crate::{Damage, Spec, Survival, System, Watcher};
+use reprise_host::{NodeId, TimerId};
+use reprise_plan::{Catalog, Plan, Violation};
+use std::collections::BTreeMap;
+
+/// A time that never comes.
+pub(crate) const NEVER: u64 = u64::MAX;
+
+pub(crate) struct World<'a> {
+    pub plan: &'a Plan,
+    pub vocabulary: Vocabulary,
+    pub physics: Physics,
+    pub calm_at: u64,
+
+    pub now: u64,
+    pub luck: u64,
+    pub queue: queue::Queue,
+    pub recorder: recorder::Recorder<'a>,
+    /// The node whose handler or job is running.
+    pub running: Option<NodeId>,
+
+    pub machines: Vec<machine::Machine>,
+    links: Vec<network::Link>,
+    connections: connections::Connections,
+    client_draws: Vec<Draws>,
+    pub faults: Vec<faults::FaultState<'a>>,
+    pub sites: sites::Sites,
+
+    pub damage: Vec<Damage>,
+    pub survival: Survival,
+    pub violation: Option<Violation>,
+    pub counts: Counts,
+}
+
+/// The parts of a [`System`] that need no instance.
+pub(crate) struct Vocabulary {
+    pub spec: Spec,
+    pub survives: fn(&[Damage]) -> Survival,
+    pub message_kind: fn(&[u8]) -> Option<usize>,
+    pub describe_message: fn(&[u8]) -> String,
+    pub describe_stream: fn(&[u8]) -> String,
+    pub timer_name: fn(TimerId) -> &'static str,
+}
+
+impl Vocabulary {
+    pub fn of<S: System>() -> Vocabulary {
+        Vocabulary {
+            spec: S::spec(),
+            survives: S::survives,
+            message_kind: S::message_kind,
+            describe_message: S::describe_message,
+            describe_stream: S::describe_stream,
+            timer_name: S::timer_name,
+        }
+    }
+
+    /// A message's kind, with a number past the last for one that the system does not know.
+    #[inline]
+    pub fn kind_of(&self, bytes: &[u8]) -> u16 {
+        (self.message_kind)(bytes).map_or(u16::MAX, |kind| kind as u16)
+    }
+
+    #[inline]
+    pub fn label(&self, kind: u16) -> &'static str {
+        self.spec.message_kinds.get(usize::from(kind)).unwrap_or(&"message")
+    }
+}
+
+/// The simulator's statistics.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub arrivals: u64,
+    pub boots: u64,
+    pub crashes: u64,
+    pub crashes_mid_task: u64,
+    pub exits: u64,
+    pub jobs: u64,
+    pub messages: u64,
+    pub syncs: u64,
+    pub unsynced_changes_harmed: u64,
+}
+
+impl Counts {
+    pub fn by_name(&self) -> [(&'static str, u64); 9] {
+        [
+            ("arrivals", self.arrivals),
+            ("boots", self.boots),
+            ("crashes", self.crashes),
+            ("crashes_mid_task", self.crashes_mid_task),
+            ("exits", self.exits),
+            ("jobs", self.jobs),
+            ("messages", self.messages),
+            ("syncs", self.syncs),
+            ("unsynced_changes_harmed", self.unsynced_changes_harmed),
+        ]
+    }
+}
+
+impl<'a> World<'a> {
+    /// The world at time zero, with the plan scheduled. The plan must be valid.
+    pub fn new(
+        plan: &'a Plan,
+        catalog: &Catalog,
+        settings: &BTreeMap<String, u64>,
+        vocabulary: Vocabulary,
+        watcher: &'a mut dyn Watcher,
+    ) -> World<'a> {
+        let nodes = usize::from(catalog.nodes);
+        let mut world = World {
+            plan,
+            vocabulary,
+            physics: Physics::new(settings),
+            calm_at: plan.calm_at.as_micros(),
+            now: 0,
+            luck: 0,
+            queue: queue::Queue::default(),
+            recorder: recorder::Recorder::new(watcher),
+            running: None,
+            machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
+            links: vec![network::Link::default(); nodes * nodes],
+            connections: connections::Connections::new(),
+            client_draws: vec![Draws::default(); clients::LUCK_SLOTS],
+            faults: plan
+                .faults
+                .iter()
+                .map(|fault| faults::FaultState::new(fault, catalog))
+                .collect(),
+            sites: sites::Sites::new(plan, catalog),
+            damage: Vec::new(),
+            survival: Survival::Everything,
+            violation: None,
+            counts: Counts::default(),
+        };
+        world.set_luck(plan.luck.0);
+        for change in &plan.luck_changes {
+            world.schedule(change.at.as_micros(), Due::Luck(change.luck.0));
+        }
+        world.schedule_faults();
+        for node in world.nodes() {
+            world.schedule(0, Due::Boot(node));
+        }
+        world.schedule(world.calm_at, Due::Calm);
+        world.schedule((plan.calm_at + plan.calm_for).as_micros(), Due::End);
+        world
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.machines.len() as u8).map(NodeId)
+    }
+
+    #[inline]
+    pub fn machine(&mut self, node: NodeId) -> &mut machine::Machine {
+        &mut self.machines[node.index()]
+    }
+
+    /// Schedules something that the present event caused.
+    #[inline]
+    pub fn schedule(&mut self, at: u64, due: Due) {
+        self.queue.push(at, due, self.recorder.current());
+    }
+
+    pub fn set_luck(&mut self, luck: u64) {
+        self.luck = mix(luck, 0);
+        for node in self.nodes() {
+            let (luck, latency) = (self.key(Purpose::Sync, node.0.into()), self.physics.sync);
+            let condition = &mut self.machine(node).mount.drive().condition;
+            (condition.luck, condition.latency) = (luck, latency);
+        }
+    }
+
+    /// The key of one party's draws, under the luck in force.
+    #[inline]
+    pub fn key(&self, purpose: Purpose, entity: u64) -> u64 {
+        self.luck ^ purpose.of(entity)
+    }
+
+    /// Ends the run, unless an earlier violation already has.
+    pub fn fail(&mut self, mut violation: Violation) {
+        violation.at.get_or_insert(crate::Inspector::now(self));
+        self.violation.get_or_insert(violation);
+    }
+}

@@ -1,0 +1,191 @@
+//! Messages between nodes: datagrams, in order unless a fault or a setting says otherwise.
+
+use super::targets::pick_of;
+use super::{Due, Input, NodeSet, World};
+use crate::Dice;
+use crate::digest::hash_bytes;
+use crate::luck::{Draws, Purpose};
+use reprise_host::NodeId;
+use reprise_plan::{Action, Span};
+
+/// One direction between two nodes.
+#[derive(Clone, Default)]
+pub(super) struct Link {
+    draws: Draws,
+    last_arrival: u64,
+    /// The faults in force on it.
+    faults: Vec<usize>,
+    /// How often it has broken, and the fault that last broke it.
+    breaks: u32,
+    broken_by: usize,
+}
+
+impl Link {
+    pub fn relieve(&mut self, fault: usize) {
+        self.faults.retain(|&other| other != fault);
+    }
+}
+
+/// A message on its way out.
+#[derive(Clone, Copy)]
+pub(crate) struct Letter<'b> {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub kind: u16,
+    pub cause: u64,
+    pub digest: u64,
+    pub bytes: &'b [u8],
+}
+
+impl World<'_> {
+    #[inline]
+    fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
+        &mut self.links[from.index() * self.machines.len() + to.index()]
+    }
+
+    pub fn link_is_faulty(&mut self, from: NodeId, to: NodeId) -> bool {
+        !self.link(from, to).faults.is_empty()
+    }
+
+    /// Puts a fault on the links that it concerns, if it is a network fault.
+    pub(super) fn afflict_links(&mut self, index: usize, far_side: NodeSet) {
+        let (action, nodes) = (&self.faults[index].fault.action, self.faults[index].nodes);
+        let (far_side, both_ways) = match action {
+            Action::Partition { from: None, one_way, .. } => {
+                // With everyone as the target, each is cut off from all the others.
+                let rest = far_side.without(nodes);
+                (if rest == NodeSet::default() { far_side } else { rest }, !one_way)
+            }
+            Action::Partition { one_way, .. } => (far_side, !one_way),
+            Action::Swizzle => (far_side, true),
+            _ if pick_of(action).is_some() => (far_side, false),
+            _ => return,
+        };
+        let joins = |from, to| nodes.contains(from) && far_side.contains(to);
+        for from in self.nodes() {
+            for to in self.nodes().filter(|&to| joins(from, to) || both_ways && joins(to, from)) {
+                self.link(from, to).faults.push(index);
+            }
+        }
+    }
+
+    pub(super) fn break_links(&mut self, fault: usize, node: NodeId) {
+        for peer in self.nodes() {
+            for (from, to) in [(node, peer), (peer, node)] {
+                let link = self.link(from, to);
+                (link.breaks, link.broken_by) = (link.breaks + 1, fault);
+            }
+        }
+    }
+
+    /// The fault that broke a link while a message was on it, if one did.
+    #[inline]
+    pub fn lost_in_flight(&mut self, from: NodeId, to: NodeId, breaks: u32) -> Option<usize> {
+        let link = self.link(from, to);
+        (link.breaks != breaks).then_some(link.broken_by)
+    }
+
+    #[inline]
+    pub fn transmit(&mut self, letter: Letter<'_>) {
+        let Letter { from, to, .. } = letter;
+        let (now, latency, reorders) =
+            (self.now, self.physics.network, self.physics.network_reorders);
+        let key = self.key(Purpose::Link, u64::from(from.0) << 8 | u64::from(to.0));
+        self.counts.messages += 1;
+        let link = self.link(from, to);
+        let bits = link.draws.next(key, now);
+        let mut arrival = now + latency.draw(bits);
+        if !reorders {
+            arrival = arrival.max(link.last_arrival);
+            link.last_arrival = arrival;
+        }
+        if link.faults.is_empty() {
+            self.post(arrival, letter);
+        } else {
+            self.transmit_through_faults(arrival, bits, letter);
+        }
+    }
+
+    #[inline]
+    fn post(&mut self, at: u64, letter: Letter<'_>) {
+        let Letter { from, to, kind, cause, digest, bytes } = letter;
+        let input = Input::Message { from, kind, breaks: self.link(from, to).breaks };
+        self.queue.push_bytes(at, Due::Inbound(to, input), cause, digest, bytes);
+    }
+
+    fn transmit_through_faults(&mut self, mut arrival: u64, bits: u64, letter: Letter<'_>) {
+        let Letter { from, to, .. } = letter;
+        let (mut damaged, mut copy_after) = (None, None);
+        for place in 0..self.link(from, to).faults.len() {
+            let index = self.link(from, to).faults[place];
+            let state = &self.faults[index];
+            let (fault, mut dice) = (state.fault, state.dice_for(bits));
+            let picked = pick_of(&fault.action).is_none_or(|pick| {
+                state.message_kind.is_none_or(|kind| kind == letter.kind)
+                    && dice.per_million(pick.per_million.0)
+            });
+            let held_until = match fault.action {
+                _ if !picked => continue,
+                Action::Partition { .. } | Action::Loss(_) => {
+                    return self.took_effect(index, || "lost".into());
+                }
+                Action::Duplicate(_) => {
+                    // Drawn from a fixed range, so that a shorter window keeps most delays.
+                    let delay = dice.log_uniform(1, 20_000_000) % (fault.lasts.as_micros() + 1);
+                    copy_after = Some(delay.min(self.calm_at - self.now));
+                    self.took_effect(index, || format!("repeated after {}", Span::micros(delay)));
+                    continue;
+                }
+                Action::Corrupt(_) => {
+                    damaged = Some(corrupt(letter.bytes, &mut dice));
+                    self.took_effect(index, || "corrupted".into());
+                    continue;
+                }
+                Action::Reorder { by, .. } => {
+                    (arrival + dice.between(0, by.as_micros())).min(self.calm_at)
+                }
+                Action::Swizzle => {
+                    self.swizzled_until(index, from).max(self.swizzled_until(index, to))
+                }
+                _ => state.until,
+            };
+            if held_until > arrival {
+                arrival = held_until;
+                self.took_effect(index, || format!("held until {}", Span::micros(arrival)));
+            }
+        }
+
+        let letter = damaged.as_deref().map_or(letter, |bytes| Letter {
+            kind: self.vocabulary.kind_of(bytes),
+            digest: hash_bytes(bytes),
+            bytes,
+            ..letter
+        });
+        self.post(arrival, letter);
+        if let Some(delay) = copy_after {
+            self.post(arrival + delay, letter);
+        }
+    }
+
+    /// Each target is clogged from some time in the first half of a swizzle until some time in the
+    /// second. Returns that end, or zero if the node is not clogged now.
+    fn swizzled_until(&self, index: usize, node: NodeId) -> u64 {
+        let (state, mut dice) = (&self.faults[index], self.fault_dice(index, node, 2));
+        let half = (state.until - state.from) / 2;
+        let clogged = state.from + dice.below(half)..state.until - dice.below(half);
+        if state.nodes.contains(node) && clogged.contains(&self.now) { clogged.end } else { 0 }
+    }
+}
+
+/// Usually flips one bit; sometimes cuts the message short or overwrites a run of it.
+fn corrupt(original: &[u8], dice: &mut Dice) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    let at = dice.below(bytes.len() as u64) as usize;
+    match dice.below(8) {
+        _ if bytes.is_empty() => bytes.push(dice.roll() as u8),
+        0 => bytes.truncate(at),
+        1 => bytes[at..].iter_mut().take(16).for_each(|byte| *byte ^= dice.between(1, 255) as u8),
+        _ => bytes[at] ^= 1 << dice.below(8),
+    }
+    bytes
+}

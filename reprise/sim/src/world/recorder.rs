@@ -1,0 +1,125 @@
+//! Numbers events, hashes all that happens, and writes the trace when one is wanted.
+//!
+//! Nothing here that depends on tracing may feed the hash or the run.
+
+use crate::digest::Digest;
+use crate::{Handler, Watcher};
+use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
+
+pub(crate) struct Recorder<'a> {
+    watcher: &'a mut dyn Watcher,
+    options: Option<TraceOptions>,
+    pub digest: Digest,
+    /// How many events have begun.
+    pub events: u64,
+    /// The event being handled, if it is traced.
+    pub traced: Option<Box<TraceEvent>>,
+}
+
+impl<'a> Recorder<'a> {
+    pub fn new(watcher: &'a mut dyn Watcher) -> Recorder<'a> {
+        let options = watcher.trace_options();
+        Recorder { watcher, options, digest: Digest::default(), events: 0, traced: None }
+    }
+
+    pub fn wants_states(&self) -> bool {
+        self.options.as_ref().is_some_and(|options| options.states)
+    }
+
+    /// The number of the event being handled.
+    #[inline]
+    pub fn current(&self) -> u64 {
+        self.events.saturating_sub(1)
+    }
+
+    /// Starts an event, and ends the last. `content` stands for its payload in the hash.
+    #[inline]
+    pub fn begin(
+        &mut self,
+        at: u64,
+        actor: Actor,
+        kind: EventKind,
+        label: &'static str,
+        content: u64,
+    ) {
+        self.end();
+        let handler = Handler {
+            number: self.events,
+            at: Span::micros(at),
+            actor,
+            kind,
+            label,
+            hash: TraceHash(self.digest.0),
+        };
+        self.watcher.entering(&handler);
+        self.events += 1;
+        let party = match actor {
+            Actor::World => 0,
+            Actor::Node(node) => 1 + u64::from(node.0),
+            Actor::Client(client) => 32 + u64::from(client),
+        };
+        self.digest.add(at << 20 ^ party << 4 ^ kind as u64);
+        self.digest.add(content);
+        if self.options.is_some() {
+            self.begin_tracing(&handler);
+        }
+    }
+
+    #[cold]
+    fn begin_tracing(&mut self, handler: &Handler) {
+        let Some(TraceOptions { nodes, window, .. }) = &self.options else { return };
+        let chosen = |nodes: &Vec<_>| nodes.iter().any(|&node| handler.actor == Actor::Node(node));
+        if nodes.as_ref().is_none_or(chosen)
+            && window.is_none_or(|window| window.contains(handler.at))
+        {
+            self.traced = Some(Box::new(TraceEvent {
+                number: handler.number,
+                at: handler.at,
+                actor: handler.actor,
+                kind: handler.kind,
+                label: handler.label.into(),
+                detail: String::new(),
+                from: None,
+                cause: None,
+                skew: 0,
+                effects: Vec::new(),
+                state: None,
+                hash: handler.hash,
+            }));
+        }
+    }
+
+    /// Fills in the event, if it is traced.
+    #[inline]
+    pub fn describe(&mut self, fill: impl FnOnce(&mut TraceEvent)) {
+        if let Some(event) = &mut self.traced {
+            fill(event);
+        }
+    }
+
+    #[inline]
+    pub fn note(&mut self, effect: impl FnOnce() -> Effect) {
+        self.describe(|event| event.effects.push(effect()));
+    }
+
+    /// Hashes a host call, and traces it.
+    #[inline]
+    pub fn call(&mut self, tag: u8, word: u64, describe: impl FnOnce() -> String) {
+        self.digest.add(word ^ u64::from(tag) << 56);
+        self.note(|| Effect::Call(describe()));
+    }
+
+    #[inline]
+    pub fn end(&mut self) {
+        if self.traced.is_some() {
+            self.hand_over();
+        }
+    }
+
+    #[cold]
+    fn hand_over(&mut self) {
+        if let Some(event) = self.traced.take() {
+            self.watcher.traced(TraceEvent { hash: TraceHash(self.digest.0), ..*event });
+        }
+    }
+}

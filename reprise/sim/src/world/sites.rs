@@ -1,0 +1,103 @@
+//! The state of every probe and buggify site.
+
+use super::{Task, World};
+use crate::catalog::site_number;
+use crate::digest::hash_bytes;
+use crate::luck::{Draws, Purpose};
+use reprise_host::{NodeId, Site, SiteKind, sites};
+use reprise_plan::{Action, Catalog, Effect, Plan, SiteInfo};
+
+pub(crate) struct Sites {
+    /// From the linker's order to the catalog's.
+    numbers: Vec<usize>,
+    pub probes: Vec<Probe>,
+    buggify: Vec<Buggify>,
+}
+
+pub(crate) struct Probe {
+    name_hash: u64,
+    pub hits: u32,
+    pub last_hit: u64,
+    /// The faults that it will set off.
+    pub(super) waiting: Vec<usize>,
+}
+
+struct Buggify {
+    name_hash: u64,
+    /// For each node, its draws and the faults in force. Empty if the plan never names the site.
+    nodes: Vec<(Draws, Vec<usize>)>,
+}
+
+impl Sites {
+    pub fn new(plan: &Plan, catalog: &Catalog) -> Sites {
+        let number = |site: &Site| match site.kind {
+            SiteKind::Probe => site_number(&catalog.probes, site.name),
+            SiteKind::Buggify => site_number(&catalog.buggify_sites, site.name),
+        };
+        let name_hash = |site: &SiteInfo| hash_bytes(site.name.as_bytes());
+        let probe =
+            |site| Probe { name_hash: name_hash(site), hits: 0, last_hit: 0, waiting: Vec::new() };
+        let unused = |site| Buggify { name_hash: name_hash(site), nodes: Vec::new() };
+        let mut buggify: Vec<_> = catalog.buggify_sites.iter().map(unused).collect();
+        for fault in &plan.faults {
+            if let Action::Buggify { site, .. } = &fault.action {
+                let nodes = &mut buggify[site_number(&catalog.buggify_sites, site)].nodes;
+                nodes.resize(catalog.nodes.into(), Default::default());
+            }
+        }
+        Sites {
+            numbers: sites().iter().map(number).collect(),
+            probes: catalog.probes.iter().map(probe).collect(),
+            buggify,
+        }
+    }
+
+    pub(super) fn enable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {
+        self.in_force(site, node).push(fault);
+    }
+
+    pub(super) fn disable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {
+        self.in_force(site, node).retain(|&other| other != fault);
+    }
+
+    fn in_force(&mut self, site: Option<usize>, node: NodeId) -> &mut Vec<usize> {
+        &mut self.buggify[site.expect("a buggify fault has a site")].nodes[node.index()].1
+    }
+
+    pub(super) fn disarm(&mut self) {
+        self.probes.iter_mut().for_each(|probe| probe.waiting.clear());
+    }
+}
+
+impl World<'_> {
+    #[inline]
+    pub(super) fn hit_probe(&mut self, site: &'static Site, node: NodeId, task: Task) {
+        let number = self.sites.numbers[site.index()];
+        let probe = &mut self.sites.probes[number];
+        probe.hits = probe.hits.saturating_add(1);
+        probe.last_hit = self.now;
+        self.recorder.digest.add(probe.name_hash);
+        self.recorder.note(|| Effect::Probe(site.name.into()));
+        if !probe.waiting.is_empty() {
+            self.trigger(number, node, task);
+        }
+    }
+
+    #[inline]
+    pub(super) fn reach_buggify(&mut self, site: &'static Site, node: NodeId) -> bool {
+        let state = &mut self.sites.buggify[self.sites.numbers[site.index()]];
+        self.recorder.digest.add(!state.name_hash);
+        let Some((draws, in_force)) = state.nodes.get_mut(node.index()) else { return false };
+        // Drawn outside a fault's window too, so that narrowing the window changes no decision.
+        let now = self.machines[node.index()].local_time;
+        let bits = draws.next(self.luck ^ Purpose::Buggify.of(node.0.into()), now);
+        let fires = |&fault: &usize| {
+            let state = &self.faults[fault];
+            matches!(state.fault.action, Action::Buggify { per_million, .. }
+                if now < state.until && state.dice_for(bits).per_million(per_million.0))
+        };
+        let Some(fault) = in_force.iter().copied().find(fires) else { return false };
+        self.took_effect(fault, || format!("{} fired", site.name));
+        true
+    }
+}

@@ -1,0 +1,93 @@
+//! Which nodes a fault strikes.
+
+use reprise_host::NodeId;
+use reprise_plan::{Action, Fault, Pick, Target};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct NodeSet(u16);
+
+impl NodeSet {
+    pub fn contains(self, node: NodeId) -> bool {
+        self.0 & 1 << node.0 != 0
+    }
+
+    /// Says whether the node is new.
+    pub fn insert(&mut self, node: NodeId) -> bool {
+        let new = !self.contains(node);
+        self.0 |= 1 << node.0;
+        new
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = NodeId> {
+        (0..16).map(NodeId).filter(move |&node| self.contains(node))
+    }
+
+    pub fn without(self, other: NodeSet) -> NodeSet {
+        NodeSet(self.0 & !other.0)
+    }
+
+    /// The node, if there is just one.
+    pub fn only(self) -> Option<NodeId> {
+        self.0.is_power_of_two().then(|| NodeId(self.0.ilog2() as u8))
+    }
+}
+
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> NodeSet {
+        NodeSet(nodes.into_iter().fold(0, |bits, node| bits | 1 << node.0))
+    }
+}
+
+/// What the words of a target mean at one moment.
+pub(super) struct Aim<'a> {
+    pub everyone: NodeSet,
+    pub prober: Option<NodeId>,
+    pub role: &'a dyn Fn(&str) -> Option<NodeId>,
+}
+
+impl Aim<'_> {
+    pub fn resolve(&self, target: &Target) -> NodeSet {
+        match target {
+            Target::All => self.everyone,
+            Target::Nodes(nodes) => nodes.iter().copied().collect(),
+            Target::Role(role) => (self.role)(role).into_iter().collect(),
+            Target::Prober => self.prober.into_iter().collect(),
+            Target::AnyOf(targets) => {
+                targets.iter().flat_map(|one| self.resolve(one).iter()).collect()
+            }
+            Target::AllBut(target) => self.everyone.without(self.resolve(target)),
+        }
+    }
+}
+
+pub(super) fn pick_of(action: &Action) -> Option<&Pick> {
+    match action {
+        Action::Loss(pick)
+        | Action::Duplicate(pick)
+        | Action::Reorder { pick, .. }
+        | Action::Corrupt(pick)
+        | Action::Clog(pick) => Some(pick),
+        _ => None,
+    }
+}
+
+/// The far end of the links that a network fault concerns, if it names one.
+pub(super) fn far_side(action: &Action) -> Option<&Target> {
+    match action {
+        Action::Partition { from, .. } => from.as_ref(),
+        _ => pick_of(action)?.to.as_ref(),
+    }
+}
+
+/// Roles can only be asked for between handlers, when no process is in the middle of a change.
+pub(super) fn mentions_role(fault: &Fault) -> bool {
+    fn mentions(target: &Target) -> bool {
+        match target {
+            Target::Role(_) => true,
+            Target::AnyOf(targets) => targets.iter().any(mentions),
+            Target::AllBut(target) => mentions(target),
+            Target::All | Target::Nodes(_) | Target::Prober => false,
+        }
+    }
+    mentions(&fault.target) || far_side(&fault.action).is_some_and(mentions)
+}

@@ -1,0 +1,94 @@
+//! Clock faults, and the time synchronisation that holds most of them within the skew bound.
+
+use super::{Due, World};
+use crate::validate::MAX_DRIFT;
+use reprise_host::NodeId;
+use reprise_plan::{Action, Span};
+
+/// How long before and after a suspension the node's wall clock is kept from stepping. With both
+/// clocks wrong at once, no node could know that time had passed.
+const STEADY_MARGIN: u64 = 2_000_000;
+
+/// What time synchronisation knows of one clock.
+#[derive(Default)]
+pub(crate) struct TimeSync {
+    /// The least and greatest error that the clock will have until it is next retuned, leaving
+    /// out breaks.
+    band: (i64, i64),
+    stepped_at: Option<u64>,
+    steady_until: u64,
+}
+
+impl World<'_> {
+    /// Sets a node's clocks as the faults now in force would have them.
+    pub fn retune(&mut self, node: NodeId) {
+        let now = self.now;
+        let machine = self.machine(node);
+        // A handler that ran ahead has already read the clocks as they were.
+        let earliest = machine.local_time.max(machine.time_sync.steady_until);
+        if earliest > now {
+            return self.schedule(earliest, Due::Retune(node));
+        }
+
+        let (mut offset, mut drift, mut broken, mut drift_ends) = (0, 0, 0, now);
+        let mut causes = Vec::new();
+        for (index, state) in self.faults.iter_mut().enumerate() {
+            if !state.active || !state.nodes.contains(node) {
+                continue;
+            }
+            match state.fault.action {
+                Action::ClockOffset { micros } => offset += micros,
+                Action::ClockBreak { micros } => broken += micros,
+                Action::ClockDrift { per_million } => {
+                    drift += i64::from(per_million);
+                    offset += (now - state.from) as i64 * i64::from(per_million) / 1_000_000;
+                    drift_ends = drift_ends.max(state.until);
+                }
+                _ => continue,
+            }
+            if state.done.insert(node) {
+                causes.push(index);
+            }
+        }
+        let drift = drift.clamp((-MAX_DRIFT).into(), MAX_DRIFT.into());
+
+        // True time counts as one more clock, so that every node can always return to it.
+        let others = self.nodes().filter(|&other| other != node);
+        let bands = others.map(|other| self.machines[other.index()].time_sync.band);
+        let (low, high) = bands.fold((0, 0), |all, band| (band.0.min(all.0), band.1.max(all.1)));
+        let allow =
+            |error: i64| error.clamp(high - self.physics.skew_bound, low + self.physics.skew_bound);
+        let error = allow(offset);
+        let limit = allow(error + (drift_ends - now) as i64 * drift / 1_000_000);
+
+        let machine = self.machine(node);
+        let step = error + broken - machine.wall.error(now);
+        machine.time_sync.band = (error.min(limit), error.max(limit));
+        machine.wall.steer(now, error + broken, drift, limit + broken);
+        if step != 0 {
+            machine.time_sync.stepped_at = Some(now);
+        }
+        let rate_changed = machine.monotonic.set_drift(now, drift);
+        self.retime_timers(node, now);
+        self.recorder.digest.add((error + broken) as u64);
+        for fault in causes.into_iter().filter(|_| step != 0 || rate_changed) {
+            self.took_effect(fault, || {
+                let way = if error + broken < 0 { "behind" } else { "ahead" };
+                let by = Span::micros((error + broken).unsigned_abs());
+                format!("{node}'s wall clock is {by} {way}, and drifts {drift} ppm")
+            });
+        }
+    }
+
+    /// Stops a node's monotonic clock for a while, unless its wall clock has only just stepped.
+    pub fn suspend_clock(&mut self, node: NodeId, from: u64, until: u64) -> bool {
+        let machine = self.machine(node);
+        if machine.time_sync.stepped_at.is_some_and(|at| from < at + STEADY_MARGIN) {
+            return false;
+        }
+        machine.time_sync.steady_until = machine.time_sync.steady_until.max(until + STEADY_MARGIN);
+        machine.monotonic.suspend(from, until);
+        self.retime_timers(node, from);
+        true
+    }
+}

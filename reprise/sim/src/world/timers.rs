@@ -1,0 +1,98 @@
+//! Nodes' timers, which follow the monotonic clock.
+
+use super::{Due, Input, NEVER, World};
+use crate::luck::Purpose;
+use reprise_host::{NodeId, TimerId};
+
+/// Longer than any run.
+const LONGEST: u64 = 1 << 42;
+const MAX_SLACK: u64 = 50_000;
+
+/// Putting a timer off is common and costs nothing: its entry in the queue stays, and is moved
+/// when it comes up.
+#[derive(Clone, Copy)]
+pub(crate) struct Timer {
+    /// By the monotonic clock.
+    deadline: u64,
+    /// In true time.
+    due: u64,
+    /// The time of the entry that stands for it in the queue.
+    queued: u64,
+    cause: u64,
+}
+
+impl World<'_> {
+    #[inline]
+    pub fn set_timer(&mut self, node: NodeId, id: TimerId, after: u64) {
+        let after = after.min(LONGEST);
+        let machine = &self.machines[node.index()];
+        let deadline = machine.monotonic.read(machine.local_time) + after;
+        let due = machine.monotonic.reaches(deadline).max(machine.local_time);
+        let (due, cause) = (self.with_slack(node, due, after), self.recorder.current());
+
+        let timers = &mut self.machine(node).timers;
+        if timers.len() <= usize::from(id.0) {
+            let unset = Timer { deadline: 0, due: NEVER, queued: NEVER, cause: 0 };
+            timers.resize(usize::from(id.0) + 1, unset);
+        }
+        let timer = &mut timers[usize::from(id.0)];
+        *timer = Timer { deadline, due, cause, ..*timer };
+        self.enqueue_timer(node, id);
+    }
+
+    /// Real timers fire late. Here one is late when it falls just before a line of a fixed grid,
+    /// and then fires on the line. That pulls periodic timers into the same phase in two runs that
+    /// differ only in when the node last started.
+    #[inline]
+    fn with_slack(&self, node: NodeId, due: u64, after: u64) -> u64 {
+        let grid = after.next_power_of_two() * 2;
+        let to_line = self.key(Purpose::TimerGrid, node.0.into()).wrapping_sub(due) & (grid - 1);
+        let slack = (after * self.physics.timer_slack_percent / 100).min(MAX_SLACK);
+        if to_line <= slack { due + to_line } else { due }
+    }
+
+    #[inline]
+    fn enqueue_timer(&mut self, node: NodeId, id: TimerId) {
+        let timer = &mut self.machines[node.index()].timers[usize::from(id.0)];
+        if timer.due < timer.queued {
+            timer.queued = timer.due;
+            self.queue.push(timer.due, Due::Inbound(node, Input::Timer(id)), 0);
+        }
+    }
+
+    /// Takes a timer's entry from the queue, and says whether the timer is really due.
+    #[inline]
+    pub fn timer_came_up(&mut self, node: NodeId, id: TimerId) -> bool {
+        let now = self.now;
+        let timer = self.machine(node).timers.get_mut(usize::from(id.0));
+        let Some(timer) = timer.filter(|timer| timer.queued == now) else { return false };
+        timer.queued = NEVER;
+        timer.due <= now || {
+            self.enqueue_timer(node, id);
+            false
+        }
+    }
+
+    /// Clears a timer and returns the event that set it, unless it was set anew while it was held.
+    #[inline]
+    pub fn fire_timer(&mut self, node: NodeId, id: TimerId) -> Option<u64> {
+        let now = self.now;
+        let timer = &mut self.machine(node).timers[usize::from(id.0)];
+        (timer.due <= now).then(|| {
+            timer.due = NEVER;
+            timer.cause
+        })
+    }
+
+    /// Follows a change in how the monotonic clock runs from `since` on.
+    pub fn retime_timers(&mut self, node: NodeId, since: u64) {
+        for index in 0..self.machine(node).timers.len() {
+            let machine = self.machine(node);
+            let timer = &mut machine.timers[index];
+            if since < timer.due && timer.due != NEVER {
+                timer.due = machine.monotonic.reaches(timer.deadline).max(since);
+                self.enqueue_timer(node, TimerId(index as u8));
+            }
+        }
+    }
+}
