@@ -33,6 +33,8 @@ pub struct Handler {
     pub kind: EventKind,
     /// The message's kind, timer's name or fault's kind.
     pub label: &'static str,
+    /// The event that caused it.
+    pub cause: Option<u64>,
     /// The hash of the run so far.
     pub hash: TraceHash,
 }

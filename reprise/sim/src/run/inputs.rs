@@ -91,14 +91,20 @@ impl Simulation<'_, '_> {
 
     #[inline]
     fn reach_process(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
-        let (actor, mut cause) = (Actor::Node(node), parcel.cause);
+        let (actor, cause) = (Actor::Node(node), Some(parcel.cause));
         let event = match input {
             Input::Message { from, kind, .. } => {
                 let (label, bytes) = (self.world.vocabulary.label(kind), &*parcel.bytes);
-                self.begin(actor, EventKind::Message, label, parcel.digest ^ u64::from(from.0));
+                self.begin(
+                    actor,
+                    EventKind::Message,
+                    label,
+                    parcel.digest ^ u64::from(from.0),
+                    cause,
+                );
                 let describe = self.world.vocabulary.describe_message;
                 self.world.recorder.describe(|event| {
-                    (event.from, event.cause) = (Some(Actor::Node(from)), Some(cause));
+                    event.from = Some(Actor::Node(from));
                     event.detail = describe(bytes);
                 });
                 if !self.observe(Observation::Delivered { from, to: node, bytes }) {
@@ -114,7 +120,13 @@ impl Simulation<'_, '_> {
                     parcel.digest = hash_bytes(&parcel.bytes);
                 }
                 let conn = ConnId(conn.into());
-                self.begin(actor, EventKind::Connection, flow.label(), parcel.digest ^ conn.0);
+                self.begin(
+                    actor,
+                    EventKind::Connection,
+                    flow.label(),
+                    parcel.digest ^ conn.0,
+                    cause,
+                );
                 self.describe_stream(Actor::Client(client), parcel);
                 match flow {
                     Flow::Open => Event::Opened(conn),
@@ -124,23 +136,14 @@ impl Simulation<'_, '_> {
             }
             Input::Timer(timer) => {
                 let Some(set_by) = self.world.fire_timer(node, timer) else { return };
-                cause = set_by;
-                self.begin(
-                    actor,
-                    EventKind::Timer,
-                    (self.world.vocabulary.timer_name)(timer),
-                    timer.0.into(),
-                );
+                let label = (self.world.vocabulary.timer_name)(timer);
+                self.begin(actor, EventKind::Timer, label, timer.0.into(), Some(set_by));
                 Event::Timer(timer)
             }
             Input::Synced { token, point, failed, .. } => {
                 let label = if failed { "sync_failed" } else { "synced" };
-                self.begin(
-                    actor,
-                    EventKind::Synced,
-                    label,
-                    token.rotate_left(1) ^ u64::from(failed),
-                );
+                let content = token.rotate_left(1) ^ u64::from(failed);
+                self.begin(actor, EventKind::Synced, label, content, cause);
                 let mount = &self.world.machines[node.index()].mount;
                 self.world.recorder.note(|| {
                     let verb = if failed { "failed to sync" } else { "synced" };
@@ -150,13 +153,12 @@ impl Simulation<'_, '_> {
             }
             Input::Job { job, .. } => return self.start_job(node, job, parcel),
             Input::JobDone { job, .. } => {
-                self.begin(actor, EventKind::JobDone, "job_done", job.into());
+                self.begin(actor, EventKind::JobDone, "job_done", job.into(), cause);
                 let outputs = &mut self.world.machine(node).outputs;
                 let place = outputs.iter().position(|&(id, _)| id == job).expect("the job ran");
                 Event::JobDone(outputs.remove(place).1)
             }
         };
-        self.world.recorder.describe(|event| event.cause = Some(cause));
         let processes = &mut *self.processes;
         Context::run(&mut self.world, self.checks, node, Task::Handler, |host| {
             processes.handle(node, host, event);
@@ -178,12 +180,11 @@ impl Simulation<'_, '_> {
 
     /// Runs a job as one event. The time that it spends waiting for the disk delays only its answer.
     pub(super) fn run_job(&mut self, node: NodeId, id: u32) {
-        self.begin(Actor::Node(node), EventKind::Job, "job", id.into());
         self.world.counts.jobs += 1;
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let job = machine.jobs.remove(place);
-        self.world.recorder.describe(|event| event.cause = Some(job.cause));
+        self.begin(Actor::Node(node), EventKind::Job, "job", id.into(), Some(job.cause));
         let output =
             Context::run(&mut self.world, self.checks, node, Task::Job, |host| (job.work)(host));
 

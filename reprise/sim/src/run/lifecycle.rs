@@ -25,8 +25,7 @@ impl Simulation<'_, '_> {
         machine.monotonic.restart(now, dice.log_uniform(0, 1 << 42));
         let first = machine.life == 0;
 
-        self.begin(Actor::Node(node), EventKind::Boot, "boot", 0);
-        self.world.recorder.describe(|event| event.cause = (!first).then_some(cause));
+        self.begin(Actor::Node(node), EventKind::Boot, "boot", 0, (!first).then_some(cause));
         self.world.counts.boots += 1;
         self.world.reset_connections(node);
         if !self.observe(Observation::Booting(node)) {
@@ -60,8 +59,7 @@ impl Simulation<'_, '_> {
     }
 
     fn exit(&mut self, node: NodeId, cause: u64) {
-        self.begin(Actor::Node(node), EventKind::Fault, "exit", 0);
-        self.world.recorder.describe(|event| event.cause = Some(cause));
+        self.begin(Actor::Node(node), EventKind::Fault, "exit", 0, Some(cause));
         self.world.counts.exits += 1;
         self.bury(node);
         self.world.reset_connections(node);

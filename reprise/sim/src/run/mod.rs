@@ -60,7 +60,7 @@ struct Simulation<'s, 'a> {
 
 impl Simulation<'_, '_> {
     fn run(&mut self) {
-        self.begin(Actor::World, EventKind::Phase, "start", 0);
+        self.begin(Actor::World, EventKind::Phase, "start", 0, None);
         self.drive(ClientEvent::Start);
         (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
 
@@ -76,8 +76,13 @@ impl Simulation<'_, '_> {
                     self.reach_client(client, conn, flow, &parcel)
                 }
                 Due::ClientTimer(token) => {
-                    self.begin(Actor::World, EventKind::Timer, "client_timer", token);
-                    self.world.recorder.describe(|event| event.cause = Some(parcel.cause));
+                    self.begin(
+                        Actor::World,
+                        EventKind::Timer,
+                        "client_timer",
+                        token,
+                        Some(parcel.cause),
+                    );
                     self.drive(ClientEvent::Timer(token));
                 }
                 Due::End => return self.finish(),
@@ -94,19 +99,22 @@ impl Simulation<'_, '_> {
             Due::Departure(from, outgoing) => {
                 if matches!(outgoing, Outgoing::Message(to) if self.world.link_is_faulty(from, to))
                 {
-                    self.begin(Actor::World, EventKind::Fault, "late_message", parcel.digest);
-                    self.world.recorder.describe(|event| event.cause = Some(parcel.cause));
+                    self.begin(
+                        Actor::World,
+                        EventKind::Fault,
+                        "late_message",
+                        parcel.digest,
+                        Some(parcel.cause),
+                    );
                 }
                 self.world.depart(from, outgoing, parcel);
             }
             Due::Remember { fault } => self.remember_disks(fault),
             Due::Arm { fault } => self.world.arm(fault),
             Due::Strike { fault } => self.strike(fault, parcel.cause),
-            Due::Land { fault, node } => {
-                if self.world.stop_waiting(fault, node) {
-                    self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
-                    self.world.land(fault, node);
-                }
+            Due::Land { fault, node } if self.world.stop_waiting(fault, node) => {
+                self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+                self.world.land(fault, node);
             }
             Due::Lift { fault } => {
                 self.begin_fault(Actor::World, fault, Some(parcel.cause));
@@ -115,11 +123,11 @@ impl Simulation<'_, '_> {
             Due::Kill { node, fault } => self.kill(node, fault, parcel.cause),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, parcel.cause),
             Due::Retune(node) => {
-                self.begin(Actor::Node(node), EventKind::Fault, "time_sync", 0);
+                self.begin(Actor::Node(node), EventKind::Fault, "time_sync", 0, None);
                 self.world.retune(node);
             }
             Due::Calm => {
-                self.begin(Actor::World, EventKind::Phase, "calm", 0);
+                self.begin(Actor::World, EventKind::Phase, "calm", 0, None);
                 self.world.calm();
                 self.drive(ClientEvent::Calm);
             }
@@ -130,13 +138,19 @@ impl Simulation<'_, '_> {
     }
 
     #[inline]
-    fn begin(&mut self, actor: Actor, kind: EventKind, label: &'static str, content: u64) {
-        self.world.recorder.begin(self.world.now, actor, kind, label, content);
+    fn begin(
+        &mut self,
+        actor: Actor,
+        kind: EventKind,
+        label: &'static str,
+        content: u64,
+        cause: Option<u64>,
+    ) {
+        self.world.recorder.begin(self.world.now, actor, kind, label, content, cause);
     }
 
     fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {
-        self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0);
-        self.world.recorder.describe(|event| event.cause = cause);
+        self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0, cause);
     }
 
     #[inline]
@@ -175,7 +189,7 @@ impl Simulation<'_, '_> {
         let arrival = self.arrivals.take(source);
         let label = self.world.vocabulary.spec.operations[arrival.operation];
         let content = arrival.dice.clone().roll() ^ arrival.operation as u64;
-        self.begin(Actor::Client(arrival.client), EventKind::Arrival, label, content);
+        self.begin(Actor::Client(arrival.client), EventKind::Arrival, label, content, None);
         self.world.counts.arrivals += 1;
         self.drive(ClientEvent::Arrival(arrival));
         self.schedule_arrival(source);
@@ -189,6 +203,7 @@ impl Simulation<'_, '_> {
             EventKind::Connection,
             flow.label(),
             parcel.digest ^ conn.0,
+            Some(parcel.cause),
         );
         self.describe_stream(Actor::Node(node), parcel);
         self.drive(match flow {
@@ -201,7 +216,7 @@ impl Simulation<'_, '_> {
     fn describe_stream(&mut self, from: Actor, parcel: &Parcel) {
         let describe = self.world.vocabulary.describe_stream;
         self.world.recorder.describe(|event| {
-            (event.from, event.cause) = (Some(from), Some(parcel.cause));
+            event.from = Some(from);
             if !parcel.bytes.is_empty() {
                 event.detail = describe(&parcel.bytes);
             }
@@ -209,7 +224,7 @@ impl Simulation<'_, '_> {
     }
 
     fn finish(&mut self) {
-        self.begin(Actor::World, EventKind::Phase, "end", 0);
+        self.begin(Actor::World, EventKind::Phase, "end", 0, None);
         if let Err(violation) = self.checks.finish(&self.world) {
             self.world.fail(violation);
         }

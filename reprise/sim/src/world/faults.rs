@@ -203,7 +203,8 @@ impl World<'_> {
         let mount = self.machine(node).mount.clone();
         match fault.action {
             Action::Crash | Action::PowerLoss | Action::Pause | Action::Suspend => {
-                if !self.lie_in_wait(index, node) {
+                let waits = self.lie_in_wait(index, node);
+                if !waits {
                     self.land(index, node);
                 }
             }

@@ -41,6 +41,7 @@ impl<'a> Recorder<'a> {
         kind: EventKind,
         label: &'static str,
         content: u64,
+        cause: Option<u64>,
     ) {
         self.end();
         let handler = Handler {
@@ -49,6 +50,7 @@ impl<'a> Recorder<'a> {
             actor,
             kind,
             label,
+            cause,
             hash: TraceHash(self.digest.0),
         };
         self.watcher.entering(&handler);
@@ -80,7 +82,7 @@ impl<'a> Recorder<'a> {
                 label: handler.label.into(),
                 detail: String::new(),
                 from: None,
-                cause: None,
+                cause: handler.cause,
                 skew: 0,
                 effects: Vec::new(),
                 state: None,

@@ -165,6 +165,7 @@ impl Oracle for Toy {
             };
             times.retain(|&at| at <= end);
             FaultEffect {
+                roles: Vec::new(),
                 kind: fault.action.kind().into(),
                 struck,
                 nodes: nodes(fault),
