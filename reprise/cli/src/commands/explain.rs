@@ -1,13 +1,15 @@
 //! `reprise explain`
 
-use crate::show::{counted, note, quoted, styled, width};
+use super::shrink::{default_path, write_plan};
+use crate::jobs::Jobs;
+use crate::show::{counted, quoted, spinner, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use reprise_explain::{Case, Limits, explain};
 use reprise_plan::{FailureKind, TraceOptions};
 use reprise_runner::{Input, Run, Runner};
-use reprise_triage::{BuildOracle, shrink};
+use reprise_triage::shrink;
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -27,6 +29,8 @@ pub struct Args {
     /// Tell at most this many moments, besides the evidence
     #[arg(long, value_name = "N", default_value_t = Limits::default().moments)]
     moments: usize,
+    #[command(flatten)]
+    jobs: Jobs,
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
@@ -36,8 +40,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut run = runner.check(&Input::Plan(&subject.plan)).map_err(|e| subject.blame(e))?;
     if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
         origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
-        note("Shrinking first; --no-shrink explains the whole run.");
-        subject = shrunk(cx, subject)?;
+        subject = shrunk(cx, subject, &args.jobs)?;
         run = runner.check(&Input::Plan(&subject.plan))?;
     }
 
@@ -74,15 +77,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 }
 
 /// Shrinks the subject, and saves the result so that it can be replayed.
-fn shrunk(cx: &Context, subject: Subject) -> Result<Subject> {
-    let jobs = std::thread::available_parallelism().map_or(1, usize::from);
-    let plan = shrink(&BuildOracle::new(&subject.build, jobs)?, &subject.plan)?.plan;
-    let hash = Runner::new(&subject.build).run(&Input::Plan(&plan))?.trace_hash;
-    let directory = cx.state()?.directory().join("plans");
-    let path = directory.join(format!("{hash}.json"));
-    std::fs::create_dir_all(&directory)
-        .and_then(|()| std::fs::write(&path, plan.to_json()))
-        .with_context(|| format!("cannot write {}", path.display()))?;
+fn shrunk(cx: &Context, subject: Subject, jobs: &Jobs) -> Result<Subject> {
+    let spinner = spinner("Shrinking", format!("{} first (--no-shrink does not)", subject.named));
+    let plan = shrink(&jobs.oracle(&subject.build)?, &subject.plan)?.plan;
+    spinner.finish_and_clear();
+    let path = default_path(cx, &subject, &plan)?;
+    write_plan(&path, &plan)?;
     Ok(Subject { named: Named::Plan(path, Box::new(plan.clone())), plan, build: subject.build })
 }
 

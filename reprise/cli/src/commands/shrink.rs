@@ -95,7 +95,7 @@ fn passes(subject: &Subject) -> Answer {
 }
 
 /// A name made from the contents, so that no plan replaces a different one.
-fn default_path(cx: &Context, subject: &Subject, plan: &Plan) -> Result<PathBuf> {
+pub(super) fn default_path(cx: &Context, subject: &Subject, plan: &Plan) -> Result<PathBuf> {
     let contents = xxhash_rust::xxh3::xxh3_64(plan.to_json().as_bytes()) as u32;
     let name = format!("{}-{contents:08x}.json", subject.plan.luck);
     Ok(std::path::absolute(cx.state()?.directory().join("shrunk").join(name))?)
