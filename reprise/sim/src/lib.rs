@@ -13,6 +13,7 @@ mod clock;
 mod digest;
 mod disk;
 mod luck;
+mod regressions;
 mod run;
 mod settings;
 mod validate;
@@ -20,4 +21,5 @@ mod world;
 
 pub use api::*;
 pub use catalog::catalog;
+pub use regressions::check_regressions;
 pub use run::run;

@@ -40,7 +40,18 @@ pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
 /// Aims faults at the roles that their nodes had. Which node has which role depends on earlier
 /// faults, so those could not go while later ones named nodes by number.
 pub(super) fn aim_by_role(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let _ = (search, Target::All);
+    // A role that several nodes share may pick another, so each role stands or falls alone.
+    for role in &search.catalog().roles {
+        let aimed = search.edited(|plan| {
+            for (index, fault) in plan.faults.iter_mut().enumerate() {
+                let held = search.effect(index).and_then(|effect| effect.roles.first());
+                if held == Some(role) && matches!(fault.target, Target::Nodes(_)) {
+                    fault.target = Target::Role(role.clone());
+                }
+            }
+        });
+        search.try_each(Luck::Same, vec![aimed])?;
+    }
     Ok(())
 }
 
