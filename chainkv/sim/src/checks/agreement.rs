@@ -1,0 +1,122 @@
+//! Verifies that every replica, in every life, executes each request at the same place in the log
+//! and with the same replies; and that at the end, recovering each disk gives the same keys and
+//! values. Only the tail's answers reach clients, so nothing else would notice the others' state.
+//!
+//! It leaves alone entries that are not committed, and disks that have fallen behind.
+
+use super::Chains;
+use crate::describe;
+use crate::record::{Moment, RequestKey, request_key};
+use bytes::Bytes;
+use chainkv_core::{Recovered, RequestId};
+use reprise_host::NodeId;
+use reprise_plan::Violation;
+use reprise_sim::Inspector;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+pub const PROPERTY: (&str, &str) =
+    ("agreement", "Replicas execute the same requests once each, in one order, to the same state.");
+
+pub type Contents = BTreeMap<Bytes, Bytes>;
+
+#[derive(Default)]
+pub struct Agreement {
+    by_index: FxHashMap<u64, Execution>,
+    index_of: FxHashMap<RequestKey, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Execution {
+    node: NodeId,
+    request: RequestId,
+    reply_hash: u64,
+    moment: Moment,
+}
+
+impl Agreement {
+    pub fn applied(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        request: RequestId,
+        index: u64,
+        reply_hash: u64,
+    ) -> Result<(), Violation> {
+        let (symptom, earlier_index) = match self.by_index.get(&index) {
+            Some(first) if first.request != request => ("logs diverge", index),
+            Some(first) if first.reply_hash != reply_hash => ("replies differ", index),
+            Some(_) => return Ok(()),
+            None => match self.index_of.insert(request_key(request), index) {
+                Some(earlier) => ("request executed twice", earlier),
+                None => {
+                    let moment = Moment::of(world);
+                    self.by_index.insert(index, Execution { node, request, reply_hash, moment });
+                    return Ok(());
+                }
+            },
+        };
+        let again = Execution { node, request, reply_hash, moment: Moment::of(world) };
+        let both = [(earlier_index, self.by_index[&earlier_index]), (index, again)];
+        let line = |(index, Execution { node, request, reply_hash, moment }): (u64, Execution)| {
+            let (request, at) = (describe::request(request), moment.at);
+            format!("{node} executed {request} as #{index} at {at}, with replies {reply_hash:016x}")
+        };
+        let summary = format!("{node}'s execution of #{index} contradicts {}'s", both[0].1.node);
+        let mut nodes = vec![both[0].1.node, node];
+        nodes.dedup();
+        Err(Violation {
+            evidence: both.map(line).into(),
+            events: both.map(|(_, execution)| execution.moment.event).into(),
+            nodes,
+            ..Violation::new(PROPERTY.0, symptom, summary)
+        })
+    }
+}
+
+/// Compares the disks that are in the current epoch, at the last entry that all of them hold.
+/// Returns what they agree on.
+pub fn check_contents(
+    chains: &Chains,
+    mut disks: Vec<(NodeId, Recovered)>,
+) -> Result<Option<(NodeId, Contents)>, Violation> {
+    let epoch = chains.current().map(|(chain, _)| chain.epoch);
+    let newest_checkpoint = disks.iter().map(|(_, disk)| disk.checkpoint.index).max().unwrap_or(0);
+    disks.retain(|(_, disk)| Some(disk.rank.epoch) == epoch && disk.rank.index >= newest_checkpoint);
+    let index = disks.iter().map(|(_, disk)| disk.rank.index).min().unwrap_or(0);
+    let mut agreed: Option<(NodeId, Contents)> = None;
+    for (node, disk) in disks {
+        let contents = match disk.contents_at(index) {
+            Ok(contents) => contents,
+            Err(_) if chains.may_be_corrupt(node) => continue,
+            Err(error) => {
+                let summary = format!("{node}'s disk recovers, but its keys cannot be read: {error}");
+                let broken = Violation::new(PROPERTY.0, "state unreadable", summary);
+                return Err(Violation { nodes: vec![node], ..broken });
+            }
+        };
+        match &agreed {
+            Some(first) if first.1 != contents => return Err(differ(index, first, &(node, contents))),
+            Some(_) => {}
+            None => agreed = Some((node, contents)),
+        }
+    }
+    Ok(agreed)
+}
+
+fn differ(index: u64, a: &(NodeId, Contents), b: &(NodeId, Contents)) -> Violation {
+    let only_in_b = b.1.keys().filter(|&key| !a.1.contains_key(key));
+    let keys: Vec<_> = a.1.keys().filter(|&key| a.1.get(key) != b.1.get(key)).chain(only_in_b).collect();
+    let line = |key: &&Bytes| {
+        let [here, there] = [a, b].map(|(_, contents)| {
+            contents.get(*key).map_or("missing".into(), |value| describe::text(value))
+        });
+        format!("{} is {here} on {}, and {there} on {}", describe::text(key), a.0, b.0)
+    };
+    let summary = format!("after entry #{index}, {} and {} differ in {} keys", a.0, b.0, keys.len());
+    Violation {
+        evidence: keys.iter().take(4).map(line).collect(),
+        nodes: vec![a.0, b.0],
+        ..Violation::new(PROPERTY.0, "recovered states differ", summary)
+    }
+}

@@ -1,0 +1,113 @@
+//! Which chain is current and which replicas are intact, as several checks need to know.
+//!
+//! The current chain is that of the highest-epoch START ever created, committed or not. Whether a
+//! member is intact follows from injected damage and never from what its disk holds, or a missing
+//! sync would excuse itself.
+
+use crate::record::Moment;
+use chainkv_core::{BootId, Chain, Epoch, Fact, Member, NODES};
+use reprise_host::NodeId;
+use reprise_sim::{Damage, DamageKind, Inspector};
+
+#[derive(Default)]
+pub struct Chains {
+    /// In order of epoch, each with its creation.
+    started: Vec<(Chain, Moment)>,
+    machines: [Machine; NODES],
+}
+
+#[derive(Default)]
+struct Machine {
+    running: Option<BootId>,
+    /// The processes that began after the disk's last damage, with none of it left.
+    sound_boots: Vec<BootId>,
+    /// Whether injected corruption may be in the files that it uses.
+    corrupt: bool,
+    ever_corrupt: bool,
+    /// Whether the process has found damage, and none was injected since. If it goes on to boot,
+    /// it has set those files aside.
+    found_damage: bool,
+}
+
+impl Chains {
+    pub fn current(&self) -> Option<&(Chain, Moment)> {
+        self.started.last()
+    }
+
+    pub fn of_epoch(&self, epoch: Epoch) -> Option<&Chain> {
+        self.started.iter().rev().map(|(chain, _)| chain).find(|chain| chain.epoch == epoch)
+    }
+
+    /// The chains of higher epochs.
+    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &(Chain, Moment)> {
+        self.started.iter().rev().take_while(move |(chain, _)| chain.epoch > epoch)
+    }
+
+    fn members(&self) -> &[Member] {
+        self.current().map_or(&[], |(chain, _)| &chain.members)
+    }
+
+    /// The current members that must hold every acknowledged write, whether they are up or down.
+    pub fn intact(&self) -> impl Iterator<Item = NodeId> {
+        let sound = |m: &&Member| self.machines[m.node.index()].sound_boots.contains(&m.boot);
+        self.members().iter().filter(sound).map(|member| member.node)
+    }
+
+    pub fn is_running(&self, member: Member) -> bool {
+        self.machines[member.node.index()].running == Some(member.boot)
+    }
+
+    /// The nodes with no running process in the current chain.
+    pub fn outsiders(&self) -> impl Iterator<Item = NodeId> {
+        let is_inside = |node| self.members().iter().any(|&m| m.node == node && self.is_running(m));
+        (0..NODES as u8).map(NodeId).filter(move |&node| !is_inside(node))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.outsiders().next().is_none()
+    }
+
+    pub fn may_be_corrupt(&self, node: NodeId) -> bool {
+        self.machines[node.index()].corrupt
+    }
+
+    /// The current chain in words.
+    pub fn describe(&self) -> String {
+        self.current().map_or("no chain has ever started".into(), |(chain, created)| {
+            format!("the current chain is {chain}, of epoch {:?}, since {}", chain.epoch, created.at)
+        })
+    }
+
+    pub(super) fn announced(&mut self, world: &dyn Inspector, node: NodeId, fact: &Fact) {
+        let machine = &mut self.machines[node.index()];
+        match fact {
+            Fact::ChainStarted(chain) => {
+                let place = self.started.partition_point(|(old, _)| old.epoch <= chain.epoch);
+                self.started.insert(place, (chain.clone(), Moment::of(world)));
+            }
+            Fact::DamageFound => machine.found_damage = true,
+            Fact::Booted(boot) => {
+                machine.running = Some(*boot);
+                machine.corrupt &= !machine.found_damage;
+                if !machine.corrupt {
+                    machine.sound_boots.push(*boot);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn down(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node.index()];
+        (machine.running, machine.found_damage) = (None, false);
+    }
+
+    pub(super) fn damaged(&mut self, damage: Damage) {
+        let machine = &mut self.machines[damage.node.index()];
+        machine.sound_boots.clear();
+        machine.found_damage = false;
+        machine.ever_corrupt |= damage.kind == DamageKind::Corruption;
+        // A rollback may bring back files that had been set aside.
+        machine.corrupt = machine.ever_corrupt && damage.kind != DamageKind::Wipe;
+    }
+}

@@ -1,0 +1,274 @@
+//! Verifies that every acknowledged write is in the synced bytes of every intact member of the
+//! current chain: when a client hears of it, and again whenever a chain starts or a process ends
+//! or boots. The store hints where to look, and the command found there must be the client's. A
+//! write that is not in a node's log must be covered by the checkpoint that real recovery finds on
+//! a copy of its disk. Real recovery also checks a sample of disks in full, and all at the end.
+//!
+//! It leaves alone nodes outside the chain and damaged ones. What a checkpoint holds is left to
+//! the agreement check.
+
+use super::Chains;
+use super::durable_log::{DurableLogs, Fingerprint};
+use crate::record::{Hint, Record};
+use chainkv_core::{Config, NODES, Recovered};
+use reprise_host::{NodeId, Span};
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::{Dice, Inspector};
+
+pub const PROPERTY: (&str, &str) =
+    ("durability", "An acknowledged write is in the synced bytes of every intact replica.");
+
+/// Real recovery follows one in so many of the ends of processes, and the first checkpoint in each
+/// such period. A node's own next boot tries its disk too, but does not say what it lacks.
+const ENDS_PER_SAMPLE: u64 = 4;
+const SAMPLE_PERIOD: Span = Span::secs(200);
+
+pub struct Scene<'a> {
+    pub world: &'a dyn Inspector,
+    pub record: &'a Record,
+    pub chains: &'a Chains,
+}
+
+/// Why a disk was looked at, which says much about why it lacks a write.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    Acknowledgement,
+    NewChain,
+    Boot,
+    Later,
+    Recovery,
+}
+
+pub struct Durability {
+    config: Config,
+    logs: DurableLogs,
+    /// By index: the request there, and one of its acknowledged operations.
+    acknowledged: Vec<Option<(Fingerprint, OpId)>>,
+    /// The index from which each node has yet to be compared with that.
+    unaudited: [u64; NODES],
+    /// The last checkpoint that real recovery found on each node.
+    checkpoints: [u64; NODES],
+    /// The first operation called after each index had been acknowledged, in order of both.
+    floors: Vec<(OpId, u64)>,
+    sampled_period: u64,
+}
+
+impl Durability {
+    pub fn new(config: Config) -> Durability {
+        Durability {
+            config,
+            logs: DurableLogs::default(),
+            acknowledged: Vec::new(),
+            unaudited: [0; NODES],
+            checkpoints: [0; NODES],
+            floors: Vec::new(),
+            sampled_period: 0,
+        }
+    }
+
+    pub fn acknowledged(&mut self, scene: &Scene<'_>, op: OpId) -> Result<(), Violation> {
+        let Some((index, request)) = self.find(scene, op) else {
+            return self.acknowledged_without_hint(scene, op);
+        };
+        for node in scene.chains.intact() {
+            if !self.holds(scene, node, index, request)? {
+                return Err(self.lacks(scene, node, (index, op), Occasion::Acknowledgement));
+            }
+        }
+        if self.acknowledged.len() as u64 <= index {
+            self.acknowledged.resize(index as usize + 1, None);
+            self.floors.extend(scene.record.history.ids().next_back().map(|last| (last, index)));
+        }
+        self.acknowledged[index as usize].get_or_insert((request, op));
+        Ok(())
+    }
+
+    /// The entry that the hint points to, if it really holds the operation's command.
+    fn find(&mut self, scene: &Scene<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
+        let Some(Hint::Written { index, offset }) = scene.record.details(op).hint else { return None };
+        let command = Some(*scene.record.history.input(op));
+        let mut nodes = scene.chains.intact().chain((0..NODES as u8).map(NodeId));
+        nodes.find_map(|node| {
+            let look = |logs: &DurableLogs| {
+                let request = logs.ever_at(node, index)?;
+                (logs.commands(request).get(offset as usize) == Some(&command)).then_some((index, request))
+            };
+            look(&self.logs).or_else(|| {
+                self.logs.follow(scene.world, node);
+                look(&self.logs)
+            })
+        })
+    }
+
+    /// Any entry with the same command will do, unless it was acknowledged before the call.
+    fn acknowledged_without_hint(&mut self, scene: &Scene<'_>, op: OpId) -> Result<(), Violation> {
+        let earlier = self.floors.partition_point(|&(last_called, _)| last_called < op);
+        let floor = self.floors[..earlier].last().map_or(0, |&(_, index)| index);
+        (0..NODES as u8).for_each(|node| self.logs.follow(scene.world, NodeId(node)));
+        let command = scene.record.history.input(op);
+        let mut shortfall = None;
+        'entries: for (index, request) in self.logs.holding(command) {
+            if index <= floor {
+                break;
+            }
+            for node in scene.chains.intact() {
+                if !self.holds(scene, node, index, request)? {
+                    shortfall.get_or_insert((node, index));
+                    continue 'entries;
+                }
+            }
+            return Ok(());
+        }
+        if let Some((node, index)) = shortfall {
+            return Err(self.lacks(scene, node, (index, op), Occasion::Acknowledgement));
+        }
+        if scene.chains.intact().next().is_none() {
+            return Ok(());
+        }
+        let summary = format!("{command} was acknowledged, but no node has ever synced it");
+        Err(scene.record.cite(&[op], Violation::new(PROPERTY.0, "acknowledged but on no disk", summary)))
+    }
+
+    fn holds(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        index: u64,
+        request: Fingerprint,
+    ) -> Result<bool, Violation> {
+        self.logs.follow(scene.world, node);
+        self.has(scene, node, index, request)
+    }
+
+    /// As [`Durability::holds`], for a log that has just been followed.
+    fn has(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        index: u64,
+        request: Fingerprint,
+    ) -> Result<bool, Violation> {
+        Ok(self.logs.entry(node, index) == Some(request)
+            || index <= self.checkpoints[node.index()]
+            || index <= self.recover(scene, node)?.checkpoint.index)
+    }
+
+    /// Compares an intact node's log with all that was acknowledged or rewritten since last time.
+    pub fn audit(&mut self, scene: &Scene<'_>, node: NodeId, occasion: Occasion) -> Result<(), Violation> {
+        if !scene.chains.intact().any(|intact| intact == node) {
+            return Ok(());
+        }
+        self.logs.follow(scene.world, node);
+        let rewritten = self.logs.take_rewritten(node).unwrap_or(u64::MAX);
+        let end = self.acknowledged.len() as u64;
+        let from = std::mem::replace(&mut self.unaudited[node.index()], end).min(rewritten);
+        for index in from..end {
+            let Some((request, op)) = self.acknowledged[index as usize] else { continue };
+            // What was seen to be trimmed in the ordinary way is left to the sample.
+            let trimmed = self.logs.ever_at(node, index) == Some(request);
+            if !trimmed && !self.has(scene, node, index, request)? {
+                return Err(self.lacks(scene, node, (index, op), occasion));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn audit_all(&mut self, scene: &Scene<'_>, occasion: Occasion) -> Result<(), Violation> {
+        scene.chains.intact().try_for_each(|node| self.audit(scene, node, occasion))
+    }
+
+    pub fn checkpointed(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+        // A trim comes next, so this is the last chance to see some entries.
+        self.logs.follow(scene.world, node);
+        let period = scene.world.now().as_micros() / SAMPLE_PERIOD.as_micros();
+        if period > self.sampled_period {
+            self.sampled_period = period;
+            self.sample(scene, node)?;
+        }
+        Ok(())
+    }
+
+    pub fn down(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+        self.audit(scene, node, Occasion::Later)?;
+        // Chosen by the time alone, so that deleting another fault does not change the choice.
+        let mut dice = Dice::new(scene.world.now().as_micros() << 4 | u64::from(node.0));
+        if dice.below(ENDS_PER_SAMPLE) == 0 {
+            self.sample(scene, node)?;
+        }
+        Ok(())
+    }
+
+    pub fn damaged(&mut self, node: NodeId) {
+        self.logs.forget(node);
+        self.checkpoints[node.index()] = 0;
+    }
+
+    /// Checks every intact disk by real recovery, and returns every disk that recovers.
+    pub fn recover_all(&mut self, scene: &Scene<'_>) -> Result<Vec<(NodeId, Recovered)>, Violation> {
+        self.audit_all(scene, Occasion::Later)?;
+        let mut disks = Vec::new();
+        for node in (0..NODES as u8).map(NodeId) {
+            let sampled = self.sample(scene, node)?;
+            disks.extend(sampled.or_else(|| self.recover(scene, node).ok()).map(|disk| (node, disk)));
+        }
+        Ok(disks)
+    }
+
+    /// If the node is intact, checks that real recovery finds every acknowledged write.
+    fn sample(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Option<Recovered>, Violation> {
+        if !scene.chains.intact().any(|intact| intact == node) {
+            return Ok(None);
+        }
+        let disk = self.recover(scene, node)?;
+        let first = disk.checkpoint.index + 1;
+        for (nth, acknowledged) in self.acknowledged.iter().skip(first as usize).enumerate() {
+            let (index, Some((request, op))) = (first + nth as u64, *acknowledged) else { continue };
+            if disk.entries.get(nth).and_then(|entry| Fingerprint::of(index, entry)) != Some(request) {
+                return Err(self.lacks(scene, node, (index, op), Occasion::Recovery));
+            }
+        }
+        Ok(Some(disk))
+    }
+
+    fn recover(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Recovered, Violation> {
+        let config = Config { node, ..self.config.clone() };
+        let disk = chainkv_core::recover(scene.world.durable_copy(node), &config).map_err(|error| {
+            let summary = format!("{node} is intact, but recovery fails on its synced bytes: {error}");
+            let broken = Violation::new(PROPERTY.0, "intact disk cannot be recovered", summary);
+            Violation { nodes: vec![node], ..broken }
+        })?;
+        self.checkpoints[node.index()] = disk.checkpoint.index;
+        Ok(disk)
+    }
+
+    fn lacks(
+        &self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        (index, op): (u64, OpId),
+        occasion: Occasion,
+    ) -> Violation {
+        let (last, checkpoint) = (self.logs.last_index(node), self.checkpoints[node.index()]);
+        let (chain, created) = scene.chains.current().expect("an intact node is in a chain");
+        let is_new = created.at > scene.record.details(op).called.at;
+        let symptom = match occasion {
+            Occasion::Acknowledgement if !is_new && last < index => "acknowledged before it was synced",
+            Occasion::Acknowledgement => "acknowledged though the current chain lacks it",
+            Occasion::NewChain => "new chain lacks an acknowledged write",
+            Occasion::Boot => "acknowledged write erased at boot",
+            Occasion::Later => "acknowledged write erased",
+            Occasion::Recovery => "recovery loses an acknowledged write",
+        };
+        let command = scene.record.history.input(op);
+        let summary = format!("{command} was acknowledged as entry #{index}, which intact {node} lacks");
+        let broken = Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) };
+        let mut broken = scene.record.cite(&[op], broken);
+        broken.evidence.extend([
+            format!("{node}'s synced log ends at #{last}, and its checkpoint at #{checkpoint}"),
+            format!("the chain is {chain}, of epoch {:?}, since {}", chain.epoch, created.at),
+        ]);
+        broken.events.extend(matches!(occasion, Occasion::NewChain).then_some(created.event));
+        broken
+    }
+}

@@ -1,0 +1,203 @@
+//! Follows what each node's log would hold if every unsynced byte were lost. A cursor reads only
+//! what is new, which makes it cheap enough to look at every acknowledgement.
+
+use crate::model::{Command, Condition, GROUP, Key, Keys, Value};
+use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
+use reprise_host::NodeId;
+use reprise_sim::Inspector;
+use rustc_hash::FxHashMap;
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Tells one entry, at one index, from every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fingerprint(u64);
+
+impl Fingerprint {
+    /// `None` for entries that hold no commands.
+    pub fn of(index: u64, entry: &Entry) -> Option<Fingerprint> {
+        let Entry::Request { request, commands } = entry else { return None };
+        let seed = index << 32 ^ request.session << 48 ^ request.sequence << 8 ^ u64::from(request.lane);
+        Some(Fingerprint(xxh3_64_with_seed(commands, seed)))
+    }
+}
+
+#[derive(Default)]
+pub struct DurableLogs {
+    logs: [Log; NODES],
+    /// The index and commands of every request that was ever seen on any disk.
+    requests: FxHashMap<Fingerprint, (u64, Range<usize>)>,
+    commands: Vec<Option<Command>>,
+    buffer: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Log {
+    generation: Option<u64>,
+    /// The files that have been read, oldest first. The cursor is in the last.
+    segments: Vec<Segment>,
+    /// The files after those.
+    unread: Vec<Segment>,
+    /// By index. Those of removed files are kept, but lie before [`Log::base`].
+    entries: Vec<Option<Fingerprint>>,
+    /// The lowest index that has been replaced or removed since this was last taken.
+    rewritten_from: Option<u64>,
+}
+
+struct Segment {
+    number: u64,
+    name: String,
+    /// The lowest index that one of its batches follows.
+    after: u64,
+    last_batch: u64,
+    end: u64,
+}
+
+impl DurableLogs {
+    /// The request at an index of a node's log, as of the last [`DurableLogs::follow`].
+    pub fn entry(&self, node: NodeId, index: u64) -> Option<Fingerprint> {
+        self.ever_at(node, index).filter(|_| index > self.logs[node.index()].base())
+    }
+
+    /// The same, even if its file has since been removed.
+    pub fn ever_at(&self, node: NodeId, index: u64) -> Option<Fingerprint> {
+        self.logs[node.index()].entries.get(index as usize).copied().flatten()
+    }
+
+    pub fn last_index(&self, node: NodeId) -> u64 {
+        self.logs[node.index()].entries.len().saturating_sub(1) as u64
+    }
+
+    pub fn take_rewritten(&mut self, node: NodeId) -> Option<u64> {
+        self.logs[node.index()].rewritten_from.take()
+    }
+
+    pub fn commands(&self, request: Fingerprint) -> &[Option<Command>] {
+        &self.commands[self.requests[&request].1.clone()]
+    }
+
+    /// Every request seen that holds this command, with its index, the latest first.
+    pub fn holding(&self, command: &Command) -> Vec<(u64, Fingerprint)> {
+        let holds = |request: &Fingerprint| self.commands(*request).contains(&Some(*command));
+        let found = self.requests.iter().filter(|(request, _)| holds(request));
+        let mut found: Vec<_> = found.map(|(&request, &(index, _))| (index, request)).collect();
+        found.sort_unstable_by_key(|&(index, Fingerprint(hash))| std::cmp::Reverse((index, hash)));
+        found
+    }
+
+    /// Forgets a node's log, so that it is read again from the start.
+    pub fn forget(&mut self, node: NodeId) {
+        self.logs[node.index()] = Log { rewritten_from: Some(0), ..Log::default() };
+    }
+
+    /// Reads whatever has become durable.
+    pub fn follow(&mut self, world: &dyn Inspector, node: NodeId) {
+        let generation = Some(world.durable_generation(node));
+        if self.logs[node.index()].generation != generation {
+            self.list_files(world, node);
+            self.logs[node.index()].generation = generation;
+        }
+        loop {
+            self.read_on(world, node);
+            let log = &mut self.logs[node.index()];
+            let Some(next) = log.unread.pop() else { return };
+            log.segments.push(next);
+        }
+    }
+
+    /// Something other than growth happened. Usually it was to another file, or a trim.
+    fn list_files(&mut self, world: &dyn Inspector, node: NodeId) {
+        let names = world.durable_files(node);
+        let log = &mut self.logs[node.index()];
+        let cursor_moved = log.segments.last().is_some_and(|last| {
+            self.buffer.clear();
+            world.read_durable(node, &last.name, last.last_batch, &mut self.buffer);
+            let batch = || Batch::decode(&self.buffer, last.number, last.last_batch);
+            last.end > 0 && names.contains(&last.name) && batch().is_none()
+        });
+        if cursor_moved {
+            self.forget(node);
+        }
+        let log = &mut self.logs[node.index()];
+        log.segments.retain(|segment| names.binary_search(&segment.name).is_ok());
+        if log.segments.is_empty() {
+            log.rewritten_from = Some(0);
+        }
+        let cursor = log.segments.last().map(|segment| segment.number);
+        let later = names.into_iter().rev().filter_map(|name| {
+            let number = segment_number(&name).filter(|&number| Some(number) > cursor)?;
+            Some(Segment { number, name, after: u64::MAX, last_batch: 0, end: 0 })
+        });
+        log.unread = later.collect();
+    }
+
+    fn read_on(&mut self, world: &dyn Inspector, node: NodeId) {
+        let DurableLogs { logs, requests, commands, buffer } = self;
+        let Log { segments, entries, rewritten_from, .. } = &mut logs[node.index()];
+        let Some(segment) = segments.last_mut() else { return };
+        buffer.clear();
+        world.read_durable(node, &segment.name, segment.end, buffer);
+        let mut bytes = &buffer[..];
+        while let Some((batch, size)) = Batch::decode(bytes, segment.number, segment.end) {
+            let after = batch.after.index;
+            bytes = &bytes[size..];
+            segment.after = segment.after.min(after);
+            (segment.last_batch, segment.end) = (segment.end, segment.end + size as u64);
+            if after + 1 < entries.len() as u64 {
+                *rewritten_from = Some(rewritten_from.unwrap_or(u64::MAX).min(after + 1));
+            }
+            entries.resize(after as usize + 1, None);
+            for (index, entry) in (after + 1..).zip(&batch.entries) {
+                let fingerprint = Fingerprint::of(index, entry);
+                entries.push(fingerprint);
+                if let (Some(new), Entry::Request { commands: encoded, .. }) = (fingerprint, entry) {
+                    requests.entry(new).or_insert_with(|| {
+                        let first = commands.len();
+                        let decoded = core::Command::decode_all(encoded);
+                        commands.extend(decoded.map(|command| logged_command(&command)));
+                        (index, first..commands.len())
+                    });
+                }
+            }
+        }
+    }
+}
+
+impl Log {
+    /// The index after which the files hold entries.
+    fn base(&self) -> u64 {
+        self.segments.first().map_or(u64::MAX, |first| first.after)
+    }
+}
+
+/// A command as the store encodes it, in the model's terms, if a client could have sent it.
+pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
+    fn keys<'a>(names: impl ExactSizeIterator<Item = &'a [u8]>) -> Option<Keys> {
+        (names.len() <= GROUP as usize).then(|| names.map(Key::parse).collect())?
+    }
+    Some(match command {
+        core::Command::Get(key) => Command::Get(Key::parse(key)?),
+        core::Command::GetMany(names) => Command::GetMany(keys(names.iter().map(|n| &n[..]))?),
+        core::Command::Exists(names) => Command::Exists(keys(names.iter().map(|n| &n[..]))?),
+        core::Command::Delete(names) => Command::Delete(keys(names.iter().map(|n| &n[..]))?),
+        core::Command::Set { key, value, only_if } => {
+            let condition = match only_if {
+                core::Condition::Always => Condition::Always,
+                core::Condition::Present => Condition::Present,
+                core::Condition::Missing => Condition::Holds(Value::Nil),
+                core::Condition::Equals(old) => Condition::Holds(Value::parse(old)?),
+            };
+            Command::Set(Key::parse(key)?, Value::parse(value)?, condition)
+        }
+        core::Command::SetMany(pairs) => {
+            let first = Value::parse(pairs.first()?.1)?;
+            let mut values = pairs.iter().map(|(_, value)| Value::parse(value)).enumerate();
+            values.all(|(nth, value)| value == Some(first.for_key(nth))).then_some(())?;
+            Command::SetMany(keys(pairs.iter().map(|(name, _)| &name[..]))?, first)
+        }
+        core::Command::Increment { key, by } => Command::Add(Key::parse(key)?, *by),
+        core::Command::Transfer { from, to, amount } => {
+            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount)
+        }
+    })
+}

@@ -1,0 +1,231 @@
+//! Verifies that every read was entitled to its answer. The store says when it serves a read; the
+//! probe rounds are taken from the wire, and the times and skews from the true clocks.
+//!
+//! - A clock-free read needs a round that began after it arrived, and that every member answered.
+//! - A lease read needs such a round from less than a lease before it arrived, during which each
+//!   member's clock was within the bound at some moment; and no later chain may have started.
+//!
+//! It leaves alone the value that was read, and reads that are refused.
+
+use super::Chains;
+use crate::record::{Hint, Moment, Record};
+use chainkv_core::{Epoch, LEASE, NODES, ReadId, ReadMode, SKEW_BOUND};
+use reprise_host::{NodeId, Span};
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::Inspector;
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+
+pub const PROPERTY: (&str, &str) =
+    ("lease", "No read is served without a fresh probe round, or a lease and a confirmed skew bound.");
+
+/// The true length of a lease that is timed by a clock 1% slow, rounded up.
+const LEASE_MAX: Span = Span::micros(LEASE.as_micros() * 100 / 99 + 1_000);
+
+/// How long the protocol allows a tail's clock to stand still unnoticed during one lease.
+const STANDSTILL_MAX: Span = Span::millis(500);
+
+/// More rounds than a tail could have open at once.
+const ROUNDS_KEPT: usize = 64;
+
+#[derive(Default)]
+pub struct Leases {
+    tails: [Tail; NODES],
+}
+
+/// What one process has done as a tail.
+#[derive(Default)]
+struct Tail {
+    rounds: VecDeque<Round>,
+    /// The last-begun round that every member answered, and the last such with the skew in bounds.
+    complete: Option<Round>,
+    confirmed: Option<Round>,
+    /// How many rounds had begun when each read first arrived.
+    arrivals: FxHashMap<(u64, u64), u64>,
+    last_arrival: Span,
+    rounds_begun: u64,
+    /// Reads served, less answers sent. Those to its own gateway are not sent.
+    answers_due: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    epoch: Epoch,
+    number: u64,
+    /// Counts the process's rounds from 1.
+    ordinal: u64,
+    began: Moment,
+    suspended_before: Span,
+    /// A bit for each node that has answered.
+    answered: u8,
+    complete: bool,
+    /// A member whose clock was out of bounds throughout, and by how much at least.
+    skewed: Option<(NodeId, Span)>,
+}
+
+impl Leases {
+    pub fn down(&mut self, node: NodeId) {
+        self.tails[node.index()] = Tail::default();
+    }
+
+    /// A node sent a probe.
+    pub fn probed(&mut self, world: &dyn Inspector, node: NodeId, epoch: Epoch, number: u64) {
+        let tail = &mut self.tails[node.index()];
+        if tail.rounds.front().is_some_and(|last| (last.epoch, last.number) >= (epoch, number)) {
+            return;
+        }
+        tail.rounds_begun += 1;
+        tail.rounds.truncate(ROUNDS_KEPT);
+        tail.rounds.push_front(Round {
+            epoch,
+            number,
+            ordinal: tail.rounds_begun,
+            began: Moment::of(world),
+            suspended_before: world.suspended_for(node),
+            answered: 1 << node.0,
+            complete: false,
+            skewed: None,
+        });
+    }
+
+    /// An answer to a probe reached a node.
+    pub fn answered(
+        &mut self,
+        world: &dyn Inspector,
+        chains: &Chains,
+        (from, node): (NodeId, NodeId),
+        epoch: Epoch,
+        number: u64,
+    ) {
+        let tail = &mut self.tails[node.index()];
+        let round = tail.rounds.iter_mut().find(|r| (r.epoch, r.number) == (epoch, number));
+        let (Some(round), Some(chain)) = (round, chains.of_epoch(epoch)) else { return };
+        round.answered |= 1 << from.0;
+        let mut members = chain.members.iter().map(|member| member.node);
+        if round.complete || members.clone().any(|member| round.answered & 1 << member.0 == 0) {
+            return;
+        }
+        round.complete = true;
+        round.skewed = members.find_map(|member| {
+            let skew = world.least_skew(node, member, round.began.at);
+            (skew > SKEW_BOUND).then_some((member, skew))
+        });
+        let is_later = |known: &Option<Round>| known.is_none_or(|old| old.ordinal < round.ordinal);
+        if is_later(&tail.complete) {
+            tail.complete = Some(*round);
+        }
+        if is_later(&tail.confirmed) && round.skewed.is_none() {
+            tail.confirmed = Some(*round);
+        }
+    }
+
+    /// A node says that it took a lease from a round.
+    pub fn granted(&self, node: NodeId, number: u64) -> Result<(), Violation> {
+        let round = self.tails[node.index()].rounds.iter().find(|round| round.number == number);
+        let (symptom, why) = match round {
+            Some(Round { skewed: Some((member, skew)), .. }) => (
+                "lease granted despite skew",
+                format!("throughout which {member}'s clock was at least {skew} from its own"),
+            ),
+            Some(Round { complete: true, .. }) => return Ok(()),
+            _ => ("lease granted from an incomplete round", "which not every member answered".into()),
+        };
+        Err(violation(node, symptom, format!("{node} took a lease from round {number}, {why}"), round))
+    }
+
+    pub fn read_arrived(&mut self, world: &dyn Inspector, node: NodeId, read: ReadId) {
+        let tail = &mut self.tails[node.index()];
+        tail.arrivals.entry((read.boot.0, read.number)).or_insert(tail.rounds_begun);
+        tail.last_arrival = world.now();
+    }
+
+    pub fn read_served(
+        &mut self,
+        world: &dyn Inspector,
+        chains: &Chains,
+        node: NodeId,
+        read: ReadId,
+        leased: bool,
+    ) -> Result<(), Violation> {
+        let tail = &mut self.tails[node.index()];
+        tail.answers_due += 1;
+        if leased {
+            return tail.check_lease(world, chains, node);
+        }
+        let arrival = tail.arrivals.get(&(read.boot.0, read.number));
+        if tail.complete.zip(arrival).is_some_and(|(round, &begun)| round.ordinal > begun) {
+            return Ok(());
+        }
+        let summary = format!("{node} served a read before completing a round begun after it arrived");
+        Err(violation(node, "clock-free read without a fresh round", summary, tail.complete.as_ref()))
+    }
+
+    /// A node sent a read's answer to a peer.
+    pub fn answer_sent(&mut self, node: NodeId) -> Result<(), Violation> {
+        let due = &mut self.tails[node.index()].answers_due;
+        *due = due.checked_sub(1).ok_or_else(|| {
+            let summary = format!("{node} answered a read that it never declared to be served");
+            violation(node, "read answered outside the protocol", summary, None)
+        })?;
+        Ok(())
+    }
+}
+
+impl Tail {
+    /// The lease is judged at the read's arrival, since a pause after reading the clocks is harmless.
+    fn check_lease(&self, world: &dyn Inspector, chains: &Chains, node: NodeId) -> Result<(), Violation> {
+        let arrived = self.last_arrival;
+        let served = format!("{node} served by lease a read that arrived at {arrived}");
+        let Some(round) = &self.confirmed else {
+            let summary = format!("{served}, though no round had confirmed a lease");
+            return Err(violation(node, "lease read without a lease", summary, self.complete.as_ref()));
+        };
+        let age = arrived.saturating_sub(round.began.at);
+        let standstill = world.suspended_for(node).saturating_sub(round.suspended_before);
+        if age > LEASE_MAX + standstill.min(STANDSTILL_MAX) {
+            let symptom = if age <= LEASE_MAX + standstill {
+                "lease read after the tail's clock stood still"
+            } else {
+                "lease read after the lease expired"
+            };
+            let summary = format!("{served}, {age} after the last round that confirmed one began");
+            return Err(violation(node, symptom, summary, Some(round)));
+        }
+        if let Some((chain, created)) = chains.after(round.epoch).find(|(_, made)| made.at < arrived) {
+            let (old, new, at) = (round.epoch, chain.epoch, created.at);
+            let summary = format!("{served}, in {old:?}, though {new:?} ({chain}) started at {at}");
+            let mut broken = violation(node, "lease outlived its chain", summary, Some(round));
+            broken.events.push(created.event);
+            return Err(broken);
+        }
+        Ok(())
+    }
+}
+
+/// A client that asked for one kind of read must not be given the other.
+pub fn check_mode(record: &Record, op: OpId) -> Result<(), Violation> {
+    let details = record.details(op);
+    match (details.mode, details.hint) {
+        (ReadMode::Lease, Some(Hint::Read { leased: false, .. }))
+        | (ReadMode::ClockFree, Some(Hint::Read { leased: true, .. })) => {
+            let summary = format!("a read in mode {} was served in the other way", details.mode);
+            Err(record.cite(&[op], Violation::new(PROPERTY.0, "read mode ignored", summary)))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn violation(node: NodeId, symptom: &str, summary: String, round: Option<&Round>) -> Violation {
+    let line = |Round { number, epoch, began, answered, .. }: &Round| {
+        let nodes = (0..NODES as u8).filter(|node| answered & 1 << node != 0).map(NodeId);
+        let nodes: Vec<NodeId> = nodes.collect();
+        format!("round {number} of {epoch:?} began at {}, and was answered by {nodes:?}", began.at)
+    };
+    Violation {
+        evidence: round.map(line).into_iter().collect(),
+        events: round.map(|round| round.began.event).into_iter().collect(),
+        nodes: vec![node],
+        ..Violation::new(PROPERTY.0, symptom, summary)
+    }
+}

@@ -1,0 +1,39 @@
+//! Verifies that one order of all operations, consistent with real time and with each connection's
+//! order, explains every reply. Writes of unknown outcome may take effect at any later time or
+//! never; refused ones must not.
+//!
+//! It leaves alone how long operations take, and whether the store's hints were right.
+
+use crate::record::{Hint, Record};
+use reprise_linearizability::{Contradiction, DEFAULT_BUDGET, Verdict};
+use reprise_plan::Violation;
+
+pub const PROPERTY: (&str, &str) =
+    ("linearizability", "Every operation takes effect at one instant between its call and its reply.");
+
+pub fn check(record: &Record) -> Result<(), Violation> {
+    match reprise_linearizability::check(&record.history, DEFAULT_BUDGET) {
+        Verdict::Linearizable => Ok(()),
+        Verdict::Violated(found) => Err(violation(record, &found, "no order of the operations explains")),
+        // The symptom is the same either way, so that shrinking can go on until there is a proof.
+        Verdict::Undecided(found) => Err(violation(
+            record,
+            &found,
+            "undecided: the search for another order ran out, and the store's own does not explain",
+        )),
+    }
+}
+
+fn violation(record: &Record, found: &Contradiction, verdict: &str) -> Violation {
+    let (command, details) = (record.history.input(found.culprit), record.details(found.culprit));
+    let reply = record.reply(found.culprit).expect("only a reply can be wrong");
+    let seen_by = match details.hint {
+        Some(Hint::Read { leased: true, .. }) => "lease read",
+        _ if command.is_read() => "clock-free read",
+        _ => "write",
+    };
+    let symptom = format!("{} (seen by a {seen_by})", found.symptom);
+    let summary = format!("{verdict} why {command} gave {reply}");
+    let at = details.ended.map(|ended| ended.at);
+    record.cite(&found.operations, Violation { at, ..Violation::new(PROPERTY.0, &symptom, summary) })
+}

@@ -1,0 +1,67 @@
+//! Verifies that, between the end of the faults and the deadline, all five nodes come back into
+//! one chain, and writes, clock-free reads and lease reads then succeed through each. Also that
+//! every command sent in that time is answered, if only by an error.
+//!
+//! It leaves alone progress while faults last, and after so many wipes that the store must stop.
+
+use super::Chains;
+use crate::record::Record;
+use crate::workload::{Goal, Workload};
+use chainkv_core::{NODES, ReadMode};
+use reprise_host::Span;
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::{Inspector, Survival};
+use std::mem::discriminant;
+
+pub const PROPERTY: (&str, &str) =
+    ("liveness", "Once faults stop, all five nodes serve reads and writes again by the deadline.");
+
+/// Allows for slow clocks, late timers, a slow disk and the network's tail.
+const ANSWER_SLACK: Span = Span::secs(5);
+
+/// `op` has waited this long for its turn's answer, on a connection that no fault has touched.
+pub fn check_answered(record: &Record, op: OpId, waited: Span, timeout: Span) -> Result<(), Violation> {
+    if waited <= timeout + timeout / 50 + ANSWER_SLACK {
+        return Ok(());
+    }
+    let (command, node) = (record.history.input(op), record.details(op).node);
+    let symptom = if command.is_read() { "read never answered" } else { "write never answered" };
+    let summary = format!("{node} has not answered {command} in {waited}; its timeout is {timeout}");
+    Err(record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary)))
+}
+
+pub fn check_recovered(
+    world: &dyn Inspector,
+    record: &Record,
+    chains: &Chains,
+    workload: &Workload,
+) -> Result<(), Violation> {
+    let Some(goal) = workload.prover.unmet().filter(|_| world.survival() == Survival::Everything)
+    else {
+        return Ok(());
+    };
+    let alike = |other: Goal| match (goal, other) {
+        (Goal::Read(_, mode), Goal::Read(_, other)) => mode == other,
+        _ => discriminant(&goal) == discriminant(&other),
+    };
+    let unmet: Vec<_> = workload.prover.goals().iter().filter(|(other, _)| alike(*other)).collect();
+    let through = if unmet.len() == NODES { "every node" } else { "some nodes" };
+    let symptom = match goal {
+        _ if !workload.has_begun() => "first boot never ends".into(),
+        Goal::Write(_) if chains.is_whole() => format!("writes fail through {through} of a whole chain"),
+        Goal::Write(_) => format!("writes fail through {through}, and no whole chain forms"),
+        Goal::Read(_, ReadMode::Lease) => format!("lease reads fail through {through}"),
+        Goal::Read(..) => format!("clock-free reads fail through {through}"),
+        Goal::WholeChain => "a node never rejoins the chain".into(),
+        Goal::ReadBack(_) => "keys cannot be read back".into(),
+    };
+    let summary = format!("by the deadline, {symptom}; {}", chains.describe());
+    let attempts: Vec<OpId> = unmet.iter().filter_map(|(_, attempt)| *attempt).take(NODES).collect();
+    let mut violation = record.cite(&attempts, Violation::new(PROPERTY.0, &symptom, summary));
+    if goal == Goal::WholeChain {
+        violation.nodes = chains.outsiders().collect();
+    }
+    violation.events.extend(chains.current().map(|(_, created)| created.event));
+    Err(violation)
+}

@@ -1,0 +1,63 @@
+//! Verifies that a node vouches for an epoch only as a process that its chain names, and only
+//! until it has promised a later one; and that it gives up its data as damaged only if damage was
+//! injected. A torn write, a failed sync or a full disk must not cost a replica its disk.
+//!
+//! It leaves alone who is chosen for a chain.
+
+use super::Chains;
+use crate::record::Moment;
+use chainkv_core::{Epoch, NODES};
+use reprise_host::NodeId;
+use reprise_plan::Violation;
+use reprise_sim::Inspector;
+
+pub const PROPERTY: (&str, &str) =
+    ("membership", "Only a chain's members answer for it, and no intact replica gives up its disk.");
+
+#[derive(Default)]
+pub struct Membership {
+    /// The latest promise that each running process has sent.
+    promises: [Option<(Epoch, Moment)>; NODES],
+}
+
+impl Membership {
+    pub fn sealed(&mut self, world: &dyn Inspector, node: NodeId, promised: Epoch) {
+        self.promises[node.index()] = Some((promised, Moment::of(world)));
+    }
+
+    pub fn down(&mut self, node: NodeId) {
+        self.promises[node.index()] = None;
+    }
+
+    /// A node answered a probe, saying that it is still in `epoch`.
+    pub fn vouched(&self, chains: &Chains, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
+        let members = chains.of_epoch(epoch).map_or(&[][..], |chain| &chain.members);
+        if !members.iter().any(|&member| member.node == node && chains.is_running(member)) {
+            let summary = format!("{node} answered a probe of {epoch:?}, whose members are {members:?}");
+            return Err(violation(node, "answered as a non-member", summary));
+        }
+        match self.promises[node.index()] {
+            Some((promised, sent)) if promised > epoch => {
+                let summary = format!(
+                    "{node} answered a probe of {epoch:?}, although it promised {promised:?} at {}",
+                    sent.at
+                );
+                let broken = violation(node, "answered for a sealed epoch", summary);
+                Err(Violation { events: vec![sent.event], ..broken })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub fn check_damage_is_real(chains: &Chains, node: NodeId) -> Result<(), Violation> {
+    if chains.may_be_corrupt(node) {
+        return Ok(());
+    }
+    let summary = format!("{node} found its disk damaged, but no synced byte of it was corrupted");
+    Err(violation(node, "intact disk declared damaged", summary))
+}
+
+fn violation(node: NodeId, symptom: &str, summary: String) -> Violation {
+    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) }
+}

@@ -1,0 +1,182 @@
+//! The properties, one to a file, and the dispatch of events to them.
+//!
+//! A symptom is part of a finding's identity. It must name the way in which a property broke, and
+//! never a key, a node or a time.
+
+mod agreement;
+mod chains;
+mod durability;
+mod durable_log;
+mod lease;
+mod linearizability;
+pub mod liveness;
+mod membership;
+mod money;
+pub mod replies;
+
+pub use chains::Chains;
+pub use durable_log::logged_command;
+
+use crate::record::Record;
+use crate::workload::Workload;
+use agreement::Agreement;
+use chainkv_core::{Config, Fact, Message};
+use durability::{Durability, Occasion, Scene};
+use lease::Leases;
+use membership::Membership;
+use reprise_host::NodeId;
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::{Damage, Inspector};
+
+pub const PROPERTIES: &[(&str, &str)] = &[
+    linearizability::PROPERTY,
+    durability::PROPERTY,
+    money::PROPERTY,
+    agreement::PROPERTY,
+    lease::PROPERTY,
+    membership::PROPERTY,
+    liveness::PROPERTY,
+    replies::PROPERTY,
+];
+
+pub struct Checks {
+    pub chains: Chains,
+    durability: Durability,
+    agreement: Agreement,
+    leases: Leases,
+    membership: Membership,
+    /// Decoding every message would cost more than all the checks, so kinds are looked at first.
+    watched: Watched,
+}
+
+/// Indices in [`Message::KINDS`].
+struct Watched {
+    probe: usize,
+    probed: usize,
+    sealed: usize,
+    read_done: usize,
+}
+
+impl Checks {
+    pub fn new(config: &Config) -> Checks {
+        let [probe, probed, sealed, read_done] = ["probe", "probed", "sealed", "read_done"]
+            .map(|name| Message::KINDS.iter().position(|kind| *kind == name).expect("a kind"));
+        Checks {
+            chains: Chains::default(),
+            durability: Durability::new(config.clone()),
+            agreement: Agreement::default(),
+            leases: Leases::default(),
+            membership: Membership::default(),
+            watched: Watched { probe, probed, sealed, read_done },
+        }
+    }
+
+    /// A client was told that an operation was carried out.
+    pub fn answered(
+        &mut self,
+        world: &dyn Inspector,
+        record: &Record,
+        op: OpId,
+    ) -> Result<(), Violation> {
+        if record.history.input(op).is_read() {
+            lease::check_mode(record, op)?;
+            money::check_audit(record, op)
+        } else {
+            self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)
+        }
+    }
+
+    pub fn announced(
+        &mut self,
+        world: &dyn Inspector,
+        record: &Record,
+        node: NodeId,
+        fact: &Fact,
+    ) -> Result<(), Violation> {
+        self.chains.announced(world, node, fact);
+        let scene = &Scene { world, record, chains: &self.chains };
+        match *fact {
+            Fact::Applied { request, index, reply_hash } => {
+                self.agreement.applied(world, node, request, index, reply_hash)
+            }
+            Fact::ReadArrived(read) => {
+                self.leases.read_arrived(world, node, read);
+                Ok(())
+            }
+            Fact::ReadServed { read, leased } => {
+                self.leases.read_served(world, &self.chains, node, read, leased)
+            }
+            Fact::LeaseGranted { round } => self.leases.granted(node, round),
+            Fact::DamageFound => membership::check_damage_is_real(&self.chains, node),
+            Fact::Booted(_) => self.durability.audit(scene, node, Occasion::Boot),
+            Fact::ChainStarted(_) => self.durability.audit_all(scene, Occasion::NewChain),
+            Fact::Checkpointed { .. } => self.durability.checkpointed(scene, node),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn sent(
+        &mut self,
+        world: &dyn Inspector,
+        from: NodeId,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let (kind, Watched { probe, probed, sealed, read_done }) = (Message::kind(bytes), &self.watched);
+        if kind == Some(*read_done) {
+            return self.leases.answer_sent(from);
+        }
+        if !kind.is_some_and(|kind| [probe, probed, sealed].contains(&&kind)) {
+            return Ok(());
+        }
+        match Message::decode(bytes) {
+            Some(Message::Probe { epoch, round }) => self.leases.probed(world, from, epoch, round),
+            Some(Message::Probed { epoch, .. }) => {
+                self.membership.vouched(&self.chains, from, epoch)?;
+            }
+            Some(Message::Sealed(status)) => self.membership.sealed(world, from, status.promised),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
+        if Message::kind(bytes) == Some(self.watched.probed)
+            && let Some(Message::Probed { epoch, round, .. }) = Message::decode(bytes)
+        {
+            self.leases.answered(world, &self.chains, (from, to), epoch, round);
+        }
+    }
+
+    pub fn down(
+        &mut self,
+        world: &dyn Inspector,
+        record: &Record,
+        node: NodeId,
+    ) -> Result<(), Violation> {
+        self.chains.down(node);
+        self.leases.down(node);
+        self.membership.down(node);
+        self.durability.down(&Scene { world, record, chains: &self.chains }, node)
+    }
+
+    pub fn damaged(&mut self, damage: Damage) {
+        self.chains.damaged(damage);
+        self.durability.damaged(damage.node);
+    }
+
+    /// Wrong answers come first, because they often cause a stall, and seldom the other way round.
+    pub fn finish(
+        &mut self,
+        world: &dyn Inspector,
+        record: &Record,
+        workload: &Workload,
+    ) -> Result<(), Violation> {
+        linearizability::check(record)?;
+        let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
+        if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
+            money::check_contents(node, &contents)?;
+        }
+        liveness::check_recovered(world, record, &self.chains, workload)
+    }
+}

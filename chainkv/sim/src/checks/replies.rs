@@ -1,0 +1,71 @@
+//! Verifies that each command gets at most one reply, in the Redis protocol, of a shape that the
+//! command allows, and with no value that a client could not have written.
+//!
+//! It leaves alone whether a reply is the right one, and the wording after an error's first word.
+
+use crate::describe;
+use crate::model::{Command, Reply, Value};
+use crate::record::Record;
+use crate::workload::resp::Frame;
+use chainkv_core::ReadMode;
+use reprise_host::NodeId;
+use reprise_linearizability::{OpId, Outcome};
+use reprise_plan::Violation;
+
+pub const PROPERTY: (&str, &str) = ("replies", "Each command gets one well-formed reply.");
+
+const NOT_AN_INTEGER: &[u8] = b"ERR value is not an integer or out of range";
+const OVERFLOW: &[u8] = b"ERR increment or decrement would overflow";
+
+/// What a reply means for the operation whose turn it is.
+pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<Reply>, Violation> {
+    use Command::{Add, Delete, Exists, Get, GetMany, Set, SetMany, Transfer};
+    let (command, details) = (record.history.input(op), record.details(op));
+    let broken = |symptom| {
+        let summary = format!("{} answered {command} with {}", details.node, describe::frame(frame));
+        record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary))
+    };
+    let value = |frame: Frame<'_>| frame.value().ok_or_else(|| broken("value that nobody wrote"));
+    Ok(Outcome::Returned(match (command, frame) {
+        (Get(_), Frame::Bulk(_) | Frame::Nil) => Reply::Value(value(frame)?),
+        (GetMany(keys), Frame::Array(elements)) => {
+            let values = elements.all().map(value).collect::<Result<Box<[_]>, _>>()?;
+            if values.len() != keys.len() {
+                return Err(broken("reply of the wrong shape"));
+            }
+            Reply::Values(values)
+        }
+        (Set(..) | SetMany(..), Frame::Status(b"OK")) => Reply::Ok,
+        (Set(..), Frame::Nil) => Reply::Value(Value::Nil),
+        (Exists(_) | Delete(_) | Add(..) | Transfer(..), Frame::Integer(number)) => {
+            Reply::Integer(number)
+        }
+        (Add(..) | Transfer(..), Frame::Error(NOT_AN_INTEGER)) => Reply::NotAnInteger,
+        (Add(..) | Transfer(..), Frame::Error(OVERFLOW)) => Reply::Overflow,
+        (_, Frame::Error(text)) => {
+            let wanted_lease = command.is_read() && details.mode == ReadMode::Lease;
+            return match text.split(|&byte| byte == b' ').next() {
+                Some(b"UNAVAILABLE") => Ok(Outcome::Refused),
+                Some(b"NOLEASE") if wanted_lease => Ok(Outcome::Refused),
+                Some(b"UNKNOWN") if !command.is_read() => Ok(Outcome::Unknown),
+                _ => Err(broken("unexpected error")),
+            };
+        }
+        _ => return Err(broken("reply of the wrong shape")),
+    }))
+}
+
+/// Whether an error blames the lease, so that another node would do no better.
+pub fn refuses_lease(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::Error(text) if text.starts_with(b"NOLEASE"))
+}
+
+pub fn malformed(node: NodeId, bytes: &[u8]) -> Violation {
+    let summary = format!("{node} sent {}, which is not the Redis protocol", describe::text(bytes));
+    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, "malformed reply", summary) }
+}
+
+pub fn unasked(node: NodeId, bytes: &[u8]) -> Violation {
+    let summary = format!("{node} sent {}, which answers no command", describe::stream(bytes));
+    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, "reply to no command", summary) }
+}

@@ -1,0 +1,144 @@
+//! Messages and client traffic in words, for traces.
+
+use crate::checks::logged_command;
+use crate::workload::resp::{Frame, Frames};
+use chainkv_core::{Command, Entry, Message, Reply, RequestId, Status};
+
+/// The most items of a list, and bytes of a value, that are shown.
+const ITEMS_MAX: usize = 4;
+const BYTES_MAX: usize = 20;
+
+pub fn message(bytes: &[u8]) -> String {
+    let Some(message) = Message::decode(bytes) else {
+        return format!("{} damaged bytes", bytes.len());
+    };
+    match message {
+        Message::Heartbeat(state) => format!("heartbeat {}", status(&state)),
+        Message::Submit(one) => format!("submit {}", entry(&one)),
+        Message::Append { epoch, after, entries } => {
+            format!("append in {epoch:?} after {after:?}: {}", list(entries.iter().map(entry)))
+        }
+        Message::Ack { epoch, index } => format!("ack in {epoch:?} up to #{index}"),
+        Message::Registered { boot, session } => format!("registered {boot:?} as session {session}"),
+        Message::Written { request: id, replies: Some(bytes) } => {
+            format!("written {}: {}", request(id), replies(&bytes))
+        }
+        Message::Written { request: id, .. } => format!("written {}: no such session", request(id)),
+        Message::Read { read, mode, commands: bytes } => {
+            format!("read {:?}/{} ({mode}): {}", read.boot, read.number, commands(&bytes))
+        }
+        Message::ReadDone { read, index, leased, replies: bytes } => {
+            let (how, replies) = (if leased { "by lease" } else { "clock-free" }, replies(&bytes));
+            format!("read_done {:?}/{} at #{index}, {how}: {replies}", read.boot, read.number)
+        }
+        Message::ReadRefused { read, why } => {
+            format!("read_refused {:?}/{}: {why}", read.boot, read.number)
+        }
+        Message::Probe { epoch, round } => format!("probe in {epoch:?}, round {round}"),
+        Message::Probed { epoch, round, wall } => {
+            format!("probed in {epoch:?}, round {round}, wall clock {}us", wall.0)
+        }
+        Message::Seal { epoch } => format!("seal for {epoch:?}"),
+        Message::Sealed(state) => format!("sealed {}", status(&state)),
+        Message::Confirm { chain, quorum, log } => {
+            format!("confirm {:?}: chain {chain}, log {log:?}, quorum {quorum:?}", chain.epoch)
+        }
+        Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),
+        Message::Fetch { last, matched } => format!("fetch after {last:?}, or else #{matched}"),
+        Message::Fetched { after, entries, rank, committed } => {
+            let entries = list(entries.iter().map(entry));
+            format!("fetched after {after:?}, of {rank:?} committed to #{committed}: {entries}")
+        }
+        Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
+        Message::SnapshotFetch { snapshot, first } => {
+            format!("snapshot_fetch {snapshot:?} from {}", text(&first))
+        }
+        Message::SnapshotChunk { snapshot, first, pairs, last } => {
+            let (first, end) = (text(&first), if last.is_some() { ", the last" } else { "" });
+            format!("snapshot_chunk {snapshot:?} from {first}: {} keys{end}", pairs.len())
+        }
+    }
+}
+
+/// Commands or replies. A connection's bytes are split anywhere, so there may be fragments.
+pub fn stream(bytes: &[u8]) -> String {
+    let mut frames = Frames(bytes);
+    let mut parts: Vec<String> = std::iter::from_fn(|| frames.take().ok()).map(frame).collect();
+    if !frames.0.is_empty() {
+        parts.push(format!("a fragment, {}", text(frames.0)));
+    }
+    list(parts.into_iter())
+}
+
+pub fn frame(whole: Frame<'_>) -> String {
+    match whole {
+        Frame::Status(line) | Frame::Error(line) => String::from_utf8_lossy(line).into_owned(),
+        Frame::Integer(number) => number.to_string(),
+        Frame::Bulk(bytes) => text(bytes),
+        Frame::Nil => "nil".into(),
+        Frame::Array(elements) => elements.all().map(frame).collect::<Vec<_>>().join(" "),
+    }
+}
+
+fn status(status: &Status) -> String {
+    let Status { boot, promised, rank, hears, .. } = status;
+    let mut words = format!("of {boot:?}: promised {promised:?}, rank {rank:?}, hears {hears:?}");
+    let flags = [
+        (status.voter, ", voter"),
+        (status.blank, ", blank"),
+        (status.content, ", content"),
+        (status.proposing, ", proposing"),
+        (status.level, ", level"),
+    ];
+    words.extend(flags.into_iter().filter_map(|(set, word)| set.then_some(word)));
+    words
+}
+
+fn entry(entry: &Entry) -> String {
+    match entry {
+        Entry::Start(chain) => format!("START {:?} {chain}", chain.epoch),
+        Entry::Register(member) => format!("REGISTER {member:?}"),
+        Entry::Request { request: id, commands: bytes } => {
+            format!("{} [{}]", request(*id), commands(bytes))
+        }
+    }
+}
+
+pub fn request(RequestId { node, session, lane, sequence }: RequestId) -> String {
+    format!("request {node}/{session}/{lane}/{sequence}")
+}
+
+fn commands(bytes: &[u8]) -> String {
+    list(Command::decode_all(bytes).map(|command| {
+        logged_command(&command).map_or_else(|| format!("{command:?}"), |known| known.to_string())
+    }))
+}
+
+fn replies(bytes: &[u8]) -> String {
+    list(Reply::decode_all(bytes).map(|reply| match reply {
+        Reply::Ok => "OK".into(),
+        Reply::Nil => "nil".into(),
+        Reply::Integer(number) => number.to_string(),
+        Reply::Value(bytes) => text(bytes),
+        Reply::Array(count) => format!("{count} values"),
+        Reply::NotAnInteger => "not an integer".into(),
+        Reply::Overflow => "overflow".into(),
+    }))
+}
+
+fn list(mut items: impl Iterator<Item = String>) -> String {
+    let shown = items.by_ref().take(ITEMS_MAX).collect::<Vec<_>>().join("; ");
+    match items.count() {
+        0 if shown.is_empty() => "nothing".into(),
+        0 => shown,
+        more => format!("{shown}; and {more} more"),
+    }
+}
+
+pub fn text(bytes: &[u8]) -> String {
+    match bytes.len() {
+        0 => "\"\"".into(),
+        1..=BYTES_MAX => bytes.escape_ascii().to_string(),
+        length => format!("{}..({length} bytes)", bytes[..9].escape_ascii()),
+    }
+}

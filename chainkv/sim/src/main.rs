@@ -1,0 +1,5 @@
+//! The build that `reprise` makes and supervises.
+
+fn main() {
+    reprise_build::main::<chainkv_sim::ChainKv>()
+}

@@ -1,0 +1,12 @@
+//! What chainkv promises its clients, as one sequential machine. It shares no code with the store,
+//! so that a mistake there is not repeated here.
+
+mod command;
+mod key;
+mod spec;
+mod value;
+
+pub use command::{Command, Condition, Reply, Word};
+pub use key::{GROUP, Key, Keys, Space};
+pub use spec::KeyValue;
+pub use value::{Value, parse_integer, push_integer};

@@ -1,0 +1,186 @@
+//! What clients asked and were told, and where the store says that it did each thing.
+
+use crate::model::{Command, KeyValue, Reply};
+use chainkv_core::{Fact, ReadMode, RequestId};
+use reprise_host::{ConnId, NodeId, Span};
+use reprise_linearizability::{History, OpId, Outcome};
+use reprise_plan::Violation;
+use reprise_sim::Inspector;
+use rustc_hash::FxHashMap;
+
+/// Clients from this number on belong to the checks, not to the plan's workload.
+pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
+
+pub struct Record {
+    pub history: History<KeyValue>,
+    details: Vec<Details>,
+    /// Each connection's commands in order; `None` for those that are not operations.
+    commands: Vec<Vec<Option<OpId>>>,
+    /// The operations in each request that has not been applied yet, with their offsets.
+    requests: FxHashMap<RequestKey, Vec<(OpId, u32)>>,
+    /// How many of the workload's operations have not ended.
+    pub in_flight: u32,
+}
+
+/// The circumstances of one operation.
+pub struct Details {
+    pub client: u32,
+    pub node: NodeId,
+    pub mode: ReadMode,
+    pub called: Moment,
+    pub ended: Option<Moment>,
+    /// The store's word.
+    pub hint: Option<Hint>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub at: Span,
+    pub event: u64,
+}
+
+impl Moment {
+    pub fn of(world: &dyn Inspector) -> Moment {
+        Moment { at: world.now(), event: world.event_number() }
+    }
+}
+
+/// Where in the log the store says that an operation took effect.
+#[derive(Clone, Copy)]
+pub enum Hint {
+    /// As a command of this entry.
+    Written { index: u64, offset: u32 },
+    /// Just after this entry.
+    Read { index: u64, leased: bool },
+}
+
+pub type RequestKey = (u64, u64, u16);
+
+pub fn request_key(request: RequestId) -> RequestKey {
+    (request.session, request.sequence, u16::from_le_bytes([request.node.0, request.lane]))
+}
+
+impl Record {
+    pub fn new() -> Record {
+        Record {
+            history: History::new(KeyValue),
+            details: Vec::new(),
+            commands: Vec::new(),
+            requests: FxHashMap::default(),
+            in_flight: 0,
+        }
+    }
+
+    pub fn details(&self, op: OpId) -> &Details {
+        &self.details[op.0 as usize]
+    }
+
+    pub fn reply(&self, op: OpId) -> Option<&Reply> {
+        match self.history.outcome(op) {
+            Outcome::Returned(reply) => Some(reply),
+            Outcome::Unknown | Outcome::Refused => None,
+        }
+    }
+
+    /// The commands sent on a connection.
+    pub fn commands(&self, conn: ConnId) -> &[Option<OpId>] {
+        self.commands.get(conn.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// Records a command on a connection. The store numbers even those that are not operations.
+    pub fn count_command(&mut self, conn: ConnId, op: Option<OpId>) {
+        if self.commands.len() <= conn.0 as usize {
+            self.commands.resize_with(conn.0 as usize + 1, Vec::new);
+        }
+        self.commands[conn.0 as usize].push(op);
+    }
+
+    pub fn call(&mut self, conn: ConnId, command: Command, details: Details) -> OpId {
+        let op = self.history.call_on(conn.0 as u32, command);
+        self.in_flight += u32::from(details.client < FIRST_OWN_CLIENT);
+        self.details.push(details);
+        self.count_command(conn, Some(op));
+        op
+    }
+
+    pub fn end(&mut self, op: OpId, outcome: Outcome<Reply>, moment: Moment) {
+        let details = &mut self.details[op.0 as usize];
+        details.ended = Some(moment);
+        self.in_flight -= u32::from(details.client < FIRST_OWN_CLIENT);
+        match outcome {
+            Outcome::Returned(reply) => self.history.finish(op, reply),
+            Outcome::Refused => self.history.refuse(op),
+            Outcome::Unknown => {}
+        }
+    }
+
+    /// Takes the hints in a fact. They may be nonsense, which must do no harm.
+    pub fn learn(&mut self, fact: &Fact) {
+        match *fact {
+            Fact::Submitted { conn, first_command, count, request, offset } => {
+                let commands = self.commands.get(conn.0 as usize).map_or(&[][..], Vec::as_slice);
+                let ops = commands.iter().skip(first_command as usize).take(count as usize);
+                let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
+                self.requests.entry(request_key(request)).or_default().extend(placed);
+            }
+            Fact::Applied { request, index, .. } => {
+                for (op, offset) in self.requests.remove(&request_key(request)).unwrap_or_default() {
+                    self.hint(op, Hint::Written { index, offset });
+                }
+            }
+            Fact::ReadAnswered { conn, first_command, count, index, leased } => {
+                for nth in (first_command as usize..self.commands(conn).len()).take(count as usize) {
+                    if let Some(op) = self.commands(conn)[nth] {
+                        self.hint(op, Hint::Read { index, leased });
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn hint(&mut self, op: OpId, hint: Hint) {
+        let (index, place) = match hint {
+            Hint::Written { index, offset } => (index, offset),
+            Hint::Read { index, .. } => (index, u32::MAX),
+        };
+        self.history.hint(op, index << 32 | u64::from(place));
+        self.details[op.0 as usize].hint = Some(hint);
+    }
+
+    /// Adds operations to a violation's evidence, with their nodes and events.
+    pub fn cite(&self, ops: &[OpId], mut violation: Violation) -> Violation {
+        for &op in ops {
+            let details = self.details(op);
+            violation.evidence.push(self.describe(op));
+            violation.events.push(details.called.event);
+            violation.events.extend(details.ended.map(|ended| ended.event));
+            if !violation.nodes.contains(&details.node) {
+                violation.nodes.push(details.node);
+            }
+        }
+        violation
+    }
+
+    fn describe(&self, op: OpId) -> String {
+        let Details { client, node, called, ended, hint, .. } = self.details(op);
+        let answer = match self.history.outcome(op) {
+            Outcome::Returned(reply) => reply.to_string(),
+            Outcome::Refused => "refused".into(),
+            Outcome::Unknown => "outcome unknown".into(),
+        };
+        let who = match client {
+            FIRST_OWN_CLIENT.. => "the checks' client".into(),
+            _ => format!("client {client}"),
+        };
+        let until = ended.map_or("the end".into(), |ended| ended.at.to_string());
+        let claim = match hint {
+            Some(Hint::Written { index, .. }) => format!("; logged as #{index}"),
+            Some(Hint::Read { index, leased: true }) => format!("; lease read at #{index}"),
+            Some(Hint::Read { index, leased: false }) => format!("; clock-free read at #{index}"),
+            None => String::new(),
+        };
+        let command = self.history.input(op);
+        format!("{command} -> {answer}  ({who} via {node}, {} to {until}{claim})", called.at)
+    }
+}

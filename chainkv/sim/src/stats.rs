@@ -1,0 +1,71 @@
+//! Counts of the work that a run did. The checks' own traffic is left out.
+
+use crate::record::{FIRST_OWN_CLIENT, Hint, Record};
+use chainkv_core::Fact;
+use reprise_linearizability::Outcome;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Stats {
+    chain_changes: u64,
+    chain_changes_in_flight: u64,
+    crashes_in_flight: u64,
+    checkpoints: u64,
+    log_trims: u64,
+    snapshots_installed: u64,
+    catch_ups: u64,
+}
+
+impl Stats {
+    /// Counts a fact. Chains are not counted as changes until first boot is over.
+    pub fn announced(&mut self, fact: &Fact, record: &Record, has_begun: bool) {
+        match fact {
+            Fact::ChainStarted(_) if has_begun => {
+                self.chain_changes += 1;
+                self.chain_changes_in_flight += u64::from(record.in_flight > 0);
+            }
+            Fact::Checkpointed { .. } => self.checkpoints += 1,
+            Fact::LogTrimmed => self.log_trims += 1,
+            Fact::SnapshotInstalled => self.snapshots_installed += 1,
+            Fact::CaughtUp => self.catch_ups += 1,
+            _ => {}
+        }
+    }
+
+    pub fn crashed(&mut self, record: &Record) {
+        self.crashes_in_flight += u64::from(record.in_flight > 0);
+    }
+
+    pub fn report(&self, record: &Record, into: &mut BTreeMap<String, u64>) {
+        let [mut writes, mut reads, mut leased, mut refused, mut unknown] = [0; 5];
+        for op in record.history.ids() {
+            let details = record.details(op);
+            match record.history.outcome(op) {
+                _ if details.client >= FIRST_OWN_CLIENT => {}
+                Outcome::Returned(_) if record.history.input(op).is_read() => {
+                    reads += 1;
+                    leased += u64::from(matches!(details.hint, Some(Hint::Read { leased: true, .. })));
+                }
+                Outcome::Returned(_) => writes += 1,
+                Outcome::Refused => refused += 1,
+                Outcome::Unknown => unknown += 1,
+            }
+        }
+        let counts = [
+            ("ops_ok", reads + writes),
+            ("ops_refused", refused),
+            ("ops_unknown", unknown),
+            ("writes_acked", writes),
+            ("reads_ok", reads),
+            ("lease_reads", leased),
+            ("chain_changes", self.chain_changes),
+            ("chain_changes_in_flight", self.chain_changes_in_flight),
+            ("crashes_in_flight", self.crashes_in_flight),
+            ("checkpoints", self.checkpoints),
+            ("log_trims", self.log_trims),
+            ("snapshots_installed", self.snapshots_installed),
+            ("catch_ups", self.catch_ups),
+        ];
+        into.extend(counts.map(|(name, count)| (name.into(), count)));
+    }
+}

@@ -1,0 +1,151 @@
+//! Ties the store, its clients and its checks to the simulator.
+
+use crate::checks::{self, Checks};
+use crate::model::KeyValue;
+use crate::record::Record;
+use crate::stats::Stats;
+use crate::workload::{OPERATIONS, Workload};
+use crate::{describe, guard};
+use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Settings, Timer};
+use reprise_host::{Host, NodeId, TimerId};
+use reprise_linearizability::History;
+use reprise_plan::{PlanError, Setting, Violation};
+use reprise_sim::{
+    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System,
+};
+use std::collections::BTreeMap;
+
+const CLUSTER: u64 = 1;
+
+const ROLES: &[&str] = &Role::NAMES;
+
+/// One run of five replicas under load.
+pub struct ChainKv {
+    config: Config,
+    workload: Workload,
+    record: Record,
+    checks: Checks,
+    stats: Stats,
+}
+
+impl ChainKv {
+    /// What the clients have asked and been told so far.
+    pub fn history(&self) -> &History<KeyValue> {
+        &self.record.history
+    }
+}
+
+impl System for ChainKv {
+    type Node = Replica;
+
+    fn spec() -> Spec {
+        let settings = Settings::ALL.iter().map(|info| Setting {
+            name: info.name.into(),
+            default: info.default,
+            min: info.min,
+            max: info.max,
+        });
+        Spec {
+            name: "chainkv",
+            nodes: NODES as u8,
+            roles: ROLES,
+            message_kinds: &Message::KINDS,
+            operations: OPERATIONS,
+            properties: checks::PROPERTIES,
+            settings: settings.collect(),
+            reference_profile: include_str!("../reference.toml"),
+        }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<ChainKv, PlanError> {
+        let mut settings = Settings::default();
+        for name in Settings::ALL.iter().map(|info| info.name) {
+            let bad = |error| PlanError::new(format!("settings.{name}"), error);
+            settings.set(name, setup.settings[name]).map_err(bad)?;
+        }
+        let open_engine = chainkv_engine::open;
+        let config = Config { node: NodeId(0), cluster: CLUSTER, settings, open_engine };
+        Ok(ChainKv {
+            workload: Workload::new(setup, &settings)?,
+            record: Record::new(),
+            checks: Checks::new(&config),
+            stats: Stats::default(),
+            config,
+        })
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
+        let config = self.config.clone();
+        move |node, host| Replica::boot(host, Config { node, ..config.clone() })
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>) -> Result<(), Violation> {
+        self.workload.drive(clients, &mut self.record, &self.checks.chains, event)?;
+        let mut answered = self.workload.answered.iter();
+        answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))
+    }
+
+    fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        match seen {
+            Observation::Announced { node, fact } => {
+                let Some(fact) = fact.downcast_ref::<Fact>() else { return Ok(()) };
+                self.record.learn(fact);
+                self.stats.announced(fact, &self.record, self.workload.has_begun());
+                self.checks.announced(world, &self.record, node, fact)
+            }
+            Observation::Sent { from, bytes, .. } => self.checks.sent(world, from, bytes),
+            Observation::Delivered { from, to, bytes } => {
+                self.checks.delivered(world, from, to, bytes);
+                Ok(())
+            }
+            Observation::Down(node) => {
+                self.stats.crashed(&self.record);
+                self.checks.down(world, &self.record, node)
+            }
+            Observation::Damaged(damage) => {
+                self.checks.damaged(damage);
+                Ok(())
+            }
+            Observation::Booting(_) => Ok(()),
+        }
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.checks.finish(world, &self.record, &self.workload)
+    }
+
+    fn survives(damage: &[Damage]) -> Survival {
+        guard::survives(damage)
+    }
+
+    fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        self.stats.report(&self.record, stats);
+    }
+
+    fn has_role(node: &Replica, role: &str) -> bool {
+        ROLES.iter().zip(Role::ALL).any(|(name, own)| *name == role && node.has_role(own))
+    }
+
+    fn message_kind(bytes: &[u8]) -> Option<usize> {
+        Message::kind(bytes)
+    }
+
+    fn describe_message(bytes: &[u8]) -> String {
+        describe::message(bytes)
+    }
+
+    fn describe_stream(bytes: &[u8]) -> String {
+        describe::stream(bytes)
+    }
+
+    fn timer_name(timer: TimerId) -> &'static str {
+        match Timer::ALL[usize::from(timer.0)] {
+            Timer::Tick => "tick",
+            Timer::Proposer => "proposer",
+        }
+    }
+
+    fn describe_node(node: &Replica) -> String {
+        node.status().lines().map(|line| line.replacen(':', ": ", 1) + "\n").collect()
+    }
+}

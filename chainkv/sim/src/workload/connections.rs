@@ -1,0 +1,223 @@
+//! Pipelined connections that time out and move to another node.
+
+use super::resp::{self, Frame, Frames, NoFrame};
+use crate::checks::{liveness, replies};
+use crate::model::Command;
+use crate::record::{Details, Moment, Record};
+use chainkv_core::{NODES, ReadMode};
+use reprise_host::{ConnId, NodeId, Span};
+use reprise_linearizability::{OpId, Outcome};
+use reprise_plan::Violation;
+use reprise_sim::Clients;
+use rustc_hash::FxHashMap;
+
+/// A client moves to its next home this often, and forgets which nodes failed it. So a fault's
+/// effect on who talks to whom dies out, and deleting one leaves later traffic as it was.
+const STAY: Span = Span::secs(30);
+
+/// How long clients wait for an answer. Some give up before the store does.
+const PATIENCE: [Span; 3] = [Span::secs(8), Span::secs(2), Span::secs(4)];
+
+/// How long into the calm a connection must be opened, to be sure that no fault has touched it.
+const SETTLING: Span = Span::secs(1);
+
+/// One of a client's two connections, which is opened whenever it is needed.
+#[derive(Clone, Copy)]
+pub struct Lane {
+    pub client: u32,
+    pub second: bool,
+    pub mode: ReadMode,
+    /// The one node to use, if it may not choose.
+    pub only: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct Route {
+    conn: Option<ConnId>,
+    /// The stay in which it was last used, and how many nodes have failed it during that.
+    stay: u64,
+    failures: u64,
+}
+
+struct Connection {
+    lane: Lane,
+    node: NodeId,
+    opened_at: Span,
+    /// How many of its commands have been answered.
+    answered: usize,
+    /// When the oldest unanswered command's turn came.
+    waiting_since: Span,
+    /// The beginning of a reply.
+    partial: Vec<u8>,
+    /// Whether its node has been counted as failing the lane.
+    blamed: bool,
+}
+
+pub struct Connections {
+    routes: FxHashMap<(u32, bool), Route>,
+    /// By ID; `None` once closed.
+    open: Vec<Option<Connection>>,
+    buffer: Vec<u8>,
+    calm_at: Span,
+    request_timeout: Span,
+}
+
+impl Connections {
+    pub fn new(calm_at: Span, request_timeout: Span) -> Connections {
+        let (routes, open, buffer) = Default::default();
+        Connections { routes, open, buffer, calm_at, request_timeout }
+    }
+
+    pub fn send(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        lane: Lane,
+        command: Command,
+    ) -> OpId {
+        let called = Moment::of(clients);
+        self.buffer.clear();
+        let conn = self.connect(clients, record, lane, called.at);
+        let connection = self.open[conn.0 as usize].as_mut().expect("a route's connection is open");
+        if connection.answered == record.commands(conn).len() {
+            connection.waiting_since = called.at;
+        }
+        resp::encode(&command, &mut self.buffer);
+        clients.write(conn, &self.buffer);
+        let (client, node, mode) = (lane.client, connection.node, connection.lane.mode);
+        record.call(conn, command, Details { client, node, mode, called, ended: None, hint: None })
+    }
+
+    /// The lane's connection. One to the wrong node is given up as soon as it is idle.
+    fn connect(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        lane: Lane,
+        now: Span,
+    ) -> ConnId {
+        let route = self.routes.entry((lane.client, lane.second)).or_default();
+        let stay = (now + Span::secs(7) * lane.client.into()).as_micros() / STAY.as_micros();
+        if route.stay != stay {
+            (route.stay, route.failures) = (stay, 0);
+        }
+        let turn = u64::from(lane.client) + 2 * u64::from(lane.second) + stay + route.failures;
+        let node = lane.only.unwrap_or(NodeId((turn % NODES as u64) as u8));
+        if let Some(conn) = route.conn {
+            let slot = &mut self.open[conn.0 as usize];
+            let busy = |open: &Connection| open.answered < record.commands(conn).len();
+            if slot.as_ref().is_some_and(|open| open.node == node || busy(open)) {
+                return conn;
+            }
+            if slot.take().is_some() {
+                clients.close(conn);
+            }
+        }
+        let conn = clients.connect(lane.client, node);
+        route.conn = Some(conn);
+        self.open.resize_with(conn.0 as usize, || None);
+        self.open.push(Some(Connection {
+            lane,
+            node,
+            opened_at: now,
+            answered: 0,
+            waiting_since: now,
+            partial: Vec::new(),
+            blamed: false,
+        }));
+        if lane.mode != ReadMode::Auto {
+            resp::encode_text(&format!("READMODE {}", lane.mode), &mut self.buffer);
+            record.count_command(conn, None);
+        }
+        conn
+    }
+
+    /// Ends the operations that these bytes answer, and lists those that were carried out.
+    pub fn received(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        conn: ConnId,
+        bytes: &[u8],
+        answered: &mut Vec<OpId>,
+    ) -> Result<(), Violation> {
+        let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return Ok(()) };
+        let (now, node) = (Moment::of(clients), connection.node);
+        let mut pending = std::mem::take(&mut connection.partial);
+        pending.extend_from_slice(bytes);
+        let mut frames = Frames(&pending);
+        let mut failed = false;
+        loop {
+            let unread = frames.0;
+            let frame = match frames.take() {
+                Ok(frame) => frame,
+                Err(NoFrame::Incomplete) => break,
+                Err(NoFrame::Malformed) => return Err(replies::malformed(node, unread)),
+            };
+            match record.commands(conn).get(connection.answered) {
+                Some(&Some(op)) => {
+                    let outcome = replies::interpret(record, op, frame)?;
+                    match outcome {
+                        Outcome::Returned(_) => answered.push(op),
+                        _ => failed |= !replies::refuses_lease(frame),
+                    }
+                    record.end(op, outcome, now);
+                }
+                Some(None) if frame == Frame::Status(b"OK") => {}
+                _ => return Err(replies::unasked(node, unread)),
+            }
+            connection.answered += 1;
+            connection.waiting_since = now.at;
+        }
+        pending.drain(..pending.len() - frames.0.len());
+        connection.partial = pending;
+        if failed {
+            self.blame(conn);
+        }
+        Ok(())
+    }
+
+    /// Gives up on a connection. What it had not answered has an unknown outcome.
+    pub fn lost(&mut self, clients: &mut dyn Clients, record: &mut Record, conn: ConnId) {
+        self.blame(conn);
+        let Some(connection) = self.open.get_mut(conn.0 as usize).and_then(Option::take) else {
+            return;
+        };
+        let now = Moment::of(clients);
+        for nth in connection.answered..record.commands(conn).len() {
+            if let Some(op) = record.commands(conn)[nth] {
+                record.end(op, Outcome::Unknown, now);
+            }
+        }
+    }
+
+    /// Closes the connections that have been silent too long. Where no fault can be to blame,
+    /// the client waits, because the node has promised an answer.
+    pub fn sweep(&mut self, clients: &mut dyn Clients, record: &mut Record) -> Result<(), Violation> {
+        let now = clients.now();
+        let mut conns: Vec<ConnId> = self.routes.values().filter_map(|route| route.conn).collect();
+        conns.sort_unstable();
+        for conn in conns {
+            let Some(connection) = &self.open[conn.0 as usize] else { continue };
+            let unanswered = &record.commands(conn)[connection.answered..];
+            let Some(&oldest) = unanswered.iter().flatten().next() else { continue };
+            let waited = now.saturating_sub(connection.waiting_since);
+            if connection.opened_at >= self.calm_at + SETTLING {
+                liveness::check_answered(record, oldest, waited, self.request_timeout)?;
+            } else if waited >= PATIENCE[connection.lane.client as usize % PATIENCE.len()] {
+                clients.close(conn);
+                self.lost(clients, record, conn);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a connection's lane try the next node.
+    fn blame(&mut self, conn: ConnId) {
+        let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return };
+        if !std::mem::replace(&mut connection.blamed, true) {
+            let lane = connection.lane;
+            self.routes.entry((lane.client, lane.second)).or_default().failures += 1;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Turns arrivals into commands.
+//!
+//! Keys and values come from the arrival's own dice, so dropping one arrival changes no other,
+//! except for the value that a compare-and-set expects.
+
+use crate::model::{Command, Condition, GROUP, Key, Keys, Reply, Space, Value};
+use reprise_plan::{PlanError, Workload};
+use reprise_sim::Dice;
+
+/// The kinds of operation, as profiles name them.
+pub const OPERATIONS: &[&str] = &[
+    "get",
+    "set",
+    "delete",
+    "compare_and_set",
+    "increment",
+    "mget",
+    "mset",
+    "transfer",
+    "exists",
+    "audit",
+];
+
+/// The money in each group of accounts.
+pub const FUNDS: i64 = 1_000;
+
+const KEYS_MAX: u32 = 1_000_000;
+const VALUE_BYTES_MAX: u32 = 64 * 1024;
+
+pub struct Generator {
+    keys: u32,
+    skew: u32,
+    value_bytes: (u32, u32),
+    /// What clients last wrote to or heard of each key; `None` if it is untouched.
+    latest: Vec<Option<Value>>,
+}
+
+impl Generator {
+    pub fn new(workload: &Workload) -> Result<Generator, PlanError> {
+        for (field, value, max) in [
+            ("workload.keys", workload.keys, KEYS_MAX),
+            ("workload.value_bytes_max", workload.value_bytes_max, VALUE_BYTES_MAX),
+        ] {
+            if value > max {
+                return Err(PlanError::new(field, format!("chainkv's clients allow at most {max}")));
+            }
+        }
+        Ok(Generator {
+            keys: workload.keys,
+            skew: workload.key_skew,
+            value_bytes: (workload.value_bytes_min, workload.value_bytes_max),
+            latest: Vec::new(),
+        })
+    }
+
+    /// The command for an arrival.
+    pub fn command(&self, operation: usize, dice: &mut Dice) -> Command {
+        // Arithmetic on registers now and then reaches the errors, which the next SET clears.
+        let stray = dice.below(64) == 0;
+        match OPERATIONS[operation] {
+            "get" => {
+                let space = [Space::Counter, Space::Counter, Space::Account];
+                let space = space.get(dice.below(10) as usize).unwrap_or(&Space::Register);
+                Command::Get(self.key(*space, dice))
+            }
+            "set" => {
+                let condition = [Condition::Present, Condition::Holds(Value::Nil)];
+                let condition = condition.get(dice.below(12) as usize);
+                let (key, value) = (self.key(Space::Register, dice), self.value(dice));
+                Command::Set(key, value, *condition.unwrap_or(&Condition::Always))
+            }
+            "compare_and_set" => {
+                let key = self.key(Space::Register, dice);
+                Command::Set(key, self.value(dice), Condition::Holds(self.latest(key)))
+            }
+            "increment" if stray => Command::Add(self.key(Space::Register, dice), i64::MAX),
+            "increment" => {
+                let amount = 2 + dice.below(1_000) as i64;
+                let amount = *[1, -amount].get(dice.below(8) as usize).unwrap_or(&amount);
+                Command::Add(self.key(Space::Counter, dice), amount)
+            }
+            "transfer" => {
+                let from = self.key(if stray { Space::Register } else { Space::Account }, dice);
+                let steps = if dice.below(32) == 0 { 0 } else { 1 + dice.below(3) as u32 };
+                Command::Transfer(from, from.neighbour(steps), 1 + dice.below(200) as i64)
+            }
+            "audit" => Command::GetMany(self.key(Space::Account, dice).group()),
+            "mget" => Command::GetMany(self.registers(2, dice)),
+            "mset" => Command::SetMany(self.registers(2, dice), self.value(dice)),
+            "exists" => Command::Exists(self.registers(1, dice)),
+            "delete" => Command::Delete(self.registers(1, dice)),
+            other => unreachable!("no operation is called {other}"),
+        }
+    }
+
+    /// The deposit to send ahead of a transfer, until its group is known to hold money. It works
+    /// only once, so the group holds [`FUNDS`] or nothing, whichever arrivals a plan keeps.
+    pub fn deposit_for(&self, command: &Command) -> Option<Command> {
+        let Command::Transfer(from, ..) = command else { return None };
+        let first = from.group()[0];
+        let deposit = Command::Set(first, Value::Integer(FUNDS), Condition::Holds(Value::Nil));
+        (first.space() == Space::Account && self.latest(first) == Value::Nil).then_some(deposit)
+    }
+
+    /// Notes a command that is being sent, hoping that it will work.
+    pub fn sent(&mut self, command: &Command) {
+        for (nth, &key) in command.keys().iter().enumerate() {
+            let expected = match *command {
+                _ if key.space() != Space::Register => self.latest(key),
+                Command::Set(_, value, Condition::Always) | Command::SetMany(_, value) => {
+                    value.for_key(nth)
+                }
+                Command::Set(_, value, Condition::Holds(old)) if old == self.latest(key) => value,
+                Command::Delete(_) => Value::Nil,
+                _ => self.latest(key),
+            };
+            self.note(key, expected);
+        }
+    }
+
+    /// Notes an answer.
+    pub fn answered(&mut self, command: &Command, reply: &Reply) {
+        match (*command, reply) {
+            (Command::Get(key), Reply::Value(value)) => self.note(key, *value),
+            (Command::Set(key, value, _), _) if key.space() == Space::Account => {
+                self.note(key, value);
+            }
+            _ => {}
+        }
+    }
+
+    /// Every group of keys that any command has named.
+    pub fn touched_groups(&self) -> Vec<Keys> {
+        let touched = |key: &Key| self.latest.get(key.0 as usize).is_some_and(Option::is_some);
+        let firsts = (0..self.latest.len() as u32).map(Key).filter(|key| key.index() % GROUP == 0);
+        firsts.map(Key::group).filter(|group| group.iter().any(touched)).collect()
+    }
+
+    fn latest(&self, key: Key) -> Value {
+        self.latest.get(key.0 as usize).copied().flatten().unwrap_or(Value::Nil)
+    }
+
+    fn note(&mut self, key: Key, value: Value) {
+        if self.latest.len() <= key.0 as usize {
+            self.latest.resize(key.0 as usize + 1, None);
+        }
+        self.latest[key.0 as usize] = Some(value);
+    }
+
+    fn key(&self, space: Space, dice: &mut Dice) -> Key {
+        // Accounts are few, so that money has time to spread within each group.
+        let (counters, accounts) = (self.keys / 8, (self.keys / 8).min(64));
+        let count = match space {
+            Space::Counter => counters,
+            Space::Account => accounts,
+            _ => self.keys - counters - accounts,
+        };
+        Key::new(space, dice.skewed(count, self.skew))
+    }
+
+    /// At least `fewest` registers of one group, which now and then repeat.
+    fn registers(&self, fewest: u32, dice: &mut Dice) -> Keys {
+        let first = self.key(Space::Register, dice);
+        let count = fewest + dice.skewed(GROUP + 1 - fewest, 2);
+        let stride = if dice.below(16) == 0 { 2 } else { 1 };
+        (0..count).map(|nth| first.neighbour(nth * stride)).collect()
+    }
+
+    /// Short values are the commoner, so that a few long ones do not make every run slow.
+    fn value(&self, dice: &mut Dice) -> Value {
+        let (min, max) = self.value_bytes;
+        Value::text(dice.roll() as u32, min + dice.skewed(max.saturating_sub(min) + 1, 3))
+    }
+}

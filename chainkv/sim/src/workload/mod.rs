@@ -1,0 +1,138 @@
+//! The clients: the plan's load, the operator who starts the cluster, and the checks' own traffic.
+
+mod connections;
+mod generator;
+mod operator;
+mod prover;
+pub mod resp;
+
+pub use generator::{FUNDS, OPERATIONS};
+pub use prover::{Goal, Prover};
+
+use crate::checks::Chains;
+use crate::record::Record;
+use chainkv_core::{ReadMode, Settings};
+use connections::{Connections, Lane};
+use generator::Generator;
+use operator::Operator;
+use reprise_host::Span;
+use reprise_linearizability::OpId;
+use reprise_plan::{PlanError, Violation};
+use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
+
+/// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
+const SWEEP: u64 = 0;
+const FIRST_BOOT: u64 = 1;
+const PROVE: u64 = 2;
+
+const SWEEP_EVERY: Span = Span::secs(1);
+const POLL_EVERY: Span = Span::millis(250);
+
+pub struct Workload {
+    generator: Generator,
+    connections: Connections,
+    operator: Operator,
+    pub prover: Prover,
+    calm_at: Span,
+    /// Arrivals that wait for first boot.
+    held: Vec<Arrival>,
+    /// The operations that the latest event answered.
+    pub answered: Vec<OpId>,
+}
+
+impl Workload {
+    pub fn new(setup: &Setup<'_>, settings: &Settings) -> Result<Workload, PlanError> {
+        Ok(Workload {
+            generator: Generator::new(setup.workload)?,
+            connections: Connections::new(setup.calm_at, Span::millis(settings.request_timeout_ms)),
+            operator: Operator::default(),
+            prover: Prover::new(),
+            calm_at: setup.calm_at,
+            held: Vec::new(),
+            answered: Vec::new(),
+        })
+    }
+
+    /// Whether first boot is over.
+    pub fn has_begun(&self) -> bool {
+        self.operator.is_done()
+    }
+
+    pub fn drive(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        chains: &Chains,
+        event: ClientEvent<'_>,
+    ) -> Result<(), Violation> {
+        self.answered.clear();
+        match event {
+            ClientEvent::Start => {
+                clients.set_timer(SWEEP, SWEEP_EVERY);
+                clients.set_timer(FIRST_BOOT, POLL_EVERY);
+            }
+            // The load stops with the faults, so that reading back sees its last effects.
+            ClientEvent::Arrival(_) if clients.now() >= self.calm_at => {}
+            ClientEvent::Arrival(arrival) if self.has_begun() => {
+                self.issue(clients, record, arrival);
+            }
+            ClientEvent::Arrival(arrival) => self.held.push(arrival),
+            ClientEvent::Received { conn, bytes } if self.operator.owns(conn) => {
+                self.operator.received(clients, conn, bytes)?;
+                if self.has_begun() {
+                    for arrival in std::mem::take(&mut self.held) {
+                        self.issue(clients, record, arrival);
+                    }
+                }
+            }
+            ClientEvent::Received { conn, bytes } => {
+                self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
+                for &op in &self.answered {
+                    let reply = record.reply(op).expect("it was answered");
+                    self.generator.answered(record.history.input(op), reply);
+                }
+            }
+            ClientEvent::Closed(conn) => self.connections.lost(clients, record, conn),
+            ClientEvent::Timer(SWEEP) => {
+                clients.set_timer(SWEEP, SWEEP_EVERY);
+                self.connections.sweep(clients, record)?;
+            }
+            ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}
+            ClientEvent::Timer(FIRST_BOOT) => {
+                clients.set_timer(FIRST_BOOT, POLL_EVERY);
+                self.operator.poll(clients);
+            }
+            ClientEvent::Calm | ClientEvent::Timer(_) => {
+                if self.has_begun() {
+                    let Workload { prover, connections, generator, .. } = self;
+                    prover.poll(clients, record, connections, generator, chains.is_whole());
+                }
+                if self.prover.unmet().is_some() {
+                    clients.set_timer(PROVE, POLL_EVERY);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn issue(&mut self, clients: &mut dyn Clients, record: &mut Record, mut arrival: Arrival) {
+        let command = self.generator.command(arrival.operation, &mut arrival.dice);
+        let lane = lane_for(arrival.client, command.is_read());
+        for command in self.generator.deposit_for(&command).into_iter().chain([command]) {
+            self.generator.sent(&command);
+            self.connections.send(clients, record, lane, command);
+        }
+    }
+}
+
+/// A node serves one run of reads or of writes at a time on each connection, so most clients keep
+/// one for each. Every fourth mixes them, and so depends on their order.
+fn lane_for(client: u32, reads: bool) -> Lane {
+    let mode = match client % 8 {
+        1 => ReadMode::Lease,
+        2 => ReadMode::ClockFree,
+        _ => ReadMode::Auto,
+    };
+    let mixes = client % 4 == 3;
+    Lane { client, second: reads && !mixes, mode: if reads { mode } else { ReadMode::Auto }, only: None }
+}

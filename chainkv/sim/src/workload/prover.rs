@@ -1,0 +1,105 @@
+//! The traffic that shows, once faults have stopped, that the store has recovered. It does not
+//! depend on the plan's arrivals, so a plan with none still tests liveness.
+
+use super::connections::{Connections, Lane};
+use super::generator::Generator;
+use crate::model::{Command, Condition, Key, Keys, Space, Value};
+use crate::record::{FIRST_OWN_CLIENT, Record};
+use chainkv_core::{NODES, ReadMode};
+use reprise_host::NodeId;
+use reprise_linearizability::OpId;
+use reprise_sim::Clients;
+
+/// Something that must be achieved by the deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// A write through this node.
+    Write(NodeId),
+    /// A read through this node, in this mode.
+    Read(NodeId, ReadMode),
+    /// A chain of all five running processes. The goals above are then met once more.
+    WholeChain,
+    /// A last look at keys that the workload used.
+    ReadBack(Keys),
+}
+
+pub struct Prover {
+    /// The unmet goals, most basic first, each with its latest attempt.
+    goals: Vec<(Goal, Option<OpId>)>,
+    stage: Stage,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    AwaitingChain,
+    Serving,
+    ReadingBack,
+}
+
+impl Prover {
+    pub(super) fn new() -> Prover {
+        let goals = service_goals().chain([(Goal::WholeChain, None)]).collect();
+        Prover { goals, stage: Stage::AwaitingChain }
+    }
+
+    /// The most basic goal that is not met.
+    pub fn unmet(&self) -> Option<Goal> {
+        self.goals.first().map(|&(goal, _)| goal)
+    }
+
+    /// Every unmet goal, with its latest attempt.
+    pub fn goals(&self) -> &[(Goal, Option<OpId>)] {
+        &self.goals
+    }
+
+    /// Drops the goals that are met, and tries again for those that failed.
+    pub(super) fn poll(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        connections: &mut Connections,
+        generator: &Generator,
+        chain_is_whole: bool,
+    ) {
+        self.goals.retain(|(_, attempt)| attempt.is_none_or(|op| record.reply(op).is_none()));
+        if self.stage == Stage::AwaitingChain && chain_is_whole {
+            (self.goals, self.stage) = (service_goals().collect(), Stage::Serving);
+        }
+        if self.stage == Stage::Serving && self.goals.is_empty() {
+            let groups = generator.touched_groups().into_iter();
+            self.goals = groups.map(|keys| (Goal::ReadBack(keys), None)).collect();
+            self.stage = Stage::ReadingBack;
+        }
+        for (goal, attempt) in &mut self.goals {
+            if attempt.is_none_or(|op| record.details(op).ended.is_some())
+                && let Some((lane, command)) = goal.attempt(clients)
+            {
+                *attempt = Some(connections.send(clients, record, lane, command));
+            }
+        }
+    }
+}
+
+fn service_goals() -> impl Iterator<Item = (Goal, Option<OpId>)> {
+    let nodes = || (0..NODES as u8).map(NodeId);
+    let reads = move |mode| nodes().map(move |node| Goal::Read(node, mode));
+    let goals = nodes().map(Goal::Write).chain(reads(ReadMode::ClockFree));
+    goals.chain(reads(ReadMode::Lease)).map(|goal| (goal, None))
+}
+
+impl Goal {
+    fn attempt(self, clients: &mut dyn Clients) -> Option<(Lane, Command)> {
+        let canary = |node: NodeId| Key::new(Space::Canary, node.0.into());
+        let (node, mode, command) = match self {
+            Goal::Write(node) => {
+                let value = Value::text(clients.dice(FIRST_OWN_CLIENT).roll() as u32, 9);
+                (node, ReadMode::Auto, Command::Set(canary(node), value, Condition::Always))
+            }
+            Goal::Read(node, mode) => (node, mode, Command::Get(canary(node))),
+            Goal::ReadBack(keys) => (NodeId(0), ReadMode::Auto, Command::GetMany(keys)),
+            Goal::WholeChain => return None,
+        };
+        let client = FIRST_OWN_CLIENT + 1 + u32::from(node.0) * 3 + mode as u32;
+        Some((Lane { client, second: false, mode, only: Some(node) }, command))
+    }
+}
