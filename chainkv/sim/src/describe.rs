@@ -19,7 +19,9 @@ pub fn message(bytes: &[u8]) -> String {
             format!("append in {epoch:?} after {after:?}: {}", list(entries.iter().map(entry)))
         }
         Message::Ack { epoch, index } => format!("ack in {epoch:?} up to #{index}"),
-        Message::Registered { boot, session } => format!("registered {boot:?} as session {session}"),
+        Message::Registered { boot, session } => {
+            format!("registered {boot:?} as session {session}")
+        }
         Message::Written { request: id, replies: Some(bytes) } => {
             format!("written {}: {}", request(id), replies(&bytes))
         }

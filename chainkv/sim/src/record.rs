@@ -124,12 +124,14 @@ impl Record {
                 self.requests.entry(request_key(request)).or_default().extend(placed);
             }
             Fact::Applied { request, index, .. } => {
-                for (op, offset) in self.requests.remove(&request_key(request)).unwrap_or_default() {
+                for (op, offset) in self.requests.remove(&request_key(request)).unwrap_or_default()
+                {
                     self.hint(op, Hint::Written { index, offset });
                 }
             }
             Fact::ReadAnswered { conn, first_command, count, index, leased } => {
-                for nth in (first_command as usize..self.commands(conn).len()).take(count as usize) {
+                for nth in (first_command as usize..self.commands(conn).len()).take(count as usize)
+                {
                     if let Some(op) = self.commands(conn)[nth] {
                         self.hint(op, Hint::Read { index, leased });
                     }

@@ -44,7 +44,8 @@ impl Stats {
                 _ if details.client >= FIRST_OWN_CLIENT => {}
                 Outcome::Returned(_) if record.history.input(op).is_read() => {
                     reads += 1;
-                    leased += u64::from(matches!(details.hint, Some(Hint::Read { leased: true, .. })));
+                    leased +=
+                        u64::from(matches!(details.hint, Some(Hint::Read { leased: true, .. })));
                 }
                 Outcome::Returned(_) => writes += 1,
                 Outcome::Refused => refused += 1,

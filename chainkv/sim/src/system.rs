@@ -17,7 +17,24 @@ use std::collections::BTreeMap;
 
 const CLUSTER: u64 = 1;
 
-const ROLES: &[&str] = &Role::NAMES;
+const ROLES: [&str; Role::ALL.len()] = {
+    let (mut names, mut at) = ([""; Role::ALL.len()], 0);
+    while at < names.len() {
+        names[at] = Role::ALL[at].1;
+        at += 1;
+    }
+    names
+};
+
+/// A run writes about a megabyte. With production's sizes, a plan that mentions no settings would
+/// never checkpoint, trim or send a snapshot in more than one piece.
+const SMALL_DEFAULTS: [(&str, u64); 5] = [
+    ("checkpoint_bytes", 64 << 10),
+    ("segment_bytes", 32 << 10),
+    ("log_retain_bytes", 64 << 10),
+    ("cache_bytes", 256 << 10),
+    ("chunk_bytes", 4 << 10),
+];
 
 /// One run of five replicas under load.
 pub struct ChainKv {
@@ -39,16 +56,17 @@ impl System for ChainKv {
     type Node = Replica;
 
     fn spec() -> Spec {
+        let small = |name| SMALL_DEFAULTS.into_iter().find(|&(known, _)| known == name);
         let settings = Settings::ALL.iter().map(|info| Setting {
             name: info.name.into(),
-            default: info.default,
+            default: small(info.name).map_or(info.default, |(_, default)| default),
             min: info.min,
             max: info.max,
         });
         Spec {
             name: "chainkv",
             nodes: NODES as u8,
-            roles: ROLES,
+            roles: &ROLES,
             message_kinds: &Message::KINDS,
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
@@ -79,7 +97,11 @@ impl System for ChainKv {
         move |node, host| Replica::boot(host, Config { node, ..config.clone() })
     }
 
-    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>) -> Result<(), Violation> {
+    fn drive(
+        &mut self,
+        clients: &mut dyn Clients,
+        event: ClientEvent<'_>,
+    ) -> Result<(), Violation> {
         self.workload.drive(clients, &mut self.record, &self.checks.chains, event)?;
         let mut answered = self.workload.answered.iter();
         answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))
@@ -123,7 +145,7 @@ impl System for ChainKv {
     }
 
     fn has_role(node: &Replica, role: &str) -> bool {
-        ROLES.iter().zip(Role::ALL).any(|(name, own)| *name == role && node.has_role(own))
+        Role::ALL.into_iter().any(|(own, name)| name == role && node.has_role(own))
     }
 
     fn message_kind(bytes: &[u8]) -> Option<usize> {

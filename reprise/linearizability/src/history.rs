@@ -116,6 +116,12 @@ impl<M: Model> History<M> {
         (0..self.ops.len() as u32).map(OpId)
     }
 
+    /// The places of an operation's call and return in the sequence of all such events.
+    pub fn interval(&self, id: OpId) -> (u32, Option<u32>) {
+        let op = self.op(id);
+        (op.called, op.output().map(|_| op.returned))
+    }
+
     /// Whether one operation returned before another was called.
     pub fn precedes(&self, first: OpId, second: OpId) -> bool {
         self.op(first).returned < self.op(second).called

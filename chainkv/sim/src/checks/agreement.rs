@@ -82,7 +82,8 @@ pub fn check_contents(
 ) -> Result<Option<(NodeId, Contents)>, Violation> {
     let epoch = chains.current().map(|(chain, _)| chain.epoch);
     let newest_checkpoint = disks.iter().map(|(_, disk)| disk.checkpoint.index).max().unwrap_or(0);
-    disks.retain(|(_, disk)| Some(disk.rank.epoch) == epoch && disk.rank.index >= newest_checkpoint);
+    disks
+        .retain(|(_, disk)| Some(disk.rank.epoch) == epoch && disk.rank.index >= newest_checkpoint);
     let index = disks.iter().map(|(_, disk)| disk.rank.index).min().unwrap_or(0);
     let mut agreed: Option<(NodeId, Contents)> = None;
     for (node, disk) in disks {
@@ -90,13 +91,16 @@ pub fn check_contents(
             Ok(contents) => contents,
             Err(_) if chains.may_be_corrupt(node) => continue,
             Err(error) => {
-                let summary = format!("{node}'s disk recovers, but its keys cannot be read: {error}");
+                let summary =
+                    format!("{node}'s disk recovers, but its keys cannot be read: {error}");
                 let broken = Violation::new(PROPERTY.0, "state unreadable", summary);
                 return Err(Violation { nodes: vec![node], ..broken });
             }
         };
         match &agreed {
-            Some(first) if first.1 != contents => return Err(differ(index, first, &(node, contents))),
+            Some(first) if first.1 != contents => {
+                return Err(differ(index, first, &(node, contents)));
+            }
             Some(_) => {}
             None => agreed = Some((node, contents)),
         }
@@ -106,14 +110,16 @@ pub fn check_contents(
 
 fn differ(index: u64, a: &(NodeId, Contents), b: &(NodeId, Contents)) -> Violation {
     let only_in_b = b.1.keys().filter(|&key| !a.1.contains_key(key));
-    let keys: Vec<_> = a.1.keys().filter(|&key| a.1.get(key) != b.1.get(key)).chain(only_in_b).collect();
+    let keys: Vec<_> =
+        a.1.keys().filter(|&key| a.1.get(key) != b.1.get(key)).chain(only_in_b).collect();
     let line = |key: &&Bytes| {
         let [here, there] = [a, b].map(|(_, contents)| {
             contents.get(*key).map_or("missing".into(), |value| describe::text(value))
         });
         format!("{} is {here} on {}, and {there} on {}", describe::text(key), a.0, b.0)
     };
-    let summary = format!("after entry #{index}, {} and {} differ in {} keys", a.0, b.0, keys.len());
+    let summary =
+        format!("after entry #{index}, {} and {} differ in {} keys", a.0, b.0, keys.len());
     Violation {
         evidence: keys.iter().take(4).map(line).collect(),
         nodes: vec![a.0, b.0],

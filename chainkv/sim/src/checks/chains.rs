@@ -74,7 +74,10 @@ impl Chains {
     /// The current chain in words.
     pub fn describe(&self) -> String {
         self.current().map_or("no chain has ever started".into(), |(chain, created)| {
-            format!("the current chain is {chain}, of epoch {:?}, since {}", chain.epoch, created.at)
+            format!(
+                "the current chain is {chain}, of epoch {:?}, since {}",
+                chain.epoch, created.at
+            )
         })
     }
 

@@ -86,13 +86,16 @@ impl Durability {
 
     /// The entry that the hint points to, if it really holds the operation's command.
     fn find(&mut self, scene: &Scene<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
-        let Some(Hint::Written { index, offset }) = scene.record.details(op).hint else { return None };
+        let Some(Hint::Written { index, offset }) = scene.record.details(op).hint else {
+            return None;
+        };
         let command = Some(*scene.record.history.input(op));
         let mut nodes = scene.chains.intact().chain((0..NODES as u8).map(NodeId));
         nodes.find_map(|node| {
             let look = |logs: &DurableLogs| {
                 let request = logs.ever_at(node, index)?;
-                (logs.commands(request).get(offset as usize) == Some(&command)).then_some((index, request))
+                (logs.commands(request).get(offset as usize) == Some(&command))
+                    .then_some((index, request))
             };
             look(&self.logs).or_else(|| {
                 self.logs.follow(scene.world, node);
@@ -127,7 +130,9 @@ impl Durability {
             return Ok(());
         }
         let summary = format!("{command} was acknowledged, but no node has ever synced it");
-        Err(scene.record.cite(&[op], Violation::new(PROPERTY.0, "acknowledged but on no disk", summary)))
+        Err(scene
+            .record
+            .cite(&[op], Violation::new(PROPERTY.0, "acknowledged but on no disk", summary)))
     }
 
     fn holds(
@@ -155,7 +160,12 @@ impl Durability {
     }
 
     /// Compares an intact node's log with all that was acknowledged or rewritten since last time.
-    pub fn audit(&mut self, scene: &Scene<'_>, node: NodeId, occasion: Occasion) -> Result<(), Violation> {
+    pub fn audit(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        occasion: Occasion,
+    ) -> Result<(), Violation> {
         if !scene.chains.intact().any(|intact| intact == node) {
             return Ok(());
         }
@@ -205,12 +215,17 @@ impl Durability {
     }
 
     /// Checks every intact disk by real recovery, and returns every disk that recovers.
-    pub fn recover_all(&mut self, scene: &Scene<'_>) -> Result<Vec<(NodeId, Recovered)>, Violation> {
+    pub fn recover_all(
+        &mut self,
+        scene: &Scene<'_>,
+    ) -> Result<Vec<(NodeId, Recovered)>, Violation> {
         self.audit_all(scene, Occasion::Later)?;
         let mut disks = Vec::new();
         for node in (0..NODES as u8).map(NodeId) {
             let sampled = self.sample(scene, node)?;
-            disks.extend(sampled.or_else(|| self.recover(scene, node).ok()).map(|disk| (node, disk)));
+            disks.extend(
+                sampled.or_else(|| self.recover(scene, node).ok()).map(|disk| (node, disk)),
+            );
         }
         Ok(disks)
     }
@@ -223,8 +238,12 @@ impl Durability {
         let disk = self.recover(scene, node)?;
         let first = disk.checkpoint.index + 1;
         for (nth, acknowledged) in self.acknowledged.iter().skip(first as usize).enumerate() {
-            let (index, Some((request, op))) = (first + nth as u64, *acknowledged) else { continue };
-            if disk.entries.get(nth).and_then(|entry| Fingerprint::of(index, entry)) != Some(request) {
+            let (index, Some((request, op))) = (first + nth as u64, *acknowledged) else {
+                continue;
+            };
+            if disk.entries.get(nth).and_then(|entry| Fingerprint::of(index, entry))
+                != Some(request)
+            {
                 return Err(self.lacks(scene, node, (index, op), Occasion::Recovery));
             }
         }
@@ -233,11 +252,13 @@ impl Durability {
 
     fn recover(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Recovered, Violation> {
         let config = Config { node, ..self.config.clone() };
-        let disk = chainkv_core::recover(scene.world.durable_copy(node), &config).map_err(|error| {
-            let summary = format!("{node} is intact, but recovery fails on its synced bytes: {error}");
-            let broken = Violation::new(PROPERTY.0, "intact disk cannot be recovered", summary);
-            Violation { nodes: vec![node], ..broken }
-        })?;
+        let disk =
+            chainkv_core::recover(scene.world.durable_copy(node), &config).map_err(|error| {
+                let summary =
+                    format!("{node} is intact, but recovery fails on its synced bytes: {error}");
+                let broken = Violation::new(PROPERTY.0, "intact disk cannot be recovered", summary);
+                Violation { nodes: vec![node], ..broken }
+            })?;
         self.checkpoints[node.index()] = disk.checkpoint.index;
         Ok(disk)
     }
@@ -253,7 +274,9 @@ impl Durability {
         let (chain, created) = scene.chains.current().expect("an intact node is in a chain");
         let is_new = created.at > scene.record.details(op).called.at;
         let symptom = match occasion {
-            Occasion::Acknowledgement if !is_new && last < index => "acknowledged before it was synced",
+            Occasion::Acknowledgement if !is_new && last < index => {
+                "acknowledged before it was synced"
+            }
             Occasion::Acknowledgement => "acknowledged though the current chain lacks it",
             Occasion::NewChain => "new chain lacks an acknowledged write",
             Occasion::Boot => "acknowledged write erased at boot",
@@ -261,8 +284,10 @@ impl Durability {
             Occasion::Recovery => "recovery loses an acknowledged write",
         };
         let command = scene.record.history.input(op);
-        let summary = format!("{command} was acknowledged as entry #{index}, which intact {node} lacks");
-        let broken = Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) };
+        let summary =
+            format!("{command} was acknowledged as entry #{index}, which intact {node} lacks");
+        let broken =
+            Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) };
         let mut broken = scene.record.cite(&[op], broken);
         broken.evidence.extend([
             format!("{node}'s synced log ends at #{last}, and its checkpoint at #{checkpoint}"),

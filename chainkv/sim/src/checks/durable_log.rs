@@ -17,7 +17,8 @@ impl Fingerprint {
     /// `None` for entries that hold no commands.
     pub fn of(index: u64, entry: &Entry) -> Option<Fingerprint> {
         let Entry::Request { request, commands } = entry else { return None };
-        let seed = index << 32 ^ request.session << 48 ^ request.sequence << 8 ^ u64::from(request.lane);
+        let seed =
+            index << 32 ^ request.session << 48 ^ request.sequence << 8 ^ u64::from(request.lane);
         Some(Fingerprint(xxh3_64_with_seed(commands, seed)))
     }
 }
@@ -150,7 +151,8 @@ impl DurableLogs {
             for (index, entry) in (after + 1..).zip(&batch.entries) {
                 let fingerprint = Fingerprint::of(index, entry);
                 entries.push(fingerprint);
-                if let (Some(new), Entry::Request { commands: encoded, .. }) = (fingerprint, entry) {
+                if let (Some(new), Entry::Request { commands: encoded, .. }) = (fingerprint, entry)
+                {
                     requests.entry(new).or_insert_with(|| {
                         let first = commands.len();
                         let decoded = core::Command::decode_all(encoded);

@@ -17,8 +17,10 @@ use reprise_sim::Inspector;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
-pub const PROPERTY: (&str, &str) =
-    ("lease", "No read is served without a fresh probe round, or a lease and a confirmed skew bound.");
+pub const PROPERTY: (&str, &str) = (
+    "lease",
+    "No read is served without a fresh probe round, or a lease and a confirmed skew bound.",
+);
 
 /// The true length of a lease that is timed by a clock 1% slow, rounded up.
 const LEASE_MAX: Span = Span::micros(LEASE.as_micros() * 100 / 99 + 1_000);
@@ -129,9 +131,16 @@ impl Leases {
                 format!("throughout which {member}'s clock was at least {skew} from its own"),
             ),
             Some(Round { complete: true, .. }) => return Ok(()),
-            _ => ("lease granted from an incomplete round", "which not every member answered".into()),
+            _ => {
+                ("lease granted from an incomplete round", "which not every member answered".into())
+            }
         };
-        Err(violation(node, symptom, format!("{node} took a lease from round {number}, {why}"), round))
+        Err(violation(
+            node,
+            symptom,
+            format!("{node} took a lease from round {number}, {why}"),
+            round,
+        ))
     }
 
     pub fn read_arrived(&mut self, world: &dyn Inspector, node: NodeId, read: ReadId) {
@@ -157,8 +166,14 @@ impl Leases {
         if tail.complete.zip(arrival).is_some_and(|(round, &begun)| round.ordinal > begun) {
             return Ok(());
         }
-        let summary = format!("{node} served a read before completing a round begun after it arrived");
-        Err(violation(node, "clock-free read without a fresh round", summary, tail.complete.as_ref()))
+        let summary =
+            format!("{node} served a read before completing a round begun after it arrived");
+        Err(violation(
+            node,
+            "clock-free read without a fresh round",
+            summary,
+            tail.complete.as_ref(),
+        ))
     }
 
     /// A node sent a read's answer to a peer.
@@ -174,12 +189,22 @@ impl Leases {
 
 impl Tail {
     /// The lease is judged at the read's arrival, since a pause after reading the clocks is harmless.
-    fn check_lease(&self, world: &dyn Inspector, chains: &Chains, node: NodeId) -> Result<(), Violation> {
+    fn check_lease(
+        &self,
+        world: &dyn Inspector,
+        chains: &Chains,
+        node: NodeId,
+    ) -> Result<(), Violation> {
         let arrived = self.last_arrival;
         let served = format!("{node} served by lease a read that arrived at {arrived}");
         let Some(round) = &self.confirmed else {
             let summary = format!("{served}, though no round had confirmed a lease");
-            return Err(violation(node, "lease read without a lease", summary, self.complete.as_ref()));
+            return Err(violation(
+                node,
+                "lease read without a lease",
+                summary,
+                self.complete.as_ref(),
+            ));
         };
         let age = arrived.saturating_sub(round.began.at);
         let standstill = world.suspended_for(node).saturating_sub(round.suspended_before);
@@ -192,7 +217,9 @@ impl Tail {
             let summary = format!("{served}, {age} after the last round that confirmed one began");
             return Err(violation(node, symptom, summary, Some(round)));
         }
-        if let Some((chain, created)) = chains.after(round.epoch).find(|(_, made)| made.at < arrived) {
+        if let Some((chain, created)) =
+            chains.after(round.epoch).find(|(_, made)| made.at < arrived)
+        {
             let (old, new, at) = (round.epoch, chain.epoch, created.at);
             let summary = format!("{served}, in {old:?}, though {new:?} ({chain}) started at {at}");
             let mut broken = violation(node, "lease outlived its chain", summary, Some(round));

@@ -8,13 +8,17 @@ use crate::record::{Hint, Record};
 use reprise_linearizability::{Contradiction, DEFAULT_BUDGET, Verdict};
 use reprise_plan::Violation;
 
-pub const PROPERTY: (&str, &str) =
-    ("linearizability", "Every operation takes effect at one instant between its call and its reply.");
+pub const PROPERTY: (&str, &str) = (
+    "linearizability",
+    "Every operation takes effect at one instant between its call and its reply.",
+);
 
 pub fn check(record: &Record) -> Result<(), Violation> {
     match reprise_linearizability::check(&record.history, DEFAULT_BUDGET) {
         Verdict::Linearizable => Ok(()),
-        Verdict::Violated(found) => Err(violation(record, &found, "no order of the operations explains")),
+        Verdict::Violated(found) => {
+            Err(violation(record, &found, "no order of the operations explains"))
+        }
         // The symptom is the same either way, so that shrinking can go on until there is a proof.
         Verdict::Undecided(found) => Err(violation(
             record,
@@ -35,5 +39,6 @@ fn violation(record: &Record, found: &Contradiction, verdict: &str) -> Violation
     let symptom = format!("{} (seen by a {seen_by})", found.symptom);
     let summary = format!("{verdict} why {command} gave {reply}");
     let at = details.ended.map(|ended| ended.at);
-    record.cite(&found.operations, Violation { at, ..Violation::new(PROPERTY.0, &symptom, summary) })
+    record
+        .cite(&found.operations, Violation { at, ..Violation::new(PROPERTY.0, &symptom, summary) })
 }

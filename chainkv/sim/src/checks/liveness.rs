@@ -21,13 +21,20 @@ pub const PROPERTY: (&str, &str) =
 const ANSWER_SLACK: Span = Span::secs(5);
 
 /// `op` has waited this long for its turn's answer, on a connection that no fault has touched.
-pub fn check_answered(record: &Record, op: OpId, waited: Span, timeout: Span) -> Result<(), Violation> {
-    if waited <= timeout + timeout / 50 + ANSWER_SLACK {
+pub fn check_answered(
+    record: &Record,
+    op: OpId,
+    waited: Span,
+    timeout: Span,
+) -> Result<(), Violation> {
+    // A command may queue for one timeout, and then travel with one that has just arrived.
+    if waited <= timeout * 2 + ANSWER_SLACK {
         return Ok(());
     }
     let (command, node) = (record.history.input(op), record.details(op).node);
     let symptom = if command.is_read() { "read never answered" } else { "write never answered" };
-    let summary = format!("{node} has not answered {command} in {waited}; its timeout is {timeout}");
+    let summary =
+        format!("{node} has not answered {command} in {waited}; its timeout is {timeout}");
     Err(record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary)))
 }
 
@@ -49,7 +56,9 @@ pub fn check_recovered(
     let through = if unmet.len() == NODES { "every node" } else { "some nodes" };
     let symptom = match goal {
         _ if !workload.has_begun() => "first boot never ends".into(),
-        Goal::Write(_) if chains.is_whole() => format!("writes fail through {through} of a whole chain"),
+        Goal::Write(_) if chains.is_whole() => {
+            format!("writes fail through {through} of a whole chain")
+        }
         Goal::Write(_) => format!("writes fail through {through}, and no whole chain forms"),
         Goal::Read(_, ReadMode::Lease) => format!("lease reads fail through {through}"),
         Goal::Read(..) => format!("clock-free reads fail through {through}"),
@@ -57,7 +66,8 @@ pub fn check_recovered(
         Goal::ReadBack(_) => "keys cannot be read back".into(),
     };
     let summary = format!("by the deadline, {symptom}; {}", chains.describe());
-    let attempts: Vec<OpId> = unmet.iter().filter_map(|(_, attempt)| *attempt).take(NODES).collect();
+    let attempts: Vec<OpId> =
+        unmet.iter().filter_map(|(_, attempt)| *attempt).take(NODES).collect();
     let mut violation = record.cite(&attempts, Violation::new(PROPERTY.0, &symptom, summary));
     if goal == Goal::WholeChain {
         violation.nodes = chains.outsiders().collect();

@@ -11,8 +11,10 @@ use reprise_host::NodeId;
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
 
-pub const PROPERTY: (&str, &str) =
-    ("membership", "Only a chain's members answer for it, and no intact replica gives up its disk.");
+pub const PROPERTY: (&str, &str) = (
+    "membership",
+    "Only a chain's members answer for it, and no intact replica gives up its disk.",
+);
 
 #[derive(Default)]
 pub struct Membership {
@@ -33,7 +35,8 @@ impl Membership {
     pub fn vouched(&self, chains: &Chains, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
         let members = chains.of_epoch(epoch).map_or(&[][..], |chain| &chain.members);
         if !members.iter().any(|&member| member.node == node && chains.is_running(member)) {
-            let summary = format!("{node} answered a probe of {epoch:?}, whose members are {members:?}");
+            let summary =
+                format!("{node} answered a probe of {epoch:?}, whose members are {members:?}");
             return Err(violation(node, "answered as a non-member", summary));
         }
         match self.promises[node.index()] {

@@ -122,7 +122,8 @@ impl Checks {
         from: NodeId,
         bytes: &[u8],
     ) -> Result<(), Violation> {
-        let (kind, Watched { probe, probed, sealed, read_done }) = (Message::kind(bytes), &self.watched);
+        let (kind, Watched { probe, probed, sealed, read_done }) =
+            (Message::kind(bytes), &self.watched);
         if kind == Some(*read_done) {
             return self.leases.answer_sent(from);
         }

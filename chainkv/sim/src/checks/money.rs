@@ -18,8 +18,11 @@ pub const PROPERTY: (&str, &str) =
 
 pub fn check_audit(record: &Record, op: OpId) -> Result<(), Violation> {
     match (record.history.input(op), record.reply(op)) {
-        (Command::GetMany(keys), Some(Reply::Values(balances))) if keys[0].space() == Space::Account => {
-            check_group(keys[0], balances, "in an audit").map_err(|broken| record.cite(&[op], broken))
+        (Command::GetMany(keys), Some(Reply::Values(balances)))
+            if keys[0].space() == Space::Account =>
+        {
+            check_group(keys[0], balances, "in an audit")
+                .map_err(|broken| record.cite(&[op], broken))
         }
         _ => Ok(()),
     }
@@ -49,7 +52,8 @@ fn check_group(first: Key, balances: &[Value], place: &str) -> Result<(), Violat
         ..0 => "money destroyed",
     };
     let balances = Reply::Values(balances.into());
-    let summary =
-        format!("{place}, {first}'s group of accounts holds {balances}: {total} in all, of {FUNDS}");
+    let summary = format!(
+        "{place}, {first}'s group of accounts holds {balances}: {total} in all, of {FUNDS}"
+    );
     Err(Violation::new(PROPERTY.0, symptom, summary))
 }

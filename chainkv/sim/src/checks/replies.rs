@@ -22,7 +22,8 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
     use Command::{Add, Delete, Exists, Get, GetMany, Set, SetMany, Transfer};
     let (command, details) = (record.history.input(op), record.details(op));
     let broken = |symptom| {
-        let summary = format!("{} answered {command} with {}", details.node, describe::frame(frame));
+        let summary =
+            format!("{} answered {command} with {}", details.node, describe::frame(frame));
         record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary))
     };
     let value = |frame: Frame<'_>| frame.value().ok_or_else(|| broken("value that nobody wrote"));

@@ -76,7 +76,7 @@ impl Command {
             Command::SetMany(..) => "MSET",
             Command::Delete(_) => "DEL",
             Command::Add(_, 1) => "INCR",
-            Command::Add(_, ..0) => "DECRBY",
+            Command::Add(_, ..=0) => "DECRBY",
             Command::Add(..) => "INCRBY",
             Command::Transfer(..) => "TRANSFER",
         }));
@@ -139,7 +139,11 @@ impl fmt::Display for Reply {
             Reply::Ok => f.write_str("OK"),
             Reply::Value(value) => write!(f, "{value}"),
             Reply::Values(values) => {
-                write!(f, "[{}]", values.iter().map(Value::to_string).collect::<Vec<_>>().join(", "))
+                write!(
+                    f,
+                    "[{}]",
+                    values.iter().map(Value::to_string).collect::<Vec<_>>().join(", ")
+                )
             }
             Reply::Integer(number) => write!(f, "{number}"),
             Reply::NotAnInteger => f.write_str("error: not an integer"),

@@ -193,7 +193,11 @@ impl Connections {
 
     /// Closes the connections that have been silent too long. Where no fault can be to blame,
     /// the client waits, because the node has promised an answer.
-    pub fn sweep(&mut self, clients: &mut dyn Clients, record: &mut Record) -> Result<(), Violation> {
+    pub fn sweep(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+    ) -> Result<(), Violation> {
         let now = clients.now();
         let mut conns: Vec<ConnId> = self.routes.values().filter_map(|route| route.conn).collect();
         conns.sort_unstable();

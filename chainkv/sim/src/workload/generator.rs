@@ -42,7 +42,10 @@ impl Generator {
             ("workload.value_bytes_max", workload.value_bytes_max, VALUE_BYTES_MAX),
         ] {
             if value > max {
-                return Err(PlanError::new(field, format!("chainkv's clients allow at most {max}")));
+                return Err(PlanError::new(
+                    field,
+                    format!("chainkv's clients allow at most {max}"),
+                ));
             }
         }
         Ok(Generator {

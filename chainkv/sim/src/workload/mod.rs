@@ -134,5 +134,10 @@ fn lane_for(client: u32, reads: bool) -> Lane {
         _ => ReadMode::Auto,
     };
     let mixes = client % 4 == 3;
-    Lane { client, second: reads && !mixes, mode: if reads { mode } else { ReadMode::Auto }, only: None }
+    Lane {
+        client,
+        second: reads && !mixes,
+        mode: if reads { mode } else { ReadMode::Auto },
+        only: None,
+    }
 }

@@ -1,0 +1,28 @@
+//! A check that cannot fail is worthless, so each is shown a store that breaks its promise.
+
+mod firing;
+mod hints;
+mod porcupine;
+mod saboteur;
+
+use reprise_plan::{Outcome, Plan};
+use reprise_sim::System;
+use serde_json::{Value, json};
+
+/// Twenty seconds of every kind of operation on a few keys, with these faults.
+fn plan(faults: Value) -> Plan {
+    let mix: Value =
+        chainkv_sim::ChainKv::spec().operations.iter().map(|&name| (name, 1)).collect();
+    let plan = json!({
+        "luck": "1", "calm_at": "20s", "calm_for": "30s", "faults": faults,
+        "workload": {
+            "clients": 8, "mix": mix, "keys": 16, "key_skew": 2, "rate": 100,
+            "value_bytes_min": 9, "value_bytes_max": 40,
+        },
+    });
+    Plan::from_json(&plan.to_string()).unwrap()
+}
+
+fn run<S: System>(plan: &Plan) -> Outcome {
+    reprise_sim::run::<S>(plan, &mut ()).unwrap()
+}

@@ -1,0 +1,215 @@
+//! Makes the real store misbehave by standing between it and its host.
+
+use chainkv_core::{Fact, Message, Replica};
+use chainkv_sim::ChainKv;
+use reprise_host::{
+    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, Level, Node, NodeId, Site, Span,
+    TimerId, WallTime,
+};
+use reprise_plan::{PlanError, Violation};
+use reprise_sim::{
+    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System,
+};
+use std::any::Any;
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+/// One process's misbehaviour. By default there is none.
+pub trait Sabotage: Default + 'static {
+    fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
+
+    /// The messages to handle in place of one that arrived.
+    fn receive(
+        &mut self,
+        _host: &mut dyn Host,
+        from: NodeId,
+        message: Message,
+    ) -> Vec<(NodeId, Message)> {
+        vec![(from, message)]
+    }
+
+    fn send(&mut self, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    fn reply(&mut self, _bytes: &mut Vec<u8>) {}
+
+    fn announce(&mut self, fact: Fact) -> Option<Fact> {
+        Some(fact)
+    }
+
+    /// The file to sync in place of the one asked for.
+    fn sync(&mut self, _disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+        file.clone()
+    }
+
+    /// By how much both clocks are slowed.
+    const CLOCK_DIVISOR: u64 = 1;
+
+    /// Looks at a run that reached its end, with the final checks' verdict.
+    fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
+}
+
+pub struct Sabotaged<S>(ChainKv, PhantomData<S>);
+
+pub struct Victim<S> {
+    replica: Replica,
+    sabotage: S,
+}
+
+impl<S: Sabotage> System for Sabotaged<S> {
+    type Node = Victim<S>;
+
+    fn spec() -> Spec {
+        ChainKv::spec()
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
+        Ok(Sabotaged(ChainKv::new(setup)?, PhantomData))
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Victim<S>> + 'static {
+        let boot = self.0.booter();
+        move |node, host| {
+            let mut sabotage = S::default();
+            sabotage.before_boot(node, &*host.disk());
+            let replica = boot(node, &mut Tap { host, sabotage: &mut sabotage })?;
+            Some(Victim { replica, sabotage })
+        }
+    }
+
+    fn drive(
+        &mut self,
+        clients: &mut dyn Clients,
+        event: ClientEvent<'_>,
+    ) -> Result<(), Violation> {
+        self.0.drive(clients, event)
+    }
+
+    fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        self.0.observe(world, seen)
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        let verdict = self.0.finish(world);
+        S::inspect(&self.0, &verdict);
+        verdict
+    }
+
+    fn survives(damage: &[Damage]) -> Survival {
+        ChainKv::survives(damage)
+    }
+
+    fn has_role(node: &Victim<S>, role: &str) -> bool {
+        ChainKv::has_role(&node.replica, role)
+    }
+
+    fn message_kind(bytes: &[u8]) -> Option<usize> {
+        ChainKv::message_kind(bytes)
+    }
+}
+
+impl<S: Sabotage> Node for Victim<S> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Victim { replica, sabotage } = self;
+        if let Event::Message { from, bytes } = event
+            && let Some(message) = Message::decode(bytes)
+        {
+            for (from, message) in sabotage.receive(host, from, message) {
+                let event = Event::Message { from, bytes: &encoded(&message) };
+                replica.handle(&mut Tap { host, sabotage }, event);
+            }
+        } else {
+            replica.handle(&mut Tap { host, sabotage }, event);
+        }
+    }
+}
+
+pub fn encoded(message: &Message) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    bytes
+}
+
+struct Tap<'a, S> {
+    host: &'a mut dyn Host,
+    sabotage: &'a mut S,
+}
+
+impl<S: Sabotage> Host for Tap<'_, S> {
+    fn now(&mut self) -> Instant {
+        Instant(self.host.now().0 / S::CLOCK_DIVISOR)
+    }
+
+    fn wall_time(&mut self) -> WallTime {
+        WallTime(self.host.wall_time().0 / S::CLOCK_DIVISOR as i64)
+    }
+
+    fn random(&mut self) -> u64 {
+        self.host.random()
+    }
+
+    fn set_timer(&mut self, timer: TimerId, after: Span) {
+        self.host.set_timer(timer, after);
+    }
+
+    fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        if let Some(message) = self.sabotage.send(Message::decode(bytes).unwrap()) {
+            self.host.send(to, &encoded(&message));
+        }
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        let mut bytes = bytes.to_vec();
+        self.sabotage.reply(&mut bytes);
+        if !bytes.is_empty() {
+            self.host.write(conn, &bytes);
+        }
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.host.set_reading(conn, reading);
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.host.close(conn);
+    }
+
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.host.disk()
+    }
+
+    fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        let file = self.sabotage.sync(&*self.host.disk(), file);
+        self.host.sync(&file, token);
+    }
+
+    fn spawn(&mut self, job: Job) {
+        self.host.spawn(job);
+    }
+
+    fn exit(&mut self, reason: fmt::Arguments<'_>) {
+        self.host.exit(reason);
+    }
+}
+
+impl<S: Sabotage> Instruments for Tap<'_, S> {
+    fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
+        self.host.log(level, message);
+    }
+
+    fn probe(&mut self, site: &'static Site) {
+        self.host.probe(site);
+    }
+
+    fn buggify(&mut self, site: &'static Site) -> bool {
+        self.host.buggify(site)
+    }
+
+    fn announce(&mut self, fact: &dyn Any) {
+        if let Some(fact) = self.sabotage.announce(fact.downcast_ref::<Fact>().unwrap().clone()) {
+            self.host.announce(&fact);
+        }
+    }
+}
