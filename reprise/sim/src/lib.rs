@@ -12,7 +12,9 @@ mod catalog;
 mod clock;
 mod digest;
 mod disk;
+mod expand;
 mod luck;
+mod profile;
 mod regressions;
 mod run;
 mod settings;
@@ -21,5 +23,7 @@ mod world;
 
 pub use api::*;
 pub use catalog::catalog;
+pub use expand::expand;
+pub use profile::Profile;
 pub use regressions::check_regressions;
 pub use run::run;

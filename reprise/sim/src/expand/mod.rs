@@ -1,0 +1,103 @@
+//! From a seed to a plan.
+//!
+//! This is swarm testing: each seed leaves out a random subset of faults, operations and buggify
+//! sites, and draws its own rates for the rest, since a bug often needs something *not* to happen.
+
+mod actions;
+mod load;
+mod schedule;
+
+use crate::digest::hash_bytes;
+use crate::luck::{Purpose, mix};
+use crate::profile::Rules;
+use crate::{Dice, Profile, System, catalog};
+use reprise_plan::{Action, Catalog, Chance, Fault, Plan, Seed, Span, Target};
+use std::collections::BTreeMap;
+
+/// The plan that a seed stands for. It depends only on the build, the profile and the seed.
+pub fn expand<S: System>(profile: &Profile, seed: Seed) -> Plan {
+    Expansion { rules: &profile.0, catalog: &catalog::<S>(), seed }.plan()
+}
+
+struct Expansion<'a> {
+    rules: &'a Rules,
+    catalog: &'a Catalog,
+    seed: Seed,
+}
+
+impl Expansion<'_> {
+    fn plan(&self) -> Plan {
+        let mut faults = self.schedule();
+        let workload = self.workload(&faults);
+        faults.extend(self.buggify());
+        faults.sort_by_key(|fault| fault.at);
+        Plan {
+            note: String::new(),
+            luck: self.seed,
+            luck_changes: Vec::new(),
+            calm_at: self.rules.duration,
+            calm_for: self.rules.calm,
+            settings: self.settings(),
+            workload,
+            faults,
+        }
+    }
+
+    /// Each topic has its own dice, so that a new setting or site leaves the others' draws alone.
+    fn dice(&self, topic: &str, name: &str) -> Dice {
+        let key = mix(hash_bytes(topic.as_bytes()), hash_bytes(name.as_bytes()));
+        Dice::new(mix(self.seed.0, Purpose::Expansion.of(key)))
+    }
+
+    /// Whether this seed uses a kind of fault that `percent` of seeds do.
+    fn uses(&self, kind: &str, percent: u32) -> bool {
+        match &self.rules.only_faults {
+            Some(kinds) => kinds.iter().any(|only| only == kind),
+            None => self.dice("uses", kind).percent(percent),
+        }
+    }
+
+    fn settings(&self) -> BTreeMap<String, u64> {
+        let vary = |setting: &reprise_plan::Setting| {
+            let rule = self.rules.settings.get(&setting.name)?;
+            let mut dice = self.dice("setting", &setting.name);
+            let varied = dice.percent(rule.percent.unwrap_or(100));
+            // Limits are where off-by-one errors live.
+            let value =
+                if dice.percent(8) { rule.range.low } else { rule.range.often_high(8, &mut dice) };
+            (varied && value != setting.default).then(|| (setting.name.clone(), value))
+        };
+        self.catalog.settings.iter().filter_map(vary).collect()
+    }
+
+    fn buggify(&self) -> Vec<Fault> {
+        let (rules, duration) = (&self.rules.buggify, self.rules.duration);
+        if !self.uses("buggify", rules.percent) {
+            return Vec::new();
+        }
+        let enable = |site: &reprise_plan::SiteInfo| {
+            let mut dice = self.dice("buggify", &site.name);
+            let enabled = dice.percent(rules.sites_percent);
+            let chance =
+                rules.sites.get(&site.name).unwrap_or(&rules.per_million).often_high(20, &mut dice);
+            let (at, lasts) = if dice.percent(rules.whole_run_percent) {
+                (Span::ZERO, duration)
+            } else {
+                let lasts = rounded(rules.lasts.log_uniform(&mut dice));
+                (
+                    rounded(Span::micros(dice.below(duration.saturating_sub(lasts).as_micros()))),
+                    lasts,
+                )
+            };
+            let action = Action::Buggify { site: site.name.clone(), per_million: Chance(chance) };
+            let fault = Fault { at, on: None, lasts, target: Target::All, action, salt: 0 };
+            (enabled && chance > 0).then_some(fault)
+        };
+        self.catalog.buggify_sites.iter().filter_map(enable).collect()
+    }
+}
+
+/// Drops the microseconds from a long time, which only make a plan harder to read.
+fn rounded(span: Span) -> Span {
+    if span < Span::millis(100) { span } else { Span::millis(span.as_micros() / 1_000) }
+}

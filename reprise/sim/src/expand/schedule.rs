@@ -1,0 +1,124 @@
+//! When faults strike, and whom.
+//!
+//! Deep bugs need several things to go wrong together, which faults spread evenly over ten minutes
+//! almost never do. So most faults come in episodes: each follows the start or the end of an
+//! earlier one, often on the same node, or waits for a probe that the earlier one may set off.
+
+use super::{Expansion, rounded};
+use crate::Dice;
+use crate::profile::Range;
+use reprise_plan::{Fault, NodeId, Span, Target, Trigger};
+
+/// The chances that a fault in an episode is of the last one's kind, strikes an earlier one's
+/// victim, and follows its end instead of its start.
+const SAME_KIND_PERCENT: u32 = 20;
+const SAME_VICTIM_PERCENT: u32 = 45;
+const AFTER_END_PERCENT: u32 = 35;
+/// The chance that a triggered fault strikes the node that hit the probe.
+const PROBER_PERCENT: u32 = 70;
+
+/// What later faults of an episode need to know of an earlier one.
+struct Precedent {
+    at: Span,
+    lasts: Span,
+    victim: Target,
+}
+
+impl Expansion<'_> {
+    pub(super) fn schedule(&self) -> Vec<Fault> {
+        let (aim, mut dice) = (&self.rules.aim, self.dice("schedule", ""));
+        let mut kinds = self.kinds();
+        dice.shuffle(&mut kinds);
+
+        let mut faults: Vec<Fault> = Vec::new();
+        let mut episode: Vec<Precedent> = Vec::new();
+        while !kinds.is_empty() {
+            if !dice.percent(aim.episode_percent) {
+                episode.clear();
+            }
+            let last_kind = faults.last().map(|fault| fault.action.kind());
+            let again = kinds.iter().position(|&kind| Some(kind) == last_kind);
+            let again = again.filter(|_| !episode.is_empty() && dice.percent(SAME_KIND_PERCENT));
+            let kind = kinds.remove(again.unwrap_or(kinds.len() - 1));
+
+            let precedent = if dice.percent(70) { episode.last() } else { dice.pick(&episode) };
+            let on = if dice.percent(aim.probe_percent) { self.trigger(&mut dice) } else { None };
+            let at = self.moment(precedent, on.is_some(), &mut dice);
+            let victim = match precedent {
+                Some(precedent) if dice.percent(SAME_VICTIM_PERCENT) => precedent.victim.clone(),
+                _ => self.one_node(&mut dice),
+            };
+            let aimed_at = match on {
+                Some(_) if dice.percent(PROBER_PERCENT) => Target::Prober,
+                _ => victim.clone(),
+            };
+
+            let rule = &self.rules.faults[kind];
+            let lasts = rounded(self.length(rule.lasts, &mut dice));
+            let (target, action) = self.action(kind, rule, aimed_at, &mut dice);
+            episode.push(Precedent { at, lasts, victim });
+            faults.push(Fault {
+                at,
+                on,
+                lasts,
+                target,
+                action,
+                salt: 1 + dice.below(9_999) as u32,
+            });
+        }
+        faults
+    }
+
+    /// One entry for each fault that this seed will have.
+    fn kinds(&self) -> Vec<&str> {
+        let used = self.rules.faults.iter().filter(|(kind, rule)| self.uses(kind, rule.percent));
+        used.flat_map(|(kind, rule)| {
+            let mut dice = self.dice("count", kind);
+            let every = rule.every.log_uniform(&mut dice).as_micros();
+            let count = (self.rules.duration.as_micros() + dice.below(every)) / every;
+            std::iter::repeat_n(kind.as_str(), count as usize)
+        })
+        .collect()
+    }
+
+    fn moment(&self, precedent: Option<&Precedent>, triggered: bool, dice: &mut Dice) -> Span {
+        let last = self.rules.duration.as_micros() - 1;
+        let follow = |precedent: &Precedent| {
+            let wait = if dice.percent(AFTER_END_PERCENT) { precedent.lasts } else { Span::ZERO };
+            // A trigger must be in place before the system reacts to the earlier fault.
+            let gap =
+                if triggered { Span::ZERO } else { self.length(self.rules.aim.episode_gap, dice) };
+            precedent.at + wait + rounded(gap)
+        };
+        match precedent.map(follow) {
+            Some(at) if at.as_micros() <= last => at,
+            // The very first start is a state that never comes back.
+            _ if dice.percent(3) => {
+                rounded(Span::micros(dice.log_uniform(last / 10_000, last / 100)))
+            }
+            _ => rounded(Span::micros(dice.between(last / 100, last))),
+        }
+    }
+
+    /// Log-uniform draws alone would mostly be too short to outlast any timeout, so some come from
+    /// the top thirtyfold of the range.
+    fn length(&self, range: Range<Span>, dice: &mut Dice) -> Span {
+        let low = if dice.percent(50) { range.low } else { range.low.max(range.high / 30) };
+        Range { low, ..range }.log_uniform(dice)
+    }
+
+    fn trigger(&self, dice: &mut Dice) -> Option<Trigger> {
+        let probe = dice.pick(&self.catalog.probes)?.name.clone();
+        let after_calls = if dice.percent(25) { 0 } else { dice.log_uniform(1, 40) as u32 };
+        let delay = if dice.percent(75) { 0 } else { dice.log_uniform(100, 500_000) };
+        Some(Trigger { probe, after_calls, delay: rounded(Span::micros(delay)) })
+    }
+
+    /// A node, by role or by number.
+    pub(super) fn one_node(&self, dice: &mut Dice) -> Target {
+        match dice.pick(&self.catalog.roles) {
+            Some(role) if dice.percent(self.rules.aim.role_percent) => Target::Role(role.clone()),
+            _ => Target::Nodes(vec![NodeId(dice.below(self.catalog.nodes.into()) as u8)]),
+        }
+    }
+}

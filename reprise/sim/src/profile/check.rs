@@ -1,0 +1,110 @@
+//! Checks that every plan that a profile can give is valid.
+
+use super::{FaultRule, Range, Rules};
+use crate::validate::{
+    MAX_ARRIVALS, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE, MAX_SPAN,
+    MAX_VALUE_BYTES, named, one_of, setting, site, within,
+};
+use reprise_plan::{Action, Catalog, Chance, PlanError, Span};
+use std::fmt::Display;
+
+/// The most faults of one kind, or bursts, in a seed.
+const MAX_COUNT: u32 = 2_000;
+const MAX_WEIGHT: u32 = 1_000_000;
+
+type Checked = Result<(), PlanError>;
+
+fn percent(field: impl Display, value: u32) -> Checked {
+    within(field, value, 0, 100)
+}
+
+fn span(field: impl Display, range: Range<Span>) -> Checked {
+    range.check(field, Span::ZERO, MAX_SPAN)
+}
+
+pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
+    within("duration", rules.duration, Span::millis(1), MAX_SPAN)?;
+    within("calm", rules.calm, Span::ZERO, MAX_SPAN)?;
+    workload(rules, catalog)?;
+    load(rules)?;
+    percent("aim.role_percent", rules.aim.role_percent)?;
+    percent("aim.probe_percent", rules.aim.probe_percent)?;
+    percent("aim.episode_percent", rules.aim.episode_percent)?;
+    span("aim.episode_gap", rules.aim.episode_gap)?;
+    for (name, rule) in &rules.settings {
+        let limits = setting(name, catalog)?;
+        rule.range.check(format_args!("settings.{name}"), limits.min, limits.max)?;
+        percent(format_args!("settings.{name}.percent"), rule.percent.unwrap_or(100))?;
+    }
+    buggify(rules, catalog)?;
+    for (index, kind) in rules.only_faults.iter().flatten().enumerate() {
+        one_of(format_args!("only_faults[{index}]"), kind, Action::KINDS.into_iter())?;
+    }
+    rules.faults.iter().try_for_each(|(kind, rule)| fault(kind, rule, rules.duration))
+}
+
+fn workload(rules: &Rules, catalog: &Catalog) -> Checked {
+    let load = &rules.workload;
+    load.clients.check("workload.clients", 1, MAX_CLIENTS)?;
+    load.keys.check("workload.keys", 1, MAX_KEYS)?;
+    load.key_skew.check("workload.key_skew", 1, MAX_KEY_SKEW)?;
+    load.value_bytes_max.check("workload.value_bytes_max", 0, MAX_VALUE_BYTES)?;
+    load.value_bytes_min.check("workload.value_bytes_min", 0, load.value_bytes_max.high)?;
+    percent("workload.omit_percent", load.omit_percent)?;
+    within("workload.mix_spread", load.mix_spread, 1, 1_000)?;
+    for (name, &weight) in &load.mix {
+        named(format_args!("workload.mix.{name}"), name, &catalog.operations)?;
+        within(format_args!("workload.mix.{name}"), weight, 0, MAX_WEIGHT)?;
+    }
+    if !load.mix.is_empty() && load.mix.values().all(|&weight| weight == 0) {
+        return Err(PlanError::new("workload.mix", "every weight is zero; raise one"));
+    }
+    load.essential.iter().enumerate().try_for_each(|(index, name)| {
+        named(format_args!("workload.essential[{index}]"), name, &catalog.operations)
+    })
+}
+
+fn load(rules: &Rules) -> Checked {
+    let Rules { bursts, spells, .. } = rules;
+    bursts.count.check("bursts.count", 0, MAX_COUNT)?;
+    span("bursts.lasts", bursts.lasts)?;
+    percent("bursts.aimed_percent", bursts.aimed_percent)?;
+    span("spells.lasts", spells.lasts)?;
+    percent("spells.percent", spells.percent)?;
+
+    // Spells never overlap, so they cover the run once at most.
+    let whole_run = rules.duration + rules.calm;
+    [
+        ("workload.rate", rules.workload.rate, whole_run),
+        ("spells.rate", spells.rate, whole_run),
+        ("bursts.rate", bursts.rate, bursts.lasts.high * bursts.count.high.into()),
+    ]
+    .into_iter()
+    .try_for_each(|(field, rate, lasts)| {
+        let affordable = MAX_ARRIVALS / 3 * 1_000_000 / lasts.as_micros().max(1);
+        rate.check(field, 0, affordable.min(MAX_RATE.into()) as u32)
+    })
+}
+
+fn buggify(rules: &Rules, catalog: &Catalog) -> Checked {
+    let buggify = &rules.buggify;
+    percent("buggify.percent", buggify.percent)?;
+    percent("buggify.sites_percent", buggify.sites_percent)?;
+    percent("buggify.whole_run_percent", buggify.whole_run_percent)?;
+    buggify.per_million.check("buggify.per_million", 0, Chance::CERTAIN.0)?;
+    span("buggify.lasts", buggify.lasts)?;
+    buggify.sites.iter().try_for_each(|(name, chance)| {
+        site(format_args!("buggify.sites.{name}"), name, &catalog.buggify_sites)?;
+        chance.check(format_args!("buggify.sites.{name}"), 0, Chance::CERTAIN.0)
+    })
+}
+
+fn fault(kind: &str, rule: &FaultRule, duration: Span) -> Checked {
+    percent(format_args!("faults.{kind}.percent"), rule.percent)?;
+    let shortest = (duration / MAX_COUNT.into()).max(Span::micros(1));
+    rule.every.check(format_args!("faults.{kind}.every"), shortest, MAX_SPAN)?;
+    span(format_args!("faults.{kind}.lasts"), rule.lasts)?;
+    span(format_args!("faults.{kind}.by"), rule.by)?;
+    let most = if kind == "clock_drift" { MAX_DRIFT as u32 } else { Chance::CERTAIN.0 };
+    rule.per_million.check(format_args!("faults.{kind}.per_million"), 0, most)
+}

@@ -1,0 +1,55 @@
+//! Lays profiles over one another, field by field.
+
+use super::Rules;
+use crate::validate::one_of;
+use reprise_plan::PlanError;
+use toml::{Table, Value};
+
+const DEFAULTS: &str = include_str!("defaults.toml");
+
+/// Reads the defaults with each of `layers` laid on top in turn.
+pub(super) fn read(layers: &[&str]) -> Result<Rules, PlanError> {
+    let mut merged = parse(DEFAULTS)?;
+    for layer in layers {
+        overlay(&mut merged, parse(layer)?, "")?;
+    }
+    serde_path_to_error::deserialize(merged)
+        .map_err(|error| PlanError::new(error.path(), error.inner().message()))
+}
+
+fn parse(text: &str) -> Result<Table, PlanError> {
+    let mut table: Table = text.parse().map_err(|error| syntax_error(text, &error))?;
+    // `name = value` is short for a setting that every seed has.
+    let settings = table.get_mut("settings").and_then(Value::as_table_mut);
+    for (_, rule) in settings.into_iter().flatten().filter(|(_, rule)| !rule.is_table()) {
+        let fields = [("range".into(), rule.clone()), ("percent".into(), Value::Integer(100))];
+        *rule = Value::Table(fields.into_iter().collect());
+    }
+    Ok(table)
+}
+
+/// Names the field by the start of the line.
+fn syntax_error(text: &str, error: &toml::de::Error) -> PlanError {
+    let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+    let number = before.filter(|&byte| byte == b'\n').count();
+    let line = text.lines().nth(number).unwrap_or_default();
+    let field = line.split('=').next().unwrap_or_default().trim();
+    PlanError::new(field, format_args!("line {} is not TOML: {}", number + 1, error.message()))
+}
+
+fn overlay(below: &mut Table, above: Table, path: &str) -> Result<(), PlanError> {
+    for (key, value) in above {
+        let field = if path.is_empty() { key.clone() } else { format!("{path}.{key}") };
+        // The defaults list every kind of fault, with every field that means something for it.
+        if path.split('.').next() == Some("faults") {
+            one_of(&field, &key, below.keys().map(String::as_str).collect::<Vec<_>>().into_iter())?;
+        }
+        match (below.get_mut(&key), value) {
+            (Some(Value::Table(below)), Value::Table(above)) if field != "workload.mix" => {
+                overlay(below, above, &field)?;
+            }
+            (_, value) => drop(below.insert(key, value)),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! Profiles: what a seed may expand into. `defaults.toml` explains every field.
+
+mod check;
+mod layers;
+mod range;
+
+pub(crate) use range::Range;
+
+use crate::{System, catalog};
+use reprise_plan::{PlanError, Span};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+
+/// The ranges and rates from which [`expand`](crate::expand) draws a plan.
+#[derive(Clone, Debug)]
+pub struct Profile(pub(crate) Rules);
+
+impl Profile {
+    /// The system's own profile.
+    ///
+    /// # Panics
+    ///
+    /// If that is malformed. `Profile::parse("")` returns the same as a `Result`.
+    pub fn reference<S: System>() -> Profile {
+        Profile::parse::<S>("").unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Reads a profile, which need only say how it differs from the system's reference profile.
+    pub fn parse<S: System>(toml: &str) -> Result<Profile, PlanError> {
+        let (catalog, reference) = (catalog::<S>(), S::spec().reference_profile);
+        let read = |layers: &[&str]| {
+            let rules = layers::read(layers)?;
+            check::check(&rules, &catalog).map(|()| Profile(rules))
+        };
+        read(&[reference]).map_err(|error| {
+            PlanError::new(error.field, format!("in the reference profile: {}", error.problem))
+        })?;
+        read(&[reference, toml])
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Rules {
+    pub duration: Span,
+    pub calm: Span,
+    pub only_faults: Option<Vec<String>>,
+    pub workload: WorkloadRules,
+    pub bursts: BurstRules,
+    pub spells: SpellRules,
+    pub aim: AimRules,
+    pub settings: BTreeMap<String, SettingRule>,
+    pub buggify: BuggifyRules,
+    pub faults: BTreeMap<String, FaultRule>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct WorkloadRules {
+    pub clients: Range<u32>,
+    pub keys: Range<u32>,
+    pub key_skew: Range<u32>,
+    pub value_bytes_min: Range<u32>,
+    pub value_bytes_max: Range<u32>,
+    pub rate: Range<u32>,
+    pub mix: BTreeMap<String, u32>,
+    pub omit_percent: u32,
+    pub essential: Vec<String>,
+    pub mix_spread: u32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BurstRules {
+    pub count: Range<u32>,
+    pub lasts: Range<Span>,
+    pub rate: Range<u32>,
+    pub aimed_percent: u32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SpellRules {
+    pub percent: u32,
+    pub lasts: Range<Span>,
+    pub rate: Range<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AimRules {
+    pub role_percent: u32,
+    pub probe_percent: u32,
+    pub episode_percent: u32,
+    pub episode_gap: Range<Span>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SettingRule {
+    pub range: Range<u64>,
+    /// Every seed, unless given.
+    pub percent: Option<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BuggifyRules {
+    pub percent: u32,
+    pub sites_percent: u32,
+    pub per_million: Range<u32>,
+    pub whole_run_percent: u32,
+    pub lasts: Range<Span>,
+    pub sites: BTreeMap<String, Range<u32>>,
+}
+
+/// A kind has only those of the last three fields that `defaults.toml` gives it.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FaultRule {
+    pub percent: u32,
+    pub every: Range<Span>,
+    #[serde(default)]
+    pub lasts: Range<Span>,
+    #[serde(default)]
+    pub per_million: Range<u32>,
+    #[serde(default)]
+    pub by: Range<Span>,
+}
