@@ -120,8 +120,10 @@ impl System for ChainKv {
                 self.checks.delivered(world, from, to, bytes);
                 Ok(())
             }
-            Observation::Down(node) => {
-                self.stats.crashed(&self.record);
+            Observation::Down { node, crashed } => {
+                if crashed {
+                    self.stats.crashed(&self.record);
+                }
                 self.checks.down(world, &self.record, node)
             }
             Observation::Damaged(damage) => {

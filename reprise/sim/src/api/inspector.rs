@@ -45,7 +45,12 @@ pub enum Observation<'a> {
     /// A process is about to start.
     Booting(NodeId),
     /// A process ended. The disk already shows what a power loss did.
-    Down(NodeId),
+    Down {
+        /// Whose.
+        node: NodeId,
+        /// Whether a fault killed it. If not, it exited on purpose.
+        crashed: bool,
+    },
     /// A fault damaged synced data.
     Damaged(Damage),
     /// A node sent a message, whatever then becomes of it.

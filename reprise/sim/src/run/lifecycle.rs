@@ -68,7 +68,7 @@ impl Simulation<'_, '_> {
         machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
         let restart_at = now + (RESTART_DELAY << machine.quick_exits);
         self.restart_at(node, restart_at);
-        self.observe(Observation::Down(node));
+        self.observe(Observation::Down { node, crashed: false });
     }
 
     fn kill_by_fault(&mut self, node: NodeId, index: usize, cause: u64) {
@@ -116,7 +116,7 @@ impl Simulation<'_, '_> {
             self.record_damage(node, kind);
         }
         if had_process {
-            self.observe(Observation::Down(node));
+            self.observe(Observation::Down { node, crashed: true });
         }
     }
 
