@@ -21,7 +21,7 @@ pub(crate) enum Purpose {
     Job,
     Boot,
     Wake,
-    TimerGrid,
+    TimerSlack,
     Buggify,
     Fault,
     Background,

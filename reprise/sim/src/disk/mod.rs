@@ -9,6 +9,8 @@ mod image;
 mod inode;
 mod mount;
 mod power_loss;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};

@@ -1,7 +1,7 @@
 //! Nodes' timers, which follow the monotonic clock.
 
 use super::{Due, Input, NEVER, World};
-use crate::luck::Purpose;
+use crate::luck::{Purpose, mix};
 use reprise_host::{NodeId, TimerId};
 
 /// Longer than any run.
@@ -40,15 +40,16 @@ impl World<'_> {
         self.enqueue_timer(node, id);
     }
 
-    /// Real timers fire late. Here one is late when it falls just before a line of a fixed grid,
-    /// and then fires on the line. That pulls periodic timers into the same phase in two runs that
-    /// differ only in when the node last started.
+    /// Real timers fire late. Here one is late when it falls just before one of a scattering of
+    /// moments that luck alone decides, and then fires at that moment. That pulls periodic timers
+    /// into the same phase in two runs that differ only in when the node last started.
     #[inline]
     fn with_slack(&self, node: NodeId, due: u64, after: u64) -> u64 {
-        let grid = after.next_power_of_two() * 2;
-        let to_line = self.key(Purpose::TimerGrid, node.0.into()).wrapping_sub(due) & (grid - 1);
+        let within_cell = after.next_power_of_two() - 1;
+        let moment = mix(due | within_cell, self.key(Purpose::TimerSlack, node.0.into()));
+        let wait = (moment & within_cell).wrapping_sub(due & within_cell);
         let slack = (after * self.physics.timer_slack_percent / 100).min(MAX_SLACK);
-        if to_line <= slack { due + to_line } else { due }
+        if wait <= slack { due + wait } else { due }
     }
 
     #[inline]

@@ -17,8 +17,15 @@ const WITHIN_CALLS: u64 = 60;
 pub(crate) struct Fuse {
     fault: usize,
     calls_left: u32,
-    /// Whether it will end this node's process.
-    lethal: bool,
+    blast: Blast,
+}
+
+/// What a fuse does to the process that burns it down.
+#[derive(Clone, Copy, PartialEq)]
+enum Blast {
+    Kills,
+    Freezes,
+    Nothing,
 }
 
 /// Where a process stands when the world catches up with it.
@@ -47,10 +54,9 @@ impl World<'_> {
             let fault = self.faults[index].fault;
             let trigger = fault.on.as_ref().expect("it waited for a probe");
             self.faults[index].prober = Some(node);
-            let lethal = kills_in_place(&fault.action)
-                && trigger.delay.as_micros() == 0
+            let here = trigger.delay.as_micros() == 0
                 && self.fixed_targets(fault, Some(node)).contains(node);
-            self.light(node, Fuse { fault: index, calls_left: trigger.after_calls, lethal });
+            self.light(node, index, trigger.after_calls, here);
         }
         self.catch_up(node, task, Boundary::End);
     }
@@ -68,9 +74,7 @@ impl World<'_> {
             && !machine.blocked
             && machine.jobs.is_empty();
         if waits {
-            let calls_left = dice.log_uniform(1, WITHIN_CALLS) as u32;
-            let lethal = kills_in_place(&state.fault.action);
-            self.light(node, Fuse { fault: index, calls_left, lethal });
+            self.light(node, index, dice.log_uniform(1, WITHIN_CALLS) as u32, true);
             self.schedule(deadline, Due::Land { fault: index, node });
         }
         waits
@@ -90,20 +94,32 @@ impl World<'_> {
         }
     }
 
-    fn light(&mut self, node: NodeId, fuse: Fuse) {
+    /// `here` says whether the fault strikes this node, and at once.
+    fn light(&mut self, node: NodeId, fault: usize, calls_left: u32, here: bool) {
+        let blast = match &self.faults[fault].fault.action {
+            action if here && kills_in_place(action) => Blast::Kills,
+            Action::Pause | Action::Suspend if here => Blast::Freezes,
+            _ => Blast::Nothing,
+        };
         let machine = self.machine(node);
         if machine.fuses.is_empty() {
             machine.mount.drive().report.calls = 0;
         }
-        machine.fuses.push(fuse);
+        machine.fuses.push(Fuse { fault, calls_left, blast });
         self.order_cut(node);
     }
 
-    /// Tells the drive where the process dies, in case that is between two disk calls.
+    /// Tells the drive where the process dies, in case that is between two disk calls. A pause
+    /// there can wait for the next host call, unless the process is never to wake from it.
     fn order_cut(&mut self, node: NodeId) {
-        let machine = self.machine(node);
-        let lethal = machine.fuses.iter().filter(|fuse| fuse.lethal);
-        machine.mount.drive().orders.calls_left = lethal.map(|fuse| fuse.calls_left).min();
+        let machine = &self.machines[node.index()];
+        let lethal = |fuse: &&Fuse| {
+            let wakes = self.fault_end(fuse.fault, machine.local_time);
+            let never_wakes = machine.killed_at.is_some_and(|killed_at| killed_at <= wakes);
+            fuse.blast == Blast::Kills || fuse.blast == Blast::Freezes && never_wakes
+        };
+        let calls_left = machine.fuses.iter().filter(lethal).map(|fuse| fuse.calls_left).min();
+        machine.mount.drive().orders.calls_left = calls_left;
     }
 
     /// Collects what the running process did to its disk, and sets off fuses that have burnt down.
@@ -155,16 +171,13 @@ impl World<'_> {
         let delay = fault.on.as_ref().map_or(0, |trigger| trigger.delay.as_micros());
         if local_time + delay >= self.calm_at {
             // Too late to strike, but the drive may have cut the process off already.
-            if fuse.lethal && self.machine(node).mount.drive().is_cut() {
+            if fuse.blast == Blast::Kills && self.machine(node).mount.drive().is_cut() {
                 self.schedule(local_time, Due::Kill { node, fault: None });
             }
             return;
         }
 
-        let here = fault.on.is_none()
-            || delay == 0 && self.fixed_targets(fault, Some(node)).contains(node);
-        let freezes = here && matches!(fault.action, Action::Pause | Action::Suspend);
-        if fuse.lethal || freezes {
+        if fuse.blast != Blast::Nothing {
             self.faults[index].done.insert(node);
         }
         if fault.on.is_some() {
@@ -174,10 +187,10 @@ impl World<'_> {
                 self.schedule(local_time + delay, Due::Strike { fault: index });
             }
         }
-        if fuse.lethal {
+        if fuse.blast == Blast::Kills {
             self.doom(node, || fault.action.kind().replace('_', " "));
             self.schedule(local_time, Due::Kill { node, fault: Some(index) });
-        } else if freezes
+        } else if fuse.blast == Blast::Freezes
             && let Some(until) = self.freeze(index, node, local_time)
             && task == Task::Handler
         {
