@@ -1,0 +1,225 @@
+//! Clients' connections, with bounds on what one that does not read can cost.
+
+use crate::log::Log;
+use crate::socket::{Listener, Source, Stream};
+use crate::{HostError, clock};
+use bytes::BytesMut;
+use mio::Registry;
+use reprise_host::{ConnId, Event, Instant, Span};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
+
+/// A client with this much unsent output is not read from. The limit is generous because some
+/// clients send a whole pipeline before they read any of it.
+const PAUSE_BYTES: usize = 16 << 20;
+/// Beyond this much unsent output in all, the client with the most is cut off.
+const TOTAL_BYTES: usize = 256 << 20;
+/// A client that takes none of its output for this long is cut off.
+const STALL: Span = Span::secs(30);
+/// How long the input of a closed connection is drained. Closing a socket that has unread input
+/// resets it, and the client could lose the last reply.
+const LINGER: Span = Span::secs(2);
+/// The silence after which the kernel checks that a client's machine is still there.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// File descriptors that clients must leave for files and peers.
+const SPARE_DESCRIPTORS: u64 = 256;
+
+struct Client {
+    stream: Stream,
+    output: BytesMut,
+    /// When output last began to wait, or moved.
+    progress_at: Instant,
+    /// The node wants input.
+    reading: bool,
+    /// Neither side will hear of it again, but its output is still owed.
+    closed: bool,
+    input_ended: bool,
+}
+
+impl Client {
+    fn can_read(&self) -> bool {
+        let wanted = self.closed || (self.reading && self.output.len() < PAUSE_BYTES);
+        wanted && self.stream.readable && !self.input_ended
+    }
+}
+
+pub struct Clients {
+    pub listener: Listener,
+    log: Log,
+    open: BTreeMap<ConnId, Client>,
+    open_max: usize,
+    next: ConnId,
+    /// Connections that may have input to take.
+    to_read: BTreeSet<ConnId>,
+    /// Connections that may have output to send.
+    to_flush: BTreeSet<ConnId>,
+    /// Connections that broke, of which the node has yet to hear.
+    broken: BTreeSet<ConnId>,
+    output_bytes: usize,
+}
+
+impl Clients {
+    pub fn listen(address: SocketAddr, registry: &Registry, log: Log) -> Result<Self, HostError> {
+        Ok(Clients {
+            listener: Listener::bind(address, registry, Source::ClientListener)?,
+            log,
+            open: BTreeMap::new(),
+            open_max: raise_descriptor_limit().saturating_sub(SPARE_DESCRIPTORS).max(16) as usize,
+            next: ConnId(0),
+            to_read: BTreeSet::new(),
+            to_flush: BTreeSet::new(),
+            broken: BTreeSet::new(),
+            output_bytes: 0,
+        })
+    }
+
+    pub fn note(&mut self, conn: ConnId, event: &mio::event::Event) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.stream.note(event);
+        self.to_read.insert(conn);
+        if !client.output.is_empty() {
+            self.to_flush.insert(conn);
+        }
+    }
+
+    /// Whether there is work that no readiness event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.to_read.is_empty() || !self.broken.is_empty()
+    }
+
+    pub fn accept(&mut self, registry: &Registry) -> Option<ConnId> {
+        if self.open.len() >= self.open_max {
+            return None;
+        }
+        let conn = self.next;
+        let stream = self.listener.accept(registry, Source::Client(conn.0))?;
+        // Without this a vanished client only holds its place for longer.
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
+        let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
+        self.next.0 += 1;
+        let client = Client {
+            stream,
+            output: BytesMut::new(),
+            progress_at: clock::now(),
+            reading: true,
+            closed: false,
+            input_ended: false,
+        };
+        self.open.insert(conn, client);
+        Some(conn)
+    }
+
+    pub fn next_broken(&mut self) -> Option<ConnId> {
+        self.broken.pop_first()
+    }
+
+    /// The connections to read from in this turn. One read each keeps them fair.
+    pub fn take_readable(&mut self) -> BTreeSet<ConnId> {
+        std::mem::take(&mut self.to_read)
+    }
+
+    pub fn read<'a>(&mut self, conn: ConnId, buffer: &'a mut [u8]) -> Option<Event<'a>> {
+        let client = self.open.get_mut(&conn).filter(|client| client.can_read())?;
+        let Some(length) = client.stream.read(buffer) else {
+            client.input_ended = true;
+            self.to_flush.insert(conn);
+            return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
+        };
+        if client.stream.readable {
+            self.to_read.insert(conn);
+        }
+        (length > 0 && !client.closed).then(|| Event::Received { conn, bytes: &buffer[..length] })
+    }
+
+    pub fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
+        if client.output.is_empty() {
+            client.progress_at = clock::now();
+            self.to_flush.insert(conn);
+        }
+        client.output.extend_from_slice(bytes);
+        self.output_bytes += bytes.len();
+        while self.output_bytes > TOTAL_BYTES {
+            let worst = self.open.iter().max_by_key(|(_, client)| client.output.len());
+            self.cut_off(*worst.expect("the output is someone's").0);
+        }
+    }
+
+    pub fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.reading = reading;
+        if client.can_read() {
+            self.to_read.insert(conn);
+        }
+    }
+
+    pub fn close(&mut self, conn: ConnId) {
+        self.broken.remove(&conn);
+        let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
+        client.closed = true;
+        client.progress_at = clock::now();
+        self.to_flush.insert(conn);
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(conn) = self.to_flush.pop_first() {
+            let Some(client) = self.open.get_mut(&conn) else { continue };
+            let queued = client.output.len();
+            let sent = client.stream.send(&mut client.output);
+            self.output_bytes -= queued - client.output.len();
+            let finished = client.closed && client.output.is_empty();
+            if sent.is_err() || (finished && client.input_ended) {
+                self.remove(conn);
+                continue;
+            }
+            if finished {
+                // This fails only if the connection is gone, which the next read finds.
+                let _ = client.stream.socket.shutdown(Shutdown::Write);
+            }
+            if client.output.len() < queued && (finished || !client.output.is_empty()) {
+                client.progress_at = clock::now();
+            }
+            if client.can_read() {
+                self.to_read.insert(conn);
+            }
+        }
+    }
+
+    /// Drops the connections whose time is up.
+    pub fn sweep(&mut self, now: Instant) {
+        let overdue = |client: &Client| match client.output.is_empty() {
+            true => client.closed && now.since(client.progress_at) > LINGER,
+            false => now.since(client.progress_at) > STALL,
+        };
+        let open = self.open.iter().filter(|(_, client)| overdue(client));
+        for conn in open.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.cut_off(conn);
+        }
+    }
+
+    fn cut_off(&mut self, conn: ConnId) {
+        let unread = self.open[&conn].output.len();
+        if unread > 0 {
+            self.log.warn(format_args!("cut off a client that left {unread} bytes unread"));
+        }
+        self.remove(conn);
+    }
+
+    fn remove(&mut self, conn: ConnId) {
+        let client = self.open.remove(&conn).expect("only open connections are removed");
+        self.output_bytes -= client.output.len();
+        if !client.closed {
+            self.broken.insert(conn);
+        }
+    }
+}
+
+/// Takes all the file descriptors that the process is allowed, and answers with their number.
+fn raise_descriptor_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    if raised.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,136 @@
+//! The connections on which this node receives.
+
+use super::{Hello, QUEUE_BYTES, Stranger};
+use crate::log::Log;
+use crate::socket::{Listener, Source, Stream};
+use crate::{HostError, Setup};
+use bytes::{Buf, BytesMut};
+use mio::Registry;
+use reprise_host::{Instant, NodeId, Span};
+use std::collections::BTreeMap;
+
+/// Beyond this many connections that have not said hello, the oldest is dropped.
+const NAMELESS_MAX: usize = 32;
+/// The least time between two complaints about strangers, who may come back at once.
+const COMPLAINT_GAP: Span = Span::secs(10);
+
+pub struct Inbound {
+    pub listener: Listener,
+    setup: Setup,
+    /// In order of arrival.
+    links: BTreeMap<u64, Link>,
+    next: u64,
+    complained_at: Option<Instant>,
+}
+
+struct Link {
+    stream: Stream,
+    from: Option<NodeId>,
+    /// The beginning of a hello or a message.
+    input: BytesMut,
+}
+
+impl Inbound {
+    pub fn listen(setup: &Setup, registry: &Registry) -> Result<Inbound, HostError> {
+        let address = setup.peers[setup.node.index()];
+        Ok(Inbound {
+            listener: Listener::bind(address, registry, Source::PeerListener)?,
+            setup: setup.clone(),
+            links: BTreeMap::new(),
+            next: 0,
+            complained_at: None,
+        })
+    }
+
+    pub fn note(&mut self, link: u64, event: &mio::event::Event) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.stream.note(event);
+        }
+    }
+
+    /// Whether there is input that no readiness event will announce.
+    pub fn is_busy(&self) -> bool {
+        self.links.values().any(|link| link.stream.readable)
+    }
+
+    /// Accepts connections, reads once from each, and hands over every whole message.
+    pub fn receive(
+        &mut self,
+        registry: &Registry,
+        now: Instant,
+        buffer: &mut [u8],
+        mut deliver: impl FnMut(NodeId, &[u8]),
+    ) {
+        let mut greeted = false;
+        self.links.retain(|_, link| {
+            if !link.stream.readable {
+                return true;
+            }
+            let Some(length) = link.stream.read(buffer) else { return false };
+            link.input.extend_from_slice(&buffer[..length]);
+            greeted |= link.from.is_none();
+            let Err(stranger) = link.parse(&self.setup, &mut deliver) else { return true };
+            if self.complained_at.is_none_or(|at| now.since(at) > COMPLAINT_GAP) {
+                self.complained_at = Some(now);
+                let address = link.stream.socket.peer_addr().map(|address| address.to_string());
+                let address = address.unwrap_or_else(|_| "a connection".into());
+                Log(self.setup.node).warn(format_args!("turned away {address}: {stranger}"));
+            }
+            false
+        });
+        let first_new = self.next;
+        while let Some(stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
+            self.links.insert(self.next, Link { stream, from: None, input: BytesMut::new() });
+            self.next += 1;
+            if self.next - first_new == NAMELESS_MAX as u64 {
+                break;
+            }
+        }
+        if greeted || self.next > first_new {
+            self.drop_superseded();
+        }
+    }
+
+    /// A peer sends only on its newest connection. The end of an older one may never be reported.
+    fn drop_superseded(&mut self) {
+        let mut newer = BTreeMap::<Option<NodeId>, usize>::new();
+        for number in self.links.keys().rev().copied().collect::<Vec<_>>() {
+            let from = self.links[&number].from;
+            let count = newer.entry(from).or_default();
+            *count += 1;
+            if *count > if from.is_some() { 1 } else { NAMELESS_MAX } {
+                self.links.remove(&number);
+            }
+        }
+    }
+}
+
+impl Link {
+    fn parse(
+        &mut self,
+        setup: &Setup,
+        deliver: &mut impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Stranger> {
+        if self.from.is_none() && self.input.len() >= Hello::BYTES {
+            let Hello { cluster, from, to } = Hello::decode(&self.input.split_to(Hello::BYTES))?;
+            if cluster != setup.cluster {
+                return Err(Stranger::Cluster);
+            }
+            if to != setup.node || from == to || from.index() >= setup.peers.len() {
+                return Err(Stranger::Address(from, to));
+            }
+            self.from = Some(from);
+        }
+        let Some(from) = self.from else { return Ok(()) };
+        while let Some((length, rest)) = self.input.split_first_chunk() {
+            let length = u32::from_le_bytes(*length) as usize;
+            if length > QUEUE_BYTES {
+                return Err(Stranger::Oversized(length));
+            }
+            let Some(message) = rest.get(..length) else { break };
+            deliver(from, message);
+            self.input.advance(size_of::<u32>() + length);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! The connections on which this node sends.
+
+use super::{Hello, QUEUE_BYTES};
+use crate::Setup;
+use crate::socket::{Source, Stream, new_socket};
+use bytes::BytesMut;
+use mio::Registry;
+use mio::net::TcpStream;
+use reprise_host::{Instant, NodeId, Span};
+use rustix::io::Errno;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The least time between two attempts to connect.
+const RETRY: Span = Span::millis(50);
+/// These two cut short TCP's growing pauses, which would outlast a partition by many seconds.
+const CONNECT_TIMEOUT: Span = Span::secs(1);
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One link to each node.
+pub struct Outbound(Vec<Link>);
+
+struct Link {
+    address: SocketAddr,
+    hello: Hello,
+    stream: Option<Stream>,
+    /// When the last attempt to connect began.
+    tried_at: Option<Instant>,
+    established: bool,
+    /// Empty, or a hello and whole messages, less what `stream` has taken.
+    output: BytesMut,
+}
+
+impl Outbound {
+    pub fn new(setup: &Setup) -> Outbound {
+        let link = |(to, &address)| Link {
+            address,
+            hello: Hello { cluster: setup.cluster, from: setup.node, to: NodeId(to) },
+            stream: None,
+            tried_at: None,
+            established: false,
+            output: BytesMut::new(),
+        };
+        Outbound((0..).zip(&setup.peers).map(link).collect())
+    }
+
+    /// Queues a message, or drops it if the queue is full.
+    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        let link = &mut self.0[to.index()];
+        assert!(to != link.hello.from, "a node must not send to itself");
+        assert!(message.len() <= QUEUE_BYTES, "a message of {} bytes is too large", message.len());
+        if link.stream.is_none() && link.output.is_empty() {
+            link.output.extend_from_slice(&link.hello.encode());
+        }
+        if link.output.len() + message.len() <= QUEUE_BYTES + Hello::BYTES {
+            link.output.extend_from_slice(&(message.len() as u32).to_le_bytes());
+            link.output.extend_from_slice(message);
+        }
+    }
+
+    pub fn note(&mut self, to: u64, event: &mio::event::Event) {
+        let link = &mut self.0[to as usize];
+        let Some(stream) = &mut link.stream else { return };
+        stream.note(event);
+        link.established |= stream.writable;
+        // Peers never answer on this connection, so any input is its end.
+        if stream.readable {
+            link.reset();
+        }
+    }
+
+    pub fn flush(&mut self, registry: &Registry, now: Instant) {
+        for link in self.0.iter_mut().filter(|link| !link.output.is_empty()) {
+            if link.flush(registry, now).is_err() {
+                link.reset();
+            }
+        }
+    }
+}
+
+impl Link {
+    fn flush(&mut self, registry: &Registry, now: Instant) -> io::Result<()> {
+        let waited = |limit| self.tried_at.is_none_or(|tried_at| now.since(tried_at) >= limit);
+        match &mut self.stream {
+            Some(stream) if self.established => stream.send(&mut self.output)?,
+            Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
+            None if waited(RETRY) => {
+                self.tried_at = Some(now);
+                self.stream = Some(self.connect(registry)?);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn connect(&self, registry: &Registry) -> io::Result<Stream> {
+        let socket = new_socket(self.address)?;
+        socket.set_nonblocking(true)?;
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        match socket.connect(&self.address.into()) {
+            Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+            _ => {
+                let source = Source::Outbound(self.hello.to.0.into());
+                Stream::new(TcpStream::from_std(socket.into()), registry, source)
+            }
+        }
+    }
+
+    /// The queue goes too, since it may begin in the middle of a message.
+    fn reset(&mut self) {
+        (self.stream, self.established, self.output) = (None, false, BytesMut::new());
+    }
+}

@@ -1,0 +1,85 @@
+//! What only the real host meets: strangers, rivals, and others that do not read.
+
+use crate::real::{CLUSTER, Cluster};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+
+pub const TESTS: &[(&str, fn())] = &[
+    ("a_directory_in_use_is_refused", a_directory_in_use_is_refused),
+    ("strangers_at_the_peer_port_are_turned_away", strangers_at_the_peer_port_are_turned_away),
+    ("a_peer_that_does_not_read_costs_bounded_memory", a_peer_that_does_not_read),
+    ("a_client_that_does_not_read_is_cut_off", a_client_that_does_not_read_is_cut_off),
+];
+
+struct Client(BufReader<TcpStream>);
+
+impl Client {
+    fn listening_to(cluster: &Cluster, node: u8) -> Client {
+        let mut client = Client(BufReader::new(cluster.connect(node, false)));
+        client.tell("listen");
+        client
+    }
+
+    fn tell(&mut self, line: &str) {
+        self.0.get_ref().write_all(format!("{line}\n").as_bytes()).unwrap();
+        assert_eq!(self.hear(), "ok");
+    }
+
+    fn hear(&mut self) -> String {
+        self.0.by_ref().lines().next().unwrap().unwrap()
+    }
+}
+
+fn a_directory_in_use_is_refused() {
+    let cluster = Cluster::start();
+    Client::listening_to(&cluster, 0);
+    let rival = cluster.spawn(0).wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&rival.stderr).contains("is in use by another process"));
+}
+
+fn strangers_at_the_peer_port_are_turned_away() {
+    let cluster = Cluster::start();
+    let mut watcher = Client::listening_to(&cluster, 0);
+    let greeting = |version: u16, cluster: u64, nodes: [u8; 2], length: u32| {
+        let (version, cluster) = (version.to_le_bytes(), cluster.to_le_bytes());
+        [&b"reprise\0"[..], &version, &cluster, &nodes, &length.to_le_bytes()].concat()
+    };
+    let _silent: Vec<_> = (0..100).map(|_| cluster.connect(0, true)).collect();
+    for bytes in [
+        b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".to_vec(),
+        greeting(2, CLUSTER, [1, 0], 0),
+        greeting(1, CLUSTER + 1, [1, 0], 0),
+        greeting(1, CLUSTER, [0, 1], 0),
+        greeting(1, CLUSTER, [0, 0], 0),
+        greeting(1, CLUSTER, [9, 0], 0),
+        greeting(1, CLUSTER, [1, 0], u32::MAX),
+    ] {
+        let mut stranger = cluster.connect(0, true);
+        stranger.write_all(&bytes).unwrap();
+        assert_eq!(stranger.read(&mut [0]).unwrap(), 0);
+    }
+    let mut friend = cluster.connect(0, true);
+    friend.write_all(&[greeting(1, CLUSTER, [1, 0], 2), vec![0, 1]].concat()).unwrap();
+    assert_eq!(watcher.hear(), "2 bytes from n1");
+}
+
+fn a_peer_that_does_not_read() {
+    let mut cluster = Cluster::start();
+    let mut client = Client::listening_to(&cluster, 0);
+    cluster.kill(1);
+    let _deaf = cluster.impersonate(1);
+    for _ in 0..400 {
+        client.tell("send 1 1000000");
+        assert!(cluster.resident_mebibytes(0) < 200);
+    }
+}
+
+fn a_client_that_does_not_read_is_cut_off() {
+    let cluster = Cluster::start();
+    let mut watcher = Client::listening_to(&cluster, 0);
+    let mut deaf = cluster.connect(0, false);
+    deaf.write_all("pour 10000000\n".repeat(40).as_bytes()).unwrap();
+    assert_eq!(watcher.hear(), "closed after ``");
+    watcher.tell("listen");
+    assert!(cluster.resident_mebibytes(0) < 200);
+}

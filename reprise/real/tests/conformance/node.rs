@@ -1,0 +1,144 @@
+//! A node that does what its clients say, one line at a time, and reports what its host did.
+
+use reprise_host::{
+    ConnId, Disk, DiskError, Event, File, Host, Instant, Node, NodeId, Span, TimerId,
+};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Puppet {
+    /// Each open connection's unfinished line.
+    input: BTreeMap<ConnId, Vec<u8>>,
+    /// The connection that last said `listen`, which hears of events.
+    listener: Option<ConnId>,
+    muted: Vec<ConnId>,
+    files: BTreeMap<String, Arc<dyn File>>,
+    timers_due: BTreeMap<u8, Instant>,
+}
+
+pub fn pattern(length: usize) -> Vec<u8> {
+    (0..length).map(|place| (place % 251) as u8).collect()
+}
+
+impl Node for Puppet {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        match event {
+            Event::Opened(conn) => assert!(self.input.insert(conn, Vec::new()).is_none()),
+            Event::Received { conn, bytes } => {
+                assert!(!bytes.is_empty() && !self.muted.contains(&conn));
+                self.input.get_mut(&conn).expect("an open connection").extend(bytes);
+                while let Some(line) = self.next_line(conn) {
+                    self.obey(host, conn, &line.split_whitespace().collect::<Vec<_>>());
+                }
+            }
+            Event::Closed(conn) => {
+                let rest = self.input.remove(&conn).expect("an open connection");
+                host.write(conn, b"ignored");
+                self.tell(host, format!("closed after `{}`", rest.escape_ascii()));
+            }
+            Event::Message { from, bytes } => {
+                assert!(bytes == pattern(bytes.len()));
+                self.tell(host, format!("{} bytes from {from}", bytes.len()));
+            }
+            Event::Timer(TimerId(timer)) => {
+                assert!(host.now() >= self.timers_due.remove(&timer).expect("a timer that is set"));
+                self.tell(host, format!("timer {timer}"));
+            }
+            Event::Synced { token, result } => {
+                self.tell(host, format!("synced {token} {result:?}"))
+            }
+            Event::JobDone(output) => self.tell(host, output.downcast::<String>().unwrap()),
+        }
+    }
+}
+
+impl Puppet {
+    fn tell(&self, host: &mut dyn Host, news: impl Display) {
+        if let Some(conn) = self.listener {
+            host.write(conn, format!("{news}\n").as_bytes());
+        }
+    }
+
+    fn next_line(&mut self, conn: ConnId) -> Option<String> {
+        let input = self.input.get_mut(&conn)?;
+        let end = input.iter().position(|&byte| byte == b'\n')?;
+        Some(String::from_utf8(input.drain(..=end).collect()).unwrap())
+    }
+
+    fn obey(&mut self, host: &mut dyn Host, conn: ConnId, words: &[&str]) {
+        let mut answer = String::from("ok");
+        match *words {
+            ["listen"] => self.listener = Some(conn),
+            ["say", word] => answer = word.into(),
+            ["tell", word] => self.tell(host, word),
+            ["pour", length] => host.write(conn, &pattern(number(length))),
+            ["mute"] => {
+                self.muted.push(conn);
+                host.set_reading(conn, false);
+            }
+            ["unmute"] => self.muted.drain(..).for_each(|conn| host.set_reading(conn, true)),
+            ["close"] => {
+                self.input.remove(&conn);
+                host.close(conn);
+            }
+            ["send", to, length] => host.send(NodeId(number(to)), &pattern(number(length))),
+            ["timer", timer, after] => {
+                let after: Span = number(after);
+                self.timers_due.insert(number(timer), host.now() + after);
+                host.set_timer(TimerId(number(timer)), after);
+            }
+            ["clocks"] => {
+                let steady = host.now() <= host.now();
+                let since_2001 = host.wall_time().0 > 1_000_000_000_000_000;
+                answer = (steady && since_2001).to_string();
+            }
+            ["random"] => answer = (host.random() != host.random()).to_string(),
+            ["sync-later", file, token] => host.sync(&self.files[file], number(token)),
+            ["job", name] => {
+                let name = name.to_string();
+                host.spawn(Box::new(move |host| {
+                    let file = host.disk().create(&name).unwrap();
+                    Box::new(format!("job {:?}", file.write(0, b"done").and_then(|()| file.sync())))
+                }));
+            }
+            ["exit"] => {
+                let disk = host.disk();
+                host.exit(format_args!("as told"));
+                let _ = disk.create("made-after-exit");
+            }
+            _ => answer = self.use_disk(&*host.disk(), words).unwrap_or_else(|e| format!("{e:?}")),
+        }
+        host.write(conn, format!("{answer}\n").as_bytes());
+    }
+
+    fn use_disk(&mut self, disk: &dyn Disk, words: &[&str]) -> Result<String, DiskError> {
+        match *words {
+            ["create", name, "as", file] => _ = self.files.insert(file.into(), disk.create(name)?),
+            ["open", name, "as", file] => _ = self.files.insert(file.into(), disk.open(name)?),
+            ["list"] => return Ok(disk.list()?.join(" ")),
+            ["rename", from, to] => disk.rename(from, to)?,
+            ["remove", name] => disk.remove(name)?,
+            ["sync"] => disk.sync()?,
+            ["size", file] => return Ok(self.files[file].size()?.to_string()),
+            ["read", file, offset, length] => {
+                let mut bytes = vec![0xff; number(length)];
+                self.files[file].read(number(offset), &mut bytes)?;
+                return Ok(String::from_utf8_lossy(&bytes).replace('\0', "."));
+            }
+            ["write", file, offset, text] => {
+                self.files[file].write(number(offset), text.as_bytes())?
+            }
+            ["resize", file, size] => self.files[file].resize(number(size))?,
+            ["sync", file] => self.files[file].sync()?,
+            ["drop-cache", file] => self.files[file].drop_cache()?,
+            _ => panic!("no such command: {words:?}"),
+        }
+        Ok("ok".into())
+    }
+}
+
+fn number<T: std::str::FromStr>(word: &str) -> T {
+    word.parse().unwrap_or_else(|_| panic!("`{word}` is not a number"))
+}

@@ -1,0 +1,170 @@
+//! The behaviour that both hosts must have.
+
+use crate::node::pattern;
+use crate::script::{Script, Step};
+use reprise_host::{NodeId, Span};
+
+pub type Story = fn(&mut Script);
+
+macro_rules! stories {
+    ($($story:ident),+ $(,)?) => { &[$((stringify!($story), $story)),+] };
+}
+
+pub const STORIES: &[(&str, Story)] = stories![
+    files_grow_shrink_and_end,
+    handles_outlive_names,
+    syncs_and_jobs_answer_later,
+    timers_fire_once_in_order_and_can_be_replaced,
+    messages_arrive_whole_whatever_their_size,
+    a_stream_keeps_its_order,
+    a_muted_connection_waits_and_loses_nothing,
+    closing_sends_what_was_queued_and_no_more,
+    a_client_that_leaves_is_reported_after_its_last_bytes,
+    an_exit_keeps_the_disk_and_nothing_else,
+];
+
+fn files_grow_shrink_and_end(s: &mut Script) {
+    let c = s.connect(0);
+    s.ask(c, "list", "");
+    s.tell(c, "create log as f");
+    s.ask(c, "size f", "0");
+    s.ask(c, "read f 0 1", "PastEnd");
+    s.tell(c, "write f 3 abc");
+    s.ask(c, "read f 0 6", "...abc");
+    s.ask(c, "read f 4 3", "PastEnd");
+    s.tell(c, "drop-cache f");
+    s.ask(c, "read f 3 3", "abc");
+    s.tell(c, "sync f");
+    s.tell(c, "resize f 4");
+    s.tell(c, "resize f 7");
+    s.ask(c, "read f 0 7", "...a...");
+    s.tell(c, "write f 4094 across");
+    s.tell(c, "sync f");
+    s.tell(c, "drop-cache f");
+    s.ask(c, "size f", "4100");
+    s.ask(c, "read f 4092 8", "..across");
+}
+
+fn handles_outlive_names(s: &mut Script) {
+    let c = s.connect(0);
+    for missing in ["open x as f", "remove x", "rename x y"] {
+        s.ask(c, missing, "NotFound");
+    }
+    for name in ["b", "a", "c"] {
+        s.tell(c, &format!("create {name} as {name}"));
+        s.tell(c, &format!("write {name} 0 {name}"));
+    }
+    s.ask(c, "list", "a b c");
+    s.tell(c, "rename a b");
+    s.tell(c, "create c as new");
+    s.tell(c, "sync");
+    s.ask(c, "list", "b c");
+    s.ask(c, "size new", "0");
+    s.ask(c, "read b 0 1", "b");
+    s.ask(c, "read c 0 1", "c");
+    s.tell(c, "open b as again");
+    s.tell(c, "remove b");
+    s.tell(c, "write a 1 z");
+    s.tell(c, "sync a");
+    s.ask(c, "read again 0 2", "az");
+    s.ask(c, "list", "c");
+}
+
+fn syncs_and_jobs_answer_later(s: &mut Script) {
+    let c = s.listen(0);
+    s.tell(c, "create log as f");
+    s.tell(c, "write f 0 x");
+    s.tell(c, "sync-later f 42");
+    s.hear(c, "synced 42 Ok(())");
+    s.send(c, "job one\njob two\n");
+    for line in ["ok", "ok", "job Ok(())", "job Ok(())"] {
+        s.hear(c, line);
+    }
+    s.tell(c, "open two as g");
+    s.ask(c, "read g 0 4", "done");
+}
+
+fn timers_fire_once_in_order_and_can_be_replaced(s: &mut Script) {
+    let c = s.listen(0);
+    s.ask(c, "clocks", "true");
+    s.ask(c, "random", "true");
+    s.tell(c, "timer 0 0s");
+    s.hear(c, "timer 0");
+    s.tell(c, "timer 1 1000s");
+    s.send(c, "timer 2 100ms\ntimer 2 500ms\ntimer 1 300ms\n");
+    for line in ["ok", "ok", "ok", "timer 1", "timer 2"] {
+        s.hear(c, line);
+    }
+}
+
+fn messages_arrive_whole_whatever_their_size(s: &mut Script) {
+    let conns = [s.listen(0), s.listen(1)];
+    for length in [0, 1, 70_000, 9_000_000, 5] {
+        for (from, to) in [(0, 1), (1, 0)] {
+            s.tell(conns[from], &format!("send {to} {length}"));
+            s.hear(conns[to], &format!("{length} bytes from n{from}"));
+        }
+    }
+}
+
+fn a_stream_keeps_its_order(s: &mut Script) {
+    let c = s.connect(0);
+    let lines = |prefix: &str| (0..20_000).map(|n| format!("{prefix}{n}\n")).collect::<String>();
+    s.send(c, &lines("say "));
+    s.then(Step::Expect(c, lines("").into()));
+    // More than the real host queues before it stops reading.
+    s.send(c, "pour 30000000\n");
+    s.then(Step::Wait(Span::millis(50)));
+    s.send(c, "say after\n");
+    s.then(Step::Expect(c, pattern(30_000_000)));
+    s.hear(c, "ok\nafter");
+}
+
+fn a_muted_connection_waits_and_loses_nothing(s: &mut Script) {
+    let (watcher, muted) = (s.listen(0), s.connect(0));
+    s.tell(muted, "mute");
+    s.send(muted, "tell second\n");
+    s.then(Step::Wait(Span::millis(100)));
+    s.ask(watcher, "say first", "first");
+    s.tell(watcher, "unmute");
+    s.hear(watcher, "second");
+    s.hear(muted, "ok");
+}
+
+fn closing_sends_what_was_queued_and_no_more(s: &mut Script) {
+    let (watcher, c) = (s.listen(0), s.connect(0));
+    s.send(c, &format!("pour 5000000\nclose\n{}", "tell unheard\n".repeat(10_000)));
+    s.then(Step::Expect(c, pattern(5_000_000)));
+    s.hear(c, "ok");
+    s.then(Step::ExpectEnd(c));
+    s.then(Step::Close(c));
+    s.then(Step::Wait(Span::millis(100)));
+    s.ask(watcher, "say quiet", "quiet");
+}
+
+fn a_client_that_leaves_is_reported_after_its_last_bytes(s: &mut Script) {
+    let (watcher, c) = (s.listen(0), s.connect(0));
+    s.send(c, "last words");
+    s.then(Step::Close(c));
+    s.hear(watcher, "closed after `last words`");
+}
+
+fn an_exit_keeps_the_disk_and_nothing_else(s: &mut Script) {
+    let (c, peer) = (s.listen(0), s.listen(1));
+    s.tell(peer, "send 0 1");
+    s.hear(c, "1 bytes from n1");
+    s.tell(c, "create unsynced as f");
+    s.tell(c, "write f 0 kept");
+    s.tell(c, "timer 0 1000s");
+    s.send(c, "exit\n");
+    s.then(Step::ExpectEnd(c));
+    s.then(Step::Restart(NodeId(0)));
+    let c = s.listen(0);
+    s.ask(c, "list", "unsynced");
+    s.tell(c, "open unsynced as f");
+    s.ask(c, "read f 0 4", "kept");
+    s.tell(peer, "send 0 2");
+    s.hear(c, "2 bytes from n1");
+    s.tell(c, "send 1 3");
+    s.hear(peer, "3 bytes from n0");
+}
