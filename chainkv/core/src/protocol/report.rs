@@ -58,6 +58,7 @@ impl Protocol {
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
             ("node", self.me.node.0.to_string()),
+            ("cluster", format!("{:016x}", store.config.cluster)),
             ("boot_id", format!("{:016x}", self.me.boot.0)),
             ("serving", flag(self.route.is_some())),
             ("role", role.map_or("", |(_, name)| name).into()),

@@ -1,0 +1,182 @@
+//! `chainkv cluster`.
+
+use crate::admin::{self, Status};
+use crate::config::{self, DEFAULT_PORT, NodeFile};
+use crate::supervisor::{Supervised, note};
+use anyhow::{Context, Result, ensure};
+use chainkv_core::NODES;
+use reprise_host::{Disk, DiskError};
+use reprise_real::Directory;
+use rustix::rand::{GetRandomFlags, getrandom};
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+const POLL_GAP: Duration = Duration::from_millis(50);
+/// A start that takes longer than this earns a hint.
+const SLOW_START: Duration = Duration::from_secs(15);
+
+/// Run five nodes on this machine
+///
+/// Prints their addresses once they are serving, restarts any that dies, and stops them all on
+/// SIGTERM or Ctrl-C. Run it again on the same directory to carry on with the same data.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to keep the data, configuration files and logs
+    #[arg(long)]
+    dir: PathBuf,
+    /// The first of five client ports on 127.0.0.1
+    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = admin::first_port())]
+    port: u16,
+    /// Change a setting on every node
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_setting)]
+    settings: Vec<(String, u64)>,
+    /// Print the addresses and process IDs as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_setting(text: &str) -> Result<(String, u64)> {
+    let (name, value) = text.split_once('=').context("write NAME=VALUE")?;
+    let setting = (name.to_string(), value.parse().context("the value must be a whole number")?);
+    config::settings(&[setting.clone()].into()).map(|_| setting)
+}
+
+pub fn run(arguments: &Arguments) -> Result<ExitCode> {
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    let directory = Directory::lock(&arguments.dir)?;
+    let mut record = Record::load_or_create(&directory)
+        .with_context(|| format!("cannot use {}", arguments.dir.join(Record::FILE).display()))?;
+    let addresses = config::local_clients(arguments.port);
+    let start = |node| Supervised::start(node, write_config(arguments, &record, node)?);
+    let mut nodes = (0..NODES).map(start).collect::<Result<Vec<_>>>()?;
+
+    let (mut announced, mut hint_at) = (false, Some(Instant::now() + SLOW_START));
+    while !stop.load(Ordering::Relaxed) {
+        nodes.iter_mut().try_for_each(|node| node.tend(!announced))?;
+        if !announced
+            && bring_up(&addresses, &mut record, &directory)?
+            && let Some(pids) = nodes.iter().map(Supervised::pid).collect::<Option<Vec<_>>>()
+        {
+            announce(arguments, &addresses, &pids)?;
+            announced = true;
+        }
+        if !announced && hint_at.take_if(|at| *at <= Instant::now()).is_some() {
+            note(format_args!(
+                "Not serving yet. See `chainkv status --port {0}` and the logs in {1}. If three or\n\
+                 more nodes have lost their data, they are waiting for `chainkv recover --port {0}`.",
+                arguments.port,
+                arguments.dir.display()
+            ));
+        }
+        std::thread::sleep(POLL_GAP);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<PathBuf> {
+    let file = NodeFile {
+        cluster: record.name.clone(),
+        node: node as u8,
+        directory: format!("node{node}").into(),
+        listen: Some(config::local_clients(arguments.port)[node].to_string()),
+        peers: Some(config::local_peers(arguments.port).iter().map(ToString::to_string).collect()),
+        settings: arguments.settings.iter().cloned().collect(),
+    };
+    let path = std::path::absolute(arguments.dir.join(format!("node{node}.toml")))?;
+    let text = format!("# Rewritten by each `chainkv cluster`.\n{}", toml::to_string(&file)?);
+    // An unchanged file is left alone, so that a full disk does not prevent a start.
+    if std::fs::read_to_string(&path).ok().as_ref() != Some(&text) {
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(path)
+}
+
+/// Takes the next step of a first boot, if this is one, and answers whether every node serves.
+fn bring_up(addresses: &[SocketAddr], record: &mut Record, directory: &Directory) -> Result<bool> {
+    // Until a node has failed to get its port, some other cluster may be answering there.
+    let id = format!("{:016x}", config::cluster_id(&record.name));
+    let answers = Status::of_each(addresses).into_iter().flatten();
+    let ours: Vec<Status> = answers.filter(|status| status.field("cluster") == id).collect();
+    let serving = ours.iter().filter(|status| status.is("serving")).count();
+    if !record.founded && serving > 0 {
+        record.founded = true;
+        record.save(directory)?;
+    } else if !record.founded && ours.len() == NODES {
+        // A node may refuse, or die. The next round sees what came of it.
+        let _ = admin::force_recovery(&ours);
+    }
+    Ok(serving == NODES && addresses.iter().all(|&address| admin::can_read(address)))
+}
+
+fn announce(arguments: &Arguments, addresses: &[SocketAddr], pids: &[u32]) -> Result<()> {
+    let mut out = std::io::stdout();
+    if arguments.json {
+        return Ok(writeln!(
+            out,
+            "{}",
+            serde_json::json!({ "addresses": addresses, "pids": pids })
+        )?);
+    }
+    writeln!(out, "chainkv is serving, with its data and logs in {}\n", arguments.dir.display())?;
+    for (node, (address, pid)) in addresses.iter().zip(pids).enumerate() {
+        writeln!(out, "  node {node}  {address}  pid {pid}")?;
+    }
+    let port = arguments.port;
+    Ok(writeln!(out, "\nTry `redis-cli -p {port} SET greeting hello`. Ctrl-C stops the cluster.")?)
+}
+
+/// What the directory remembers about its cluster.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Record {
+    name: String,
+    /// A chain has served. From then on blank disks mean lost data, and only a person may force
+    /// a recovery.
+    founded: bool,
+}
+
+impl Record {
+    const FILE: &str = "cluster.toml";
+
+    fn load_or_create(directory: &Directory) -> Result<Record> {
+        match directory.open(Record::FILE) {
+            Ok(file) => {
+                let mut bytes = vec![0; file.size()? as usize];
+                file.read(0, &mut bytes)?;
+                Ok(toml::from_slice(&bytes)?)
+            }
+            Err(DiskError::NotFound) => {
+                ensure!(
+                    !directory.list()?.iter().any(|name| name == "node0.toml"),
+                    "it is missing, though a cluster has run here. Write it again with \
+                     `founded = true`, and as `name` the `cluster` in node0.toml"
+                );
+                let mut random = [0; 8];
+                getrandom(&mut random, GetRandomFlags::empty())?;
+                let name = format!("local-{:016x}", u64::from_le_bytes(random));
+                let record = Record { name, founded: false };
+                record.save(directory).map(|()| record)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn save(&self, directory: &Directory) -> Result<()> {
+        let temporary = "cluster.toml.new";
+        let file = directory.create(temporary)?;
+        file.write(0, toml::to_string(self)?.as_bytes())?;
+        file.sync()?;
+        directory.rename(temporary, Record::FILE)?;
+        Ok(directory.sync()?)
+    }
+}

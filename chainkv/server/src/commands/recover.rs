@@ -1,0 +1,103 @@
+//! `chainkv recover`.
+
+use crate::admin::{self, Nodes, Status};
+use crate::report;
+use anyhow::{Context, Result, bail, ensure};
+use chainkv_core::NODES;
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const POLL_GAP: Duration = Duration::from_millis(200);
+const CONFIRMATION: &str = "recover";
+
+/// Start a new cluster, or one that cannot recover by itself
+///
+/// Nodes wait rather than guess when one of them is missing after a total outage, or when three
+/// or more disks are blank. This command tells those that answer, three at least, to go on from
+/// the best of their own disks. It shows what they hold, and asks first.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    nodes: Nodes,
+    /// Do not ask
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for the chain, which may have to copy all the data
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    wait: u64,
+}
+
+pub fn run(arguments: &Arguments) -> Result<ExitCode> {
+    let addresses = arguments.nodes.addresses();
+    let statuses = Status::of_each(&addresses);
+    println!("{}", report::table(&addresses, &statuses));
+    let present: Vec<Status> = statuses.into_iter().flatten().collect();
+    check(&present)?;
+    println!("{}\n", warning(&present));
+    if !arguments.yes {
+        eprint!("Type `{CONFIRMATION}` to go on: ");
+        let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == CONFIRMATION, "not confirmed, so nothing was done");
+    }
+    admin::force_recovery(&present).context("the node refused, so nothing was done")?;
+    await_chain(&present, Duration::from_secs(arguments.wait))?;
+    println!("The cluster is serving.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn check(present: &[Status]) -> Result<()> {
+    let kinds = |field| present.iter().map(|node| node.field(field)).collect::<BTreeSet<_>>().len();
+    ensure!(kinds("cluster") <= 1, "these nodes belong to different clusters");
+    ensure!(kinds("node") == present.len(), "two of these addresses lead to the same node number");
+    ensure!(
+        present.len() > NODES / 2,
+        "only {} nodes answer, and {} are needed; start more, on empty directories if need be",
+        present.len(),
+        NODES / 2 + 1
+    );
+    Ok(())
+}
+
+fn warning(present: &[Status]) -> String {
+    let mut text = String::from(if present.iter().all(|node| node.is("blank")) {
+        "All of these disks are blank, so the cluster will start with NO DATA. That is right for a\n\
+         new cluster. Otherwise, check the nodes' directories first."
+    } else {
+        "The cluster will go on from the highest rank above. Nothing is lost if one of these disks\n\
+         is intact and was in the last chain. That CANNOT BE VERIFIED: any later write is gone."
+    });
+    let is_absent = |number: &String| present.iter().all(|node| node.field("node") != number);
+    let absent: Vec<_> = (0..NODES).map(|node| node.to_string()).filter(is_absent).collect();
+    if !absent.is_empty() {
+        text += &format!(
+            "\n\nAbsent: node {}. An absent node may hold newer data. You vouch that each is STOPPED,\n\
+             and will come back only with an EMPTY directory. Copy its old one away first.",
+            absent.join(", ")
+        );
+    }
+    text
+}
+
+/// Repeats the request, but only ever for the processes that the operator saw.
+fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
+    let addresses: Vec<_> = confirmed.iter().map(|node| node.address).collect();
+    let (began, mut started) = (Instant::now(), false);
+    while began.elapsed() < wait {
+        std::thread::sleep(POLL_GAP);
+        let statuses = Status::of_each(&addresses);
+        for (now, then) in statuses.iter().zip(confirmed) {
+            let restarted =
+                now.as_ref().is_ok_and(|now| now.field("boot_id") != then.field("boot_id"));
+            ensure!(!restarted, "{} restarted meanwhile; look at `chainkv status`", then.address);
+        }
+        started |= statuses.iter().flatten().any(|node| node.is("serving"));
+        if !started {
+            // A refusal means that a chain has begun, which the next round will see.
+            let _ = admin::force_recovery(confirmed);
+        } else if addresses.iter().all(|&address| admin::can_read(address)) {
+            return Ok(());
+        }
+    }
+    bail!("no chain is serving yet, though one may still form; see the nodes' logs")
+}

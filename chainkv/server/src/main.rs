@@ -1,0 +1,37 @@
+//! chainkv on real machines: runs nodes on the real host, and gives operators their commands.
+
+mod admin;
+mod commands;
+mod config;
+mod report;
+mod supervisor;
+
+use clap::Parser;
+use commands::{cluster, recover, serve, status};
+use std::process::ExitCode;
+
+/// The exit status when the job cannot be done, and trying again will not help.
+const EXIT_UNABLE: u8 = 2;
+
+/// A small chain-replicated store that speaks the Redis protocol.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    Cluster(cluster::Arguments),
+    Serve(serve::Arguments),
+    Status(status::Arguments),
+    Recover(recover::Arguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Cluster(arguments) => cluster::run(&arguments),
+        Command::Serve(arguments) => serve::run(&arguments),
+        Command::Status(arguments) => status::run(&arguments),
+        Command::Recover(arguments) => recover::run(&arguments),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(EXIT_UNABLE)
+    })
+}

@@ -1,0 +1,6 @@
+//! The real program, in real processes, used through the real `redis-cli`.
+
+mod harness;
+mod killing;
+mod operating;
+mod serving;

@@ -1,0 +1,115 @@
+//! First boot, forced recovery, and mistakes.
+
+use crate::harness::{
+    Cluster, Process, chainkv, eventually, feed, field, free_ports, read, redis, text,
+};
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use tempfile::TempDir;
+
+fn on_ports(subcommand: &str, port: u16, input: &str) -> Output {
+    feed(chainkv().args([subcommand, "--port", &port.to_string()]), input)
+}
+
+#[track_caller]
+fn assert_unable(output: &Output, reason: &str) {
+    assert!(output.status.code() == Some(2) && text(output).contains(reason), "{}", text(output));
+}
+
+fn serve(folder: &Path, cluster: &str, node: u16, port: u16) -> Command {
+    let peers = [0, 1, 2, 3, 4].map(|node| format!("127.0.0.2:{}", port + node));
+    let file = folder.join(format!("{node}.toml"));
+    let config = format!(
+        "cluster = {cluster:?}\nnode = {node}\ndirectory = 'data/{node}'\n\
+         listen = '127.0.0.1:{}'\npeers = {peers:?}\n[settings]\ncache_bytes = 1000000",
+        port + node
+    );
+    std::fs::write(&file, config).unwrap();
+    let mut command = chainkv();
+    command.arg("serve").arg(file).stderr(Stdio::null());
+    command
+}
+
+fn await_answers(ports: impl IntoIterator<Item = u16>) {
+    for port in ports {
+        eventually("the node answers", || redis(port, "PING") == "PONG");
+    }
+}
+
+#[test]
+fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
+    let mut nodes = Vec::from([0, 1].map(start));
+    await_answers(port..port + 2);
+    assert_unable(&on_ports("recover", port, "recover\n"), "only 2 nodes answer");
+    nodes.extend([2, 3, 4].map(start));
+    await_answers(port..port + 5);
+
+    assert_unable(&on_ports("recover", port, "y\n"), "not confirmed");
+    assert_unable(&on_ports("recover", port, ""), "NO DATA");
+    assert_eq!(on_ports("status", port, "").status.code(), Some(1));
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert!(on_ports("status", port, "").status.success());
+    assert_eq!(redis(port + 3, "SET order 1"), "OK");
+    assert_unable(&on_ports("recover", port, "recover\n"), "nothing to recover");
+
+    drop(nodes);
+    let stranger = feed(&mut serve(folder.path(), "another", 0, port), "");
+    assert!(text(&stranger).contains("cluster") && !stranger.status.success());
+    let _nodes = [0, 1, 2, 3, 4].map(start);
+    assert_eq!(read(port, "GET order"), "1");
+}
+
+#[test]
+fn two_lost_disks_are_rebuilt_unasked_but_four_wait_for_an_operator() {
+    let mut cluster = Cluster::serving();
+    assert_eq!(redis(cluster.port, "SET precious data"), "OK");
+    cluster.stop();
+    [0, 1].into_iter().for_each(|node| cluster.wipe(node));
+    cluster.relaunch();
+    cluster.await_announcement();
+    assert_eq!(read(cluster.port, "GET precious"), "data");
+    cluster.await_full_chain();
+    assert_eq!(read(cluster.port, "GET precious"), "data");
+
+    cluster.stop();
+    (1..5).for_each(|node| cluster.wipe(node));
+    cluster.relaunch();
+    await_answers(cluster.ports());
+    assert!(redis(cluster.port, "GET precious").starts_with("UNAVAILABLE"));
+    assert_eq!(cluster.ports().map(|port| field(port, "serving")), ["0"; 5]);
+    let recovery = on_ports("recover", cluster.port, "recover\n");
+    assert!(recovery.status.success() && text(&recovery).contains("CANNOT BE VERIFIED"));
+    cluster.await_announcement();
+    assert_eq!(read(cluster.port + 4, "GET precious"), "data");
+}
+
+#[test]
+fn a_directory_or_port_in_use_is_refused_and_its_user_is_unharmed() {
+    let cluster = Cluster::serving();
+    let rival = |dir, port| feed(&mut Cluster::command(dir, port), "");
+    assert_unable(&rival(cluster.dir.path(), free_ports(5)), "in use by another process");
+    let elsewhere = TempDir::new().unwrap();
+    assert_unable(&rival(elsewhere.path(), cluster.port), "cannot listen on");
+    assert_eq!(redis(cluster.port, "SET still here"), "OK");
+}
+
+#[test]
+fn a_bad_configuration_is_refused_with_the_field_at_fault() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("node.toml");
+    for (lines, reason) in [
+        ("", "missing field `node`"),
+        ("node = 5", "`node` must be from 0 to 4"),
+        ("node = 0\nport = 1", "unknown field `port`"),
+        ("node = 0\nlisten = '6379'", "in `listen`"),
+        ("node = 0\npeers = ['127.0.0.1:1']", "`peers` must list 5"),
+        ("node = 0\nsettings.cache = 1", "the settings are"),
+        ("node = 0\nsettings.cache_bytes = 1", "`cache_bytes` must be from"),
+    ] {
+        std::fs::write(&file, format!("cluster = 'c'\ndirectory = 'data'\n{lines}")).unwrap();
+        assert_unable(&feed(chainkv().arg("serve").arg(&file), ""), reason);
+    }
+    assert!(!folder.path().join("data").exists());
+}
