@@ -108,7 +108,11 @@ impl Checks {
                 self.leases.read_served(world, &self.chains, node, read, leased)
             }
             Fact::LeaseGranted { round } => self.leases.granted(node, round),
-            Fact::DamageFound => membership::check_damage_is_real(&self.chains, node),
+            Fact::DamageFound => {
+                // Its files will be set aside, and their names used again.
+                self.durability.damaged(node);
+                membership::check_damage_is_real(&self.chains, node)
+            }
             Fact::Booted(_) => self.durability.audit(scene, node, Occasion::Boot),
             Fact::ChainStarted(_) => self.durability.audit_all(scene, Occasion::NewChain),
             Fact::Checkpointed { .. } => self.durability.checkpointed(scene, node),
