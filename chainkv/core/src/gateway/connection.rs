@@ -9,6 +9,9 @@ use crate::{ReadMode, Reply, Settings, codec};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Span, buggify, sometimes};
 
+const NO_TRANSACTIONS: &str = "ERR chainkv has no transactions, so nothing from MULTI to EXEC \
+    takes effect; use MSET, TRANSFER or a plain pipeline";
+
 pub(super) struct Connection {
     id: ConnId,
     input: Vec<u8>,
@@ -20,6 +23,8 @@ pub(super) struct Connection {
     /// Whether a run is in flight.
     pub(super) waiting: bool,
     reading: bool,
+    /// Clients send a whole transaction before they see that `MULTI` was refused.
+    in_refused_transaction: bool,
     /// Set once the connection should be closed.
     pub(super) finished: bool,
 }
@@ -35,6 +40,7 @@ impl Connection {
             dialect: Dialect::Resp2,
             waiting: false,
             reading: true,
+            in_refused_transaction: false,
             finished: false,
         }
     }
@@ -88,6 +94,9 @@ impl Connection {
                 continue;
             };
             match interpret(name, arguments) {
+                Ok(Request::Data(_)) if self.in_refused_transaction => {
+                    writer.error(NO_TRANSACTIONS)
+                }
                 Ok(Request::Data(command)) => {
                     let path =
                         if command.is_read() { Path::Read(self.read_mode) } else { Path::Write };
@@ -152,6 +161,14 @@ impl Connection {
             }
             Local::Pleasantry => writer.reply(Reply::Ok),
             Local::Introspection => writer.map(0),
+            Local::RedisSetting(pair) => {
+                writer.map(1);
+                pair.iter().for_each(|text| writer.bulk(text.as_bytes()));
+            }
+            Local::BeginTransaction | Local::EndTransaction => {
+                self.in_refused_transaction = matches!(local, Local::BeginTransaction);
+                writer.error(NO_TRANSACTIONS);
+            }
         }
     }
 }

@@ -30,6 +30,12 @@ pub(super) enum Local<'a> {
     Pleasantry,
     /// A question about Redis's own configuration or commands.
     Introspection,
+    /// One such question that `redis-benchmark` needs answered: a setting's name and value.
+    RedisSetting([&'static str; 2]),
+    /// `MULTI`.
+    BeginTransaction,
+    /// `EXEC` or `DISCARD`.
+    EndTransaction,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -131,6 +137,10 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         }
         (b"QUIT", _, []) => Local::Quit,
         (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::Pleasantry,
+        (b"CONFIG", b"GET", [_, b"save"]) => Local::RedisSetting(["save", ""]),
+        (b"CONFIG", b"GET", [_, b"appendonly"]) => Local::RedisSetting(["appendonly", "yes"]),
+        (b"MULTI", _, []) => Local::BeginTransaction,
+        (b"EXEC" | b"DISCARD", _, []) => Local::EndTransaction,
         (b"COMMAND", ..) | (b"CONFIG", b"GET", _) => Local::Introspection,
         _ => return Ok(None),
     }))

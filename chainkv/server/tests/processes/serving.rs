@@ -37,6 +37,13 @@ fn the_redis_tools_work_with_their_defaults() {
 }
 
 #[test]
+fn a_refused_transaction_has_no_effect() {
+    let cluster = Cluster::serving();
+    let replies = text(&feed(&mut redis_cli(cluster.port), "MULTI\nSET k v\nEXEC\nEXISTS k\n"));
+    assert!(replies.matches("no transactions").count() == 3 && replies.ends_with('0'), "{replies}");
+}
+
+#[test]
 fn two_clusters_on_neighbouring_ports_keep_apart() {
     let port = free_ports(10);
     let clusters = [Cluster::serving_at(port), Cluster::serving_at(port + 5)];
