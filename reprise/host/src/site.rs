@@ -35,6 +35,7 @@ pub fn sites() -> &'static [Site] {
 
 impl Site {
     /// This site's place in [`sites`].
+    #[inline]
     pub fn index(&'static self) -> usize {
         sites().element_offset(self).expect("only the macros make sites")
     }

@@ -4,6 +4,7 @@ use super::FileSystem;
 use super::filesystem::Ino;
 use super::image::PAGE;
 use crate::Dice;
+use std::sync::Arc;
 
 /// A write that is to be found in the wrong place.
 pub(crate) struct StrayWrite {
@@ -15,7 +16,7 @@ pub(crate) struct StrayWrite {
 
 /// A durable byte.
 struct Spot {
-    name: String,
+    name: Arc<str>,
     ino: Ino,
     offset: usize,
     byte: u8,
@@ -26,7 +27,7 @@ impl FileSystem {
     /// are passed over, and a file's first and last pages, where headers and fresh records live,
     /// get more than their share.
     fn pick_spot(&mut self, dice: &mut Dice) -> Option<Spot> {
-        let mut files: Vec<_> = self.durable_names.clone().into_iter().collect();
+        let mut files = self.durable_names.entries();
         dice.shuffle(&mut files);
         files.into_iter().find_map(|(name, ino)| {
             let (device, _) = self.inode(ino).unwind();

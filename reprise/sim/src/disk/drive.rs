@@ -147,8 +147,7 @@ impl Drive {
 
     /// The name of the file that a sync concerns, for traces.
     pub fn name_of(&self, point: SyncPoint) -> &str {
-        let named = self.files.names.iter().find(|&(_, &ino)| ino == point.ino);
-        named.map_or("a removed file", |(name, _)| name)
+        self.files.names.name(point.ino).unwrap_or("a removed file")
     }
 
     /// Ends a sync, and lets go of the handle that it held.

@@ -1,13 +1,11 @@
 //! One flat directory, whose changes are volatile until it is synced.
 
 use super::inode::Inode;
+use super::names::{NameChange, Names};
 use reprise_host::DiskError;
-use std::collections::BTreeMap;
 
 /// An inode's number. Numbers are not reused.
 pub(super) type Ino = usize;
-
-type Names = BTreeMap<String, Ino>;
 
 /// A copy is cheap, since it shares its pages with the original.
 #[derive(Clone, Default)]
@@ -20,27 +18,13 @@ pub(crate) struct FileSystem {
     pub(super) generation: u64,
 }
 
-/// Gives a file a name, or none, in place of the one that it had. So a rename is atomic.
-#[derive(Clone)]
-pub(super) struct NameChange {
-    ino: Ino,
-    name: Option<String>,
-}
-
-impl NameChange {
-    pub fn apply(&self, names: &mut Names) {
-        names.retain(|_, ino| *ino != self.ino);
-        names.extend(self.name.clone().map(|name| (name, self.ino)));
-    }
-}
-
 impl FileSystem {
     pub(super) fn inode(&mut self, ino: Ino) -> &mut Inode {
         self.inodes[ino].as_mut().expect("an inode lives while it is named or open")
     }
 
     pub(super) fn find(&self, name: &str) -> Result<Ino, DiskError> {
-        self.names.get(name).copied().ok_or(DiskError::NotFound)
+        self.names.file(name).ok_or(DiskError::NotFound)
     }
 
     pub(super) fn create(&mut self, name: &str) -> Ino {
@@ -53,18 +37,19 @@ impl FileSystem {
     }
 
     pub(super) fn set_name(&mut self, ino: Ino, name: Option<&str>) {
-        let change = NameChange { ino, name: name.map(String::from) };
-        change.apply(&mut self.names);
+        let change = NameChange { ino, name: name.map(Into::into) };
+        self.names.apply(&change);
         self.unsynced.push(change);
     }
 
     pub(super) fn sync_names(&mut self) {
-        if !self.unsynced.is_empty() {
-            self.unsynced.clear();
-            self.durable_names.clone_from(&self.names);
-            self.generation += 1;
-            self.free_orphans();
+        self.generation += u64::from(!self.unsynced.is_empty());
+        let mut touched = Vec::new();
+        for change in self.unsynced.drain(..) {
+            touched.extend(self.durable_names.apply(&change));
+            touched.push(change.ino);
         }
+        touched.into_iter().for_each(|ino| self.free_if_orphan(ino));
     }
 
     pub(super) fn close(&mut self, ino: Ino) {
@@ -84,7 +69,7 @@ impl FileSystem {
 
     fn free_if_orphan(&mut self, ino: Ino) {
         if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles == 0)
-            && !self.durable_names.values().any(|&named| named == ino)
+            && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
         {
             self.inodes[ino] = None;
@@ -95,8 +80,7 @@ impl FileSystem {
     pub(super) fn bytes_used(&self) -> usize {
         let live = |(ino, inode): (Ino, &Option<Box<Inode>>)| {
             let inode = inode.as_ref()?;
-            (inode.handles > 0 || self.names.values().any(|&named| named == ino))
-                .then(|| inode.cache().len())
+            (inode.handles > 0 || self.names.name(ino).is_some()).then(|| inode.cache().len())
         };
         self.inodes.iter().enumerate().filter_map(live).sum()
     }
@@ -106,11 +90,11 @@ impl FileSystem {
     }
 
     pub fn durable_files(&self) -> Vec<String> {
-        self.durable_names.keys().cloned().collect()
+        self.durable_names.list()
     }
 
     pub fn read_durable(&mut self, name: &str, offset: u64, into: &mut Vec<u8>) {
-        if let Some(&ino) = self.durable_names.get(name) {
+        if let Some(ino) = self.durable_names.file(name) {
             self.inode(ino).read_durable(offset as usize, into);
         }
     }
@@ -118,8 +102,8 @@ impl FileSystem {
     /// This file system with every unsynced change lost.
     pub fn durable_copy(&mut self) -> FileSystem {
         let mut copy = FileSystem::default();
-        for (name, ino) in self.durable_names.clone() {
-            copy.names.insert(name, copy.inodes.len());
+        for (name, ino) in self.durable_names.entries() {
+            copy.names.apply(&NameChange { ino: copy.inodes.len(), name: Some(name) });
             copy.inodes.push(Some(Box::new(Inode::holding(self.inode(ino).unwind().0))));
         }
         copy.durable_names = copy.names.clone();

@@ -8,6 +8,7 @@ mod filesystem;
 mod image;
 mod inode;
 mod mount;
+mod names;
 mod power_loss;
 #[cfg(test)]
 mod tests;

@@ -151,7 +151,7 @@ impl Disk for Directory {
             Gravity::Read,
             || "list".into(),
             |drive, content| {
-                let names: Vec<String> = drive.view().names.keys().cloned().collect();
+                let names = drive.view().names.list();
                 names.iter().for_each(|name| content.add(hash_bytes(name.as_bytes())));
                 Ok(names)
             },

@@ -37,7 +37,7 @@ impl FileSystem {
         let mut harmed = 0;
         for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), dice)) {
             match fate {
-                Fate::Kept => change.apply(&mut self.durable_names),
+                Fate::Kept => drop(self.durable_names.apply(change)),
                 Fate::Dropped | Fate::Torn => harmed += 1,
             }
         }

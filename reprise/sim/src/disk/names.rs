@@ -1,0 +1,49 @@
+//! Which file has which name. A file has one name at most.
+
+use super::filesystem::Ino;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+#[derive(Clone, Default)]
+pub(super) struct Names {
+    files: BTreeMap<Arc<str>, Ino>,
+    names: BTreeMap<Ino, Arc<str>>,
+}
+
+/// Gives a file a name, or none, in place of the one that it had. So a rename is atomic.
+#[derive(Clone)]
+pub(super) struct NameChange {
+    pub ino: Ino,
+    pub name: Option<Arc<str>>,
+}
+
+impl Names {
+    pub fn file(&self, name: &str) -> Option<Ino> {
+        self.files.get(name).copied()
+    }
+
+    pub fn name(&self, ino: Ino) -> Option<&str> {
+        self.names.get(&ino).map(|name| &**name)
+    }
+
+    /// In order of name.
+    pub fn entries(&self) -> Vec<(Arc<str>, Ino)> {
+        self.files.iter().map(|(name, &ino)| (name.clone(), ino)).collect()
+    }
+
+    pub fn list(&self) -> Vec<String> {
+        self.files.keys().map(|name| String::from(&**name)).collect()
+    }
+
+    /// Returns the file that lost its name to this one, if any did.
+    pub fn apply(&mut self, change: &NameChange) -> Option<Ino> {
+        if let Some(old) = self.names.remove(&change.ino) {
+            self.files.remove(&old);
+        }
+        let name = change.name.clone()?;
+        self.names.insert(change.ino, name.clone());
+        let displaced = self.files.insert(name, change.ino)?;
+        self.names.remove(&displaced);
+        Some(displaced)
+    }
+}
