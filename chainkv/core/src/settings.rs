@@ -87,7 +87,7 @@ settings! {
     log_retain_bytes = 256 * MIB, 0, 64 * GIB;
     /// Further log that is kept while a peer copies a snapshot, for it to continue from.
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
-    /// Uncommitted entries beyond which the head turns requests away.
+    /// Uncommitted entries beyond which requests wait at the head.
     window_entries = 256, 1, 4096;
     /// The size at which a message of entries or of snapshot data is cut off.
     chunk_bytes = MIB, 256, 8 * MIB;

@@ -6,6 +6,7 @@
 //! on which event enabled it.
 
 mod acceptor;
+mod backlog;
 mod copier;
 mod lease;
 mod lender;
@@ -184,14 +185,14 @@ impl Protocol {
             self.advance_copier(io)?;
         }
         self.advance_duty(io);
-        loop {
+        self.apply(io)?;
+        if self.store.is_congested() {
+            // This makes room, unless a checkpoint is under way already.
+            self.store.begin_checkpoint(io.host);
             self.apply(io)?;
-            self.store.flush(io.host)?;
-            // Starting a checkpoint makes room to apply more.
-            if !self.store.can_apply() {
-                return Ok(());
-            }
         }
+        self.admit(io);
+        self.store.flush(io.host)
     }
 
     fn status(&self, now: Instant) -> Status {

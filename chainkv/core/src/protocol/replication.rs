@@ -2,6 +2,7 @@
 //! every member's disk by the time the tail has synced it. That is when it commits.
 
 use super::Protocol;
+use super::backlog::{EarlyEntries, Submissions};
 use super::lease::Lease;
 use super::reads::WaitingReads;
 use crate::engine::StorageError;
@@ -26,6 +27,8 @@ pub(super) struct Membership {
     pub(super) progress_at: Instant,
     /// The committed and the sent index at the last tick.
     at_last_tick: (u64, u64),
+    submissions: Submissions,
+    early: EarlyEntries,
     pub(super) lease: Lease,
     pub(super) reads: WaitingReads,
 }
@@ -42,6 +45,8 @@ impl Membership {
             since: now,
             progress_at: now,
             at_last_tick: (0, 0),
+            submissions: Submissions::default(),
+            early: EarlyEntries::default(),
             lease: Lease::default(),
             reads: WaitingReads::default(),
         }
@@ -62,18 +67,15 @@ impl Protocol {
     /// The head orders entries without evaluating them, so no reply can expose uncommitted state.
     pub(super) fn on_submit(&mut self, io: &mut Io<'_>, entry: Entry) {
         let last = self.store.log.last().index;
-        let is_head =
-            |member: &Membership| member.upstream.is_none() && member.has_started_by(last);
-        if !self.membership.as_ref().is_some_and(is_head) || matches!(entry, Entry::Start(_)) {
+        let head = self.membership.as_mut().filter(|member| member.upstream.is_none());
+        let Some(head) = head.filter(|head| head.has_started_by(last)) else {
             sometimes!(io.host, "write.sent_to_wrong_node");
             return;
+        };
+        if !matches!(entry, Entry::Start(_)) && !buggify!(io.host, "head.turn_away") {
+            sometimes!(io.host, !head.submissions.is_empty(), "write.waits_for_window");
+            head.submissions.push(entry);
         }
-        let window_is_full = last - self.store.committed() >= self.settings.window_entries;
-        if window_is_full || self.store.is_congested() || buggify!(io.host, "head.turn_away") {
-            sometimes!(io.host, window_is_full, "write.window_full");
-            return;
-        }
-        self.store.log.append(entry);
     }
 
     pub(super) fn on_append(
@@ -83,27 +85,37 @@ impl Protocol {
         after: Position,
         entries: Vec<Entry>,
     ) {
-        if within(&mut self.membership, epoch).is_none() {
+        let Some(member) = within(&mut self.membership, epoch) else {
             sometimes!(io.host, "append.from_another_epoch");
+            return;
+        };
+        if buggify!(io.host, "member.ignore_append") {
             return;
         }
         let last = self.store.log.last().index;
-        if after.index > last {
-            sometimes!(io.host, "append.out_of_order");
-            return;
-        }
-        let agrees = self.store.log.position(after.index).is_none_or(|mine| mine == after);
-        always!(io.host, agrees, "members_hold_one_log");
-        let known = (last - after.index) as usize;
-        if known > 0 {
+        sometimes!(io.host, after.index > last, "append.out_of_order");
+        member.early.keep(after, entries);
+        if after.index < last {
             // Upstream is resending, perhaps because an acknowledgement was lost.
             sometimes!(io.host, "append.repeated");
             self.acknowledge(io);
         }
-        if self.store.is_congested() || buggify!(io.host, "member.ignore_append") {
-            return;
-        }
-        for entry in entries.into_iter().skip(known) {
+    }
+
+    /// Appends waiting entries for as long as there is room.
+    pub(super) fn admit(&mut self, io: &mut Io<'_>) {
+        while let Some(member) = self.membership.as_mut().filter(|_| !self.store.is_congested()) {
+            let last = self.store.log.last();
+            let entry = if member.upstream.is_some() {
+                let Some((after, entry)) = member.early.take_after(last.index) else { return };
+                always!(io.host, after == last, "members_hold_one_log");
+                entry
+            } else if last.index - self.store.committed() < self.settings.window_entries {
+                let Some(entry) = member.submissions.pop() else { return };
+                entry
+            } else {
+                return;
+            };
             self.append_as_member(io, entry);
         }
     }

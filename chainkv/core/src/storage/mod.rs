@@ -176,11 +176,8 @@ impl Store {
         Ok(replies)
     }
 
-    /// Starts whatever disk work is due.
+    /// Starts to make the log's changes durable.
     pub(crate) fn flush(&mut self, host: &mut dyn Host) -> Result<(), StorageError> {
-        if self.is_congested() {
-            self.begin_checkpoint(host);
-        }
         self.log.flush(host, self.config.settings.segment_bytes)
     }
 
