@@ -55,8 +55,10 @@ impl Copier {
 impl Protocol {
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_level(&self, now: Instant) -> bool {
-        self.copier.level_at.is_some_and(|at| now.since(at) < LEVEL_FOR)
-            || self.peers.heard(now).all(|(_, peer)| peer.rank <= self.store.log.last())
+        let best = self.peers.heard(now).map(|(_, peer)| peer.rank).max();
+        let was_level = self.copier.level_at.is_some_and(|at| now.since(at) < LEVEL_FOR);
+        self.copier.snapshot.is_none()
+            && (was_level || best.is_some_and(|best| best <= self.store.log.last()))
     }
 
     /// Notes that `from` answered. Gives `None` unless that is whom this node is copying from.
@@ -71,23 +73,20 @@ impl Protocol {
 
     pub(super) fn tick_copier(&mut self, io: &mut Io<'_>, now: Instant) {
         if let Some(source) = &self.copier.source {
-            let is_waiting = source.asked_at.is_some();
-            if is_waiting && now.since(source.answered_at) >= SOURCE_PATIENCE
-                || buggify!(io.host, "copy.change_source")
-            {
+            let is_mute =
+                source.asked_at.is_some() && now.since(source.answered_at) >= SOURCE_PATIENCE;
+            if is_mute || buggify!(io.host, "copy.change_source") {
                 sometimes!(io.host, self.copier.snapshot.is_some(), "snapshot.abandoned");
                 self.copier.stop();
-            } else if source.asked_at.is_some_and(|at| now.since(at) < TICK) {
-                return;
             }
         }
         self.copier.wake();
     }
 
     pub(super) fn advance_copier(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        self.write_snapshot(io);
         self.install_snapshot(io)?;
-        let is_busy =
-            !self.store.log.is_settled() || self.store.is_congested() || self.copier.writing;
+        let is_busy = !self.store.log.is_settled() || self.store.is_congested();
         if !self.copier.hungry || is_busy {
             return Ok(());
         }
@@ -100,17 +99,20 @@ impl Protocol {
                 Some(Source { node, matched: 0, answered_at: now, asked_at: None });
         }
         let source = self.copier.source.as_mut().expect("it was just chosen");
-        if source.asked_at.replace(now).is_none() {
-            source.answered_at = now;
-        }
         let request = match &self.copier.snapshot {
-            Some(copy) => copy.request(),
+            Some(copy) => copy.request(self.settings.checkpoint_bytes),
             None => {
                 let matched = source.matched.max(self.store.committed());
                 Some(Message::Fetch { last: self.store.log.last(), matched })
             }
         };
-        if let Some(request) = request {
+        // One request at a time, or every repeat would start a stream of its own.
+        if let Some(request) =
+            request.filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= TICK))
+        {
+            if source.asked_at.replace(now).is_none() {
+                source.answered_at = now;
+            }
             io.send(node, request);
         }
         Ok(())

@@ -172,7 +172,7 @@ impl Protocol {
             Ok(done) => self.store.end_checkpoint(io.host, *done, self.lender.pinned()),
             Err(other) => {
                 let written = other.downcast::<ChunkWritten>().expect("there are two kinds of job");
-                self.chunk_written(io, written.0?);
+                self.chunk_written(written.0?);
                 Ok(())
             }
         }

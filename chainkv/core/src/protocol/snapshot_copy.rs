@@ -13,16 +13,21 @@ pub(super) struct SnapshotCopy {
     /// Every replica's state is the same at one position, so that names the snapshot.
     position: Position,
     next_key: Bytes,
+    /// What has been received but not written. Chunks are gathered while the disk is busy, since
+    /// each write costs several syncs and the log moves on meanwhile.
+    gathered: Chunk,
+    /// Whether the last chunk has been received.
+    has_all: bool,
     /// `None` while a job owns it.
     incoming: Option<Incoming>,
 }
 
 impl SnapshotCopy {
-    /// The request for the next chunk, if one is needed.
-    pub(super) fn request(&self) -> Option<Message> {
-        let request =
-            Message::SnapshotFetch { snapshot: self.position, first: self.next_key.clone() };
-        (!self.incoming.as_ref()?.is_complete()).then_some(request)
+    /// The request for the next chunk, if one is needed and fits in `room` bytes of memory.
+    pub(super) fn request(&self, room: u64) -> Option<Message> {
+        let (snapshot, first) = (self.position, self.next_key.clone());
+        let is_wanted = !self.has_all && self.gathered.weight() < room;
+        is_wanted.then_some(Message::SnapshotFetch { snapshot, first })
     }
 }
 
@@ -48,9 +53,13 @@ impl Protocol {
         } else {
             sometimes!(io.host, "snapshot.begun");
             info!(io.host, "copying a snapshot up to {snapshot:?} from {from}");
-            let incoming = Some(Incoming::default());
-            self.copier.snapshot =
-                Some(SnapshotCopy { position: snapshot, next_key: Bytes::new(), incoming });
+            self.copier.snapshot = Some(SnapshotCopy {
+                position: snapshot,
+                next_key: Bytes::new(),
+                gathered: Chunk::default(),
+                has_all: false,
+                incoming: Some(Incoming::default()),
+            });
         }
         self.copier.wake();
     }
@@ -63,31 +72,41 @@ impl Protocol {
         first: &[u8],
         chunk: Chunk,
     ) {
-        let is_wanted = |copy: &SnapshotCopy| {
-            copy.position == snapshot && copy.next_key == first && copy.request().is_some()
+        let is_wanted = |copy: &&mut SnapshotCopy| {
+            copy.position == snapshot && copy.next_key == first && !copy.has_all
         };
-        if self.copier.writing || !self.copier.snapshot.as_ref().is_some_and(is_wanted) {
+        let Some(copy) = self.copier.snapshot.as_mut().filter(is_wanted) else {
             sometimes!(io.host, "snapshot.stray_chunk");
             return;
-        }
-        self.source_answered(io, from);
-        let copy = self.copier.snapshot.as_mut().expect("the chunk is wanted");
+        };
         if let Some(next_key) = chunk.next_key() {
             copy.next_key = next_key;
         }
-        let incoming = copy.incoming.take().expect("no job is writing");
-        incoming.write(io.host, &self.store.config, chunk);
-        self.copier.writing = true;
+        copy.has_all = chunk.last.is_some();
+        copy.gathered.extend(chunk);
+        self.source_answered(io, from);
+        if !buggify!(io.host, "snapshot.slowly") {
+            self.copier.wake();
+        }
     }
 
-    pub(super) fn chunk_written(&mut self, io: &mut Io<'_>, incoming: Incoming) {
+    pub(super) fn write_snapshot(&mut self, io: &mut Io<'_>) {
+        if let Some(copy) = &mut self.copier.snapshot
+            && !self.copier.writing
+            && !copy.gathered.is_empty()
+        {
+            let incoming = copy.incoming.take().expect("no job is writing");
+            incoming.write(io.host, &self.store.config, core::mem::take(&mut copy.gathered));
+            self.copier.writing = true;
+            self.copier.wake();
+        }
+    }
+
+    pub(super) fn chunk_written(&mut self, incoming: Incoming) {
         self.copier.writing = false;
         // A copy that was begun while the job ran has a part of its own.
         if let Some(copy) = self.copier.snapshot.as_mut().filter(|copy| copy.incoming.is_none()) {
             copy.incoming = Some(incoming);
-        }
-        if !buggify!(io.host, "snapshot.slowly") {
-            self.copier.wake();
         }
     }
 

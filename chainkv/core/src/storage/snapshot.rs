@@ -18,6 +18,7 @@ pub(crate) struct Snapshot {
 }
 
 /// Consecutive keys of a snapshot.
+#[derive(Default)]
 pub(crate) struct Chunk {
     pub(crate) pairs: Vec<(Bytes, Bytes)>,
     /// The encoded summary, if no keys follow these.
@@ -43,6 +44,21 @@ impl Snapshot {
 }
 
 impl Chunk {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pairs.is_empty() && self.last.is_none()
+    }
+
+    /// The bytes of its keys and values.
+    pub(crate) fn weight(&self) -> u64 {
+        self.pairs.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    /// Adds the chunk that follows.
+    pub(crate) fn extend(&mut self, next: Chunk) {
+        self.pairs.extend(next.pairs);
+        self.last = next.last;
+    }
+
     /// The least key that is greater than all of these.
     pub(crate) fn next_key(&self) -> Option<Bytes> {
         self.pairs.last().map(|(key, _)| [key, &[0][..]].concat().into())
