@@ -65,10 +65,15 @@ impl Protocol {
     pub(super) fn source_answered(&mut self, io: &mut Io<'_>, from: NodeId) -> Option<&mut Source> {
         let source = self.copier.source.as_mut().filter(|source| source.node == from)?;
         (source.answered_at, source.asked_at) = (io.host.now(), None);
-        if let Some(proposal) = &mut self.proposal {
-            proposal.note_progress(source.answered_at);
-        }
         Some(source)
+    }
+
+    /// A proposal that needs this copy may go on waiting. A mere answer is not enough: the source
+    /// may have lost the log for which it was chosen.
+    pub(super) fn copy_advanced(&mut self, io: &mut Io<'_>) {
+        if let Some(proposal) = &mut self.proposal {
+            proposal.note_progress(io.host.now());
+        }
     }
 
     pub(super) fn tick_copier(&mut self, io: &mut Io<'_>, now: Instant) {
@@ -150,6 +155,7 @@ impl Protocol {
         let matched = if log.contains(after) {
             let matched = self.merge(io, after, entries);
             self.store.commit(committed.min(matched));
+            self.copy_advanced(io);
             matched
         } else {
             sometimes!(io.host, "copy.chunk_does_not_fit");

@@ -85,6 +85,7 @@ impl Protocol {
         copy.has_all = chunk.last.is_some();
         copy.gathered.extend(chunk);
         self.source_answered(io, from);
+        self.copy_advanced(io);
         if !buggify!(io.host, "snapshot.slowly") {
             self.copier.wake();
         }
