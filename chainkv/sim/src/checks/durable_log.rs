@@ -6,6 +6,7 @@ use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
 use reprise_host::NodeId;
 use reprise_sim::Inspector;
 use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -36,8 +37,8 @@ pub struct DurableLogs {
 struct Log {
     generation: Option<u64>,
     /// The files that have been read, oldest first. The cursor is in the last.
-    segments: Vec<Segment>,
-    /// The files after those.
+    segments: VecDeque<Segment>,
+    /// The files after those, newest first.
     unread: Vec<Segment>,
     /// By index. Those of removed files are kept, but lie before [`Log::base`].
     entries: Vec<Option<Fingerprint>>,
@@ -98,36 +99,42 @@ impl DurableLogs {
             self.list_files(world, node);
             self.logs[node.index()].generation = generation;
         }
-        loop {
+        self.read_on(world, node);
+        // A file is often listed before it has a batch. It becomes the cursor's only once it has.
+        let mut empty = Vec::new();
+        while let Some(next) = self.logs[node.index()].unread.pop() {
+            self.logs[node.index()].segments.push_back(next);
             self.read_on(world, node);
-            let log = &mut self.logs[node.index()];
-            let Some(next) = log.unread.pop() else { return };
-            log.segments.push(next);
+            match self.logs[node.index()].segments.pop_back_if(|last| last.end == 0) {
+                Some(last) => empty.insert(0, last),
+                None => empty.clear(),
+            }
         }
+        self.logs[node.index()].unread = empty;
     }
 
     /// Something other than growth happened. Usually it was to another file, or a trim.
     fn list_files(&mut self, world: &dyn Inspector, node: NodeId) {
-        let names = world.durable_files(node);
-        let log = &mut self.logs[node.index()];
-        let cursor_moved = log.segments.last().is_some_and(|last| {
-            self.buffer.clear();
-            world.read_durable(node, &last.name, last.last_batch, &mut self.buffer);
-            let batch = || Batch::decode(&self.buffer, last.number, last.last_batch);
-            last.end > 0 && names.contains(&last.name) && batch().is_none()
-        });
-        if cursor_moved {
-            self.forget(node);
-        }
-        let log = &mut self.logs[node.index()];
-        log.segments.retain(|segment| names.binary_search(&segment.name).is_ok());
-        if log.segments.is_empty() {
+        let DurableLogs { logs, buffer, .. } = self;
+        let log = &mut logs[node.index()];
+        let mut still_stands = |segment: &Segment| {
+            buffer.clear();
+            world.read_durable(node, &segment.name, segment.last_batch, buffer);
+            Batch::decode(buffer, segment.number, segment.last_batch).is_some()
+        };
+        if !log.segments.back().is_some_and(&mut still_stands) {
+            log.segments.clear();
             log.rewritten_from = Some(0);
         }
-        let cursor = log.segments.last().map(|segment| segment.number);
+        while log.segments.len() > 1 && !still_stands(&log.segments[0]) {
+            log.segments.pop_front();
+        }
+        let cursor = log.segments.back();
+        let names = world.durable_files_from(node, cursor.map_or("", |segment| &segment.name));
         let later = names.into_iter().rev().filter_map(|name| {
-            let number = segment_number(&name).filter(|&number| Some(number) > cursor)?;
-            Some(Segment { number, name, after: u64::MAX, last_batch: 0, end: 0 })
+            let number = segment_number(&name)?;
+            let unread = Segment { number, name, after: u64::MAX, last_batch: 0, end: 0 };
+            cursor.is_none_or(|cursor| cursor.number < number).then_some(unread)
         });
         log.unread = later.collect();
     }
@@ -135,7 +142,7 @@ impl DurableLogs {
     fn read_on(&mut self, world: &dyn Inspector, node: NodeId) {
         let DurableLogs { logs, requests, commands, buffer } = self;
         let Log { segments, entries, rewritten_from, .. } = &mut logs[node.index()];
-        let Some(segment) = segments.last_mut() else { return };
+        let Some(segment) = segments.back_mut() else { return };
         buffer.clear();
         world.read_durable(node, &segment.name, segment.end, buffer);
         let mut bytes = &buffer[..];
@@ -168,7 +175,7 @@ impl DurableLogs {
 impl Log {
     /// The index after which the files hold entries.
     fn base(&self) -> u64 {
-        self.segments.first().map_or(u64::MAX, |first| first.after)
+        self.segments.front().map_or(u64::MAX, |first| first.after)
     }
 }
 

@@ -3,6 +3,7 @@
 mod firing;
 mod hints;
 mod porcupine;
+mod reference;
 mod saboteur;
 
 use reprise_plan::{Outcome, Plan};

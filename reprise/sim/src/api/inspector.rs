@@ -26,7 +26,12 @@ pub trait Inspector {
     fn survival(&self) -> Survival;
 
     /// The sorted names that a node's directory would hold if every unsynced change were lost.
-    fn durable_files(&self, node: NodeId) -> Vec<String>;
+    fn durable_files(&self, node: NodeId) -> Vec<String> {
+        self.durable_files_from(node, "")
+    }
+
+    /// Those of them that do not sort before `first`, for following a log of very many files.
+    fn durable_files_from(&self, node: NodeId, first: &str) -> Vec<String>;
 
     /// Appends to `into` the synced bytes of such a file, from `offset` to its synced length.
     fn read_durable(&self, node: NodeId, name: &str, offset: u64, into: &mut Vec<u8>);

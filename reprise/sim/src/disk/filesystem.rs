@@ -89,8 +89,8 @@ impl FileSystem {
         self.generation
     }
 
-    pub fn durable_files(&self) -> Vec<String> {
-        self.durable_names.list()
+    pub fn durable_files_from(&self, first: &str) -> Vec<String> {
+        self.durable_names.list_from(first)
     }
 
     pub fn read_durable(&mut self, name: &str, offset: u64, into: &mut Vec<u8>) {

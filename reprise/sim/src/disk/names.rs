@@ -32,7 +32,11 @@ impl Names {
     }
 
     pub fn list(&self) -> Vec<String> {
-        self.files.keys().map(|name| String::from(&**name)).collect()
+        self.list_from("")
+    }
+
+    pub fn list_from(&self, first: &str) -> Vec<String> {
+        self.files.range(Arc::from(first)..).map(|(name, _)| String::from(&**name)).collect()
     }
 
     /// Returns the file that lost its name to this one, if any did.

@@ -44,8 +44,8 @@ impl Inspector for World<'_> {
         self.survival
     }
 
-    fn durable_files(&self, node: NodeId) -> Vec<String> {
-        self.drive(node).files.durable_files()
+    fn durable_files_from(&self, node: NodeId, first: &str) -> Vec<String> {
+        self.drive(node).files.durable_files_from(first)
     }
 
     fn read_durable(&self, node: NodeId, name: &str, offset: u64, into: &mut Vec<u8>) {
