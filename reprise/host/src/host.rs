@@ -18,7 +18,7 @@ pub trait Host: Instruments {
     fn random(&mut self) -> u64;
 
     /// Asks for [`Event::Timer`](crate::Event::Timer) once `after` has passed on the monotonic
-    /// clock. This replaces any earlier request for the same timer.
+    /// clock, or somewhat later. This replaces any earlier request for the same timer.
     fn set_timer(&mut self, timer: TimerId, after: Span);
 
     /// Sends a message to a peer, never to oneself. It may be lost, delayed, repeated, reordered

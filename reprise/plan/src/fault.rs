@@ -131,7 +131,7 @@ pub enum Action {
     /// The target's connections, to peers and clients, break and lose what is in flight.
     BreakConnections,
 
-    /// The target's disk completes nothing.
+    /// The target's disk completes no sync, and no job runs.
     DiskStall,
     /// The target's next sync fails, and its dirty pages are marked clean without being written.
     SyncFailure,

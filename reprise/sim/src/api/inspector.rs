@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 /// What checks can look at.
 pub trait Inspector {
-    /// True time.
+    /// True time. Inside a handler that has waited for a pause or a sync, this is the later time,
+    /// which the rest of the world has yet to reach. So successive observations may go back.
     fn now(&self) -> Span;
 
     /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
