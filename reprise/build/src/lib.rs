@@ -1,6 +1,50 @@
-//! The main function of a build.
+//! The main function of a build: one executable that holds the simulator and a system, and runs
+//! plans for the driver.
+//!
+//! A build's package has one binary, whose `main` calls [`main`], and marks itself with an empty
+//! `[package.metadata.reprise]` table. Linking this crate replaces the global allocator and turns
+//! on `buggify!` and `sometimes!`, so keep it out of production programs.
+//!
+//! Runs happen on one thread, where any reach for the real world is trapped. The main thread is
+//! its watchdog. Whatever stops a run early ends the process too, after it has said why.
 
-/// Serves the driver's requests for system `S`.
-pub fn main<S: reprise_sim::System>() -> ! {
-    todo!()
+mod channel;
+mod death;
+mod observer;
+mod output;
+mod recorder;
+mod serve;
+mod standalone;
+mod sys;
+mod system_calls;
+mod watchdog;
+
+use reprise_sim::System;
+use std::process::exit;
+
+const USAGE: &str = "\
+This is a simulation build. It is usually run by `reprise`. By hand:
+
+    BUILD run PLAN.json [EVENT]
+
+runs a plan with no traps or watchdog, and prints the outcome. Given an event's number, it calls
+`reprise_stop` just before that handler, for a debugger to break on.";
+
+/// Runs system `S` as the command line asks.
+pub fn main<S: System + 'static>() -> ! {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+    let result = match arguments[..] {
+        ["serve", variant] => serve::serve::<S>(variant),
+        ["run", plan] => standalone::run::<S>(plan, None),
+        ["run", plan, event] => standalone::run::<S>(plan, Some(event)),
+        _ => Err(USAGE.into()),
+    };
+    exit(result.unwrap_or_else(|error| {
+        eprintln!("{error}");
+        2
+    }))
 }
+
+/// A command's exit status, or why it could not do its job.
+type Status = Result<i32, Box<dyn std::error::Error>>;

@@ -1,6 +1,6 @@
 //! The one shape shared by everything that can go wrong in a run.
 
-use crate::{Actor, EventKind, NodeId, Span, TraceHash, Violation};
+use crate::{Actor, EventKind, NodeId, Span, Violation};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -76,8 +76,6 @@ pub struct HandlerInfo {
     pub kind: EventKind,
     /// The message's kind, timer's name or fault's kind.
     pub label: String,
-    /// The hash of the run before it.
-    pub hash: TraceHash,
 }
 
 impl HandlerInfo {

@@ -8,6 +8,8 @@ mod failure;
 mod fault;
 mod outcome;
 mod plan;
+pub mod protocol;
+pub mod recorder;
 mod seed;
 mod trace;
 mod workload;

@@ -1,0 +1,45 @@
+//! What the system prints. It is counted, and its end is kept to explain a death.
+
+use crate::death::die;
+use reprise_plan::protocol::Cause;
+use std::cell::RefCell;
+
+const TAIL_BYTES: usize = 512;
+
+struct Output {
+    limit: u64,
+    written: u64,
+    /// The latest bytes, pushed in from the right.
+    tail: [u8; TAIL_BYTES],
+}
+
+thread_local! {
+    static OUTPUT: RefCell<Output> =
+        const { RefCell::new(Output { limit: 0, written: 0, tail: [0; TAIL_BYTES] }) };
+}
+
+/// Starts counting afresh.
+pub fn allow(limit: u64) {
+    OUTPUT.with_borrow_mut(|output| (output.limit, output.written) = (limit, 0));
+}
+
+pub fn absorb(bytes: &[u8]) {
+    let passed_limit = OUTPUT.with_borrow_mut(|output| {
+        let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];
+        output.tail.copy_within(kept.len().., 0);
+        output.tail[TAIL_BYTES - kept.len()..].copy_from_slice(kept);
+        output.written += bytes.len() as u64;
+        (output.written > output.limit).then_some(output.limit)
+    });
+    if let Some(limit) = passed_limit {
+        die(Cause::Output, format_args!("printed more than {} KiB", limit >> 10));
+    }
+}
+
+pub fn with_tail(read: impl FnOnce(&[u8])) {
+    OUTPUT.with(|output| match output.try_borrow() {
+        Ok(output) => read(&output.tail[TAIL_BYTES.saturating_sub(output.written as usize)..]),
+        // A signal interrupted `absorb`.
+        Err(_) => read(&[]),
+    });
+}

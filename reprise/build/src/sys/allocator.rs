@@ -1,0 +1,183 @@
+//! The global allocator. It counts live bytes against a limit, and gives each variant of process
+//! its own order of addresses and its own garbage in fresh memory.
+//!
+//! Small blocks come from per-thread free lists, one for each size, and are never given back to
+//! the system. The rest come from the C library.
+
+use crate::death::die;
+use reprise_plan::protocol::Cause;
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::ptr::null_mut;
+
+const GRAIN: usize = 16;
+const SMALL_MAX: usize = 1024;
+const CLASSES: usize = SMALL_MAX / GRAIN + 1;
+const CHUNK_BYTES: usize = 16 << 10;
+/// Far from both ends of the range, so that counting cannot overflow.
+const UNLIMITED: isize = isize::MAX / 2;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+struct Allocator;
+
+struct Heap {
+    /// The first free block of each class. A free block starts with the address of the next.
+    free: [Cell<*mut u8>; CLASSES],
+    limit: Cell<isize>,
+    /// The limit, less the bytes that have become live since it was set.
+    room: Cell<isize>,
+    variant: Cell<u8>,
+}
+
+thread_local! {
+    // With a constant initialiser and no destructor, using this never allocates.
+    static HEAP: Heap = const {
+        Heap {
+            free: [const { Cell::new(null_mut()) }; CLASSES],
+            limit: Cell::new(UNLIMITED),
+            room: Cell::new(UNLIMITED),
+            variant: Cell::new(0),
+        }
+    };
+}
+
+/// Lets this thread's live bytes grow by at most `bytes` from now.
+pub fn allow_memory(bytes: Option<u64>) {
+    let limit = bytes.map_or(UNLIMITED, |bytes| bytes.min(UNLIMITED as u64) as isize);
+    HEAP.with(|heap| {
+        heap.limit.set(limit);
+        heap.room.set(limit);
+    });
+}
+
+/// Makes this thread's heap unlike that of any other variant.
+pub fn vary_heap(variant: u8) {
+    HEAP.with(|heap| heap.variant.set(variant));
+    std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
+}
+
+/// Has the C library keep freed memory, so that the next run does not fault it in again.
+pub fn keep_freed_memory() {
+    // SAFETY: these calls only set numbers.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, i32::MAX);
+    }
+}
+
+#[inline]
+fn class_of(size: usize, align: usize) -> Option<usize> {
+    (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
+}
+
+impl Heap {
+    #[inline]
+    fn charge(&self, bytes: isize) {
+        self.room.set(self.room.get().wrapping_sub(bytes));
+        if self.room.get() < 0 {
+            self.exhausted();
+        }
+    }
+
+    #[cold]
+    fn exhausted(&self) -> ! {
+        die(Cause::Memory, format_args!("allocated more than {} MiB", self.limit.get() >> 20))
+    }
+
+    /// # Safety
+    /// `block` is unused, and has the size and alignment of `class`.
+    #[inline]
+    unsafe fn push(&self, class: usize, block: *mut u8) {
+        // SAFETY: the smallest class has room for an address.
+        unsafe { block.cast::<*mut u8>().write(self.free[class].replace(block)) };
+    }
+
+    #[inline]
+    fn pop(&self, class: usize) -> *mut u8 {
+        if self.free[class].get().is_null() {
+            self.refill(class);
+        }
+        let block = self.free[class].get();
+        if !block.is_null() {
+            // SAFETY: `push` wrote this address, and nobody owns a free block.
+            self.free[class].set(unsafe { block.cast::<*mut u8>().read() });
+        }
+        block
+    }
+
+    /// Cuts up a new chunk. Code that sorts by address sees another order in each variant.
+    #[cold]
+    fn refill(&self, class: usize) {
+        // SAFETY: the size is not zero, and the alignment is a power of two.
+        let chunk = unsafe { System.alloc(Layout::from_size_align_unchecked(CHUNK_BYTES, GRAIN)) };
+        let size = class * GRAIN;
+        let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
+        for turn in 0..count {
+            let place = match (self.variant.get() % 3, turn % 2) {
+                (0, _) => count - 1 - turn,
+                (1, _) => turn,
+                (_, 0) => turn / 2,
+                (_, _) => count - 1 - turn / 2,
+            };
+            // SAFETY: each place below `count` comes up once, and lies within the chunk.
+            unsafe { self.push(class, chunk.add(place * size)) };
+        }
+    }
+}
+
+// SAFETY: a small block belongs to one free list or one owner at a time, and a layout always maps
+// to the same class. A block freed by another thread joins that thread's list, which is sound
+// because chunks live for ever. Everything else is passed to `System` unchanged.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        HEAP.with(|heap| {
+            heap.charge(layout.size() as isize);
+            let block = match class_of(layout.size(), layout.align()) {
+                Some(class) => heap.pop(class),
+                // SAFETY: the caller's promises are passed on.
+                None => unsafe { System.alloc(layout) },
+            };
+            let variant = heap.variant.get();
+            if variant != 0 && !block.is_null() {
+                let garbage = variant.wrapping_mul(0x5b);
+                // SAFETY: the block is ours, and at least this long.
+                unsafe { block.write_bytes(garbage, layout.size().min(SMALL_MAX)) };
+            }
+            block
+        })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        HEAP.with(|heap| {
+            heap.room.set(heap.room.get().wrapping_add(layout.size() as isize));
+            // SAFETY: the caller gives up a block that `alloc` made for this layout.
+            match class_of(layout.size(), layout.align()) {
+                Some(class) => unsafe { heap.push(class, block) },
+                None => unsafe { System.dealloc(block, layout) },
+            }
+        });
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        let classes = (class_of(old.size(), old.align()), class_of(size, old.align()));
+        // SAFETY: the caller's promises are passed on, and both blocks hold the bytes copied.
+        unsafe {
+            if classes.0 == classes.1 {
+                HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
+                return if classes.0.is_some() { block } else { System.realloc(block, old, size) };
+            }
+            let new = self.alloc(Layout::from_size_align_unchecked(size, old.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, old.size().min(size));
+                self.dealloc(block, old);
+            }
+            new
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The running executable: its stack frames and its static variables.
+
+use libc::{c_int, c_void};
+use std::ops::Range;
+
+unsafe extern "C" {
+    fn _Unwind_Backtrace(
+        each: unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int,
+        argument: *mut c_void,
+    ) -> c_int;
+    fn _Unwind_GetIPInfo(frame: *mut c_void, interrupted: *mut c_int) -> usize;
+}
+
+/// Called just before the chosen event of a plan that is run by hand. Break here.
+#[unsafe(no_mangle)]
+#[inline(never)]
+pub extern "C" fn reprise_stop() {
+    std::hint::black_box("reprise_stop");
+}
+
+/// The executable's program headers and load address.
+fn executable() -> libc::dl_phdr_info {
+    unsafe extern "C" fn first(info: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {
+        // SAFETY: both pointers are to this type, and valid during the call.
+        unsafe { to.cast::<libc::dl_phdr_info>().write(*info) };
+        1
+    }
+    // SAFETY: all zeros is valid for a struct of numbers and raw pointers.
+    unsafe {
+        let mut info: libc::dl_phdr_info = std::mem::zeroed();
+        libc::dl_iterate_phdr(Some(first), (&raw mut info).cast());
+        info
+    }
+}
+
+/// Fills `frames` with this thread's calls, innermost first, as addresses in the executable file.
+/// The driver turns them into source lines, once for all the runs that die in the same place.
+pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
+    struct Walk<'a> {
+        frames: &'a mut [u64],
+        count: usize,
+        load_address: u64,
+    }
+    unsafe extern "C" fn each(frame: *mut c_void, walk: *mut c_void) -> c_int {
+        let mut interrupted = 0;
+        // SAFETY: the unwinder passes its own frame, and the pointer that it was given below.
+        let (address, walk) =
+            unsafe { (_Unwind_GetIPInfo(frame, &mut interrupted), &mut *walk.cast::<Walk<'_>>()) };
+        let Some(place) = walk.frames.get_mut(walk.count) else { return 1 };
+        // A return address is one past its call, which may be on another line.
+        *place = (address as u64).wrapping_sub(walk.load_address + u64::from(interrupted == 0));
+        walk.count += 1;
+        0
+    }
+    let mut walk = Walk { frames, count: 0, load_address: executable().dlpi_addr };
+    // SAFETY: `walk` outlives the call.
+    unsafe { _Unwind_Backtrace(each, (&raw mut walk).cast()) };
+    &walk.frames[..walk.count]
+}
+
+/// Notices when a run leaves something behind in a static or thread-local variable.
+///
+/// A static counter on a rare path reads zero in both of a seed's runs, so comparing them shows
+/// nothing. The driver can only catch it by running that seed again in the same process, and this
+/// tells it when that is worth the cost. Words that have changed before, such as the allocator's,
+/// are ignored.
+pub struct Statics {
+    /// The addresses of the words that have never changed, with their values.
+    unchanged: Vec<(*const u64, u64)>,
+}
+
+impl Statics {
+    /// Covers the executable's writable data and the calling thread's variables. The raw pointers
+    /// keep the result on that thread.
+    pub fn snapshot() -> Statics {
+        let info = executable();
+        // SAFETY: the loader's table of headers has this length, and lives for ever.
+        let headers = unsafe { std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) };
+        let span = |start: u64, header: &libc::Elf64_Phdr| start..start + header.p_memsz;
+        let loaded = |header: &libc::Elf64_Phdr| span(info.dlpi_addr + header.p_vaddr, header);
+        let read_only = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
+        let read_only = read_only.map_or(0..0, loaded);
+        let writable = headers.iter().filter_map(|header| match header.p_type {
+            libc::PT_LOAD if header.p_flags & libc::PF_W != 0 => Some(loaded(header)),
+            libc::PT_TLS if !info.dlpi_tls_data.is_null() => {
+                Some(span(info.dlpi_tls_data as u64, header))
+            }
+            _ => None,
+        });
+        let words = |span: Range<u64>| (span.start & !7..span.end).step_by(8);
+        let addresses = writable.flat_map(words).filter(|address| !read_only.contains(address));
+        let with_value = |address| (address as *const u64, peek(address as *const u64));
+        Statics { unchanged: addresses.map(with_value).collect() }
+    }
+
+    pub fn any_newly_changed(&mut self) -> bool {
+        let before = self.unchanged.len();
+        self.unchanged.retain(|&(address, value)| peek(address) == value);
+        self.unchanged.len() < before
+    }
+}
+
+/// Reads a word that may be padding, or that another thread may be writing. Rust allows neither,
+/// but the processor allows both.
+fn peek(address: *const u64) -> u64 {
+    let value;
+    // SAFETY: every address comes from `snapshot`, and is aligned and mapped for the thread's life.
+    unsafe {
+        std::arch::asm!("mov {}, [{}]", out(reg) value, in(reg) address, options(nostack, readonly));
+    }
+    value
+}

@@ -1,0 +1,24 @@
+//! All of reprise's `unsafe` code.
+//!
+//! A build has to see what its own code does behind the simulator's back, and to explain its own
+//! death. That takes a global allocator, wrappers around C functions, signal handlers and a look
+//! at raw memory. Each is kept thin here, behind a safe function; policy lives outside.
+
+#![allow(unsafe_code)]
+
+#[cfg(not(all(target_os = "linux", target_arch = "x86_64")))]
+compile_error!("simulation builds run on x86-64 Linux only");
+
+mod allocator;
+mod image;
+mod process;
+mod signals;
+mod wrappers;
+
+pub use allocator::{allow_memory, keep_freed_memory, vary_heap};
+pub use image::{Statics, reprise_stop, walk_stack};
+pub use process::{
+    EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, silence_standard_streams,
+    take_standard_streams, wait_for_hangup,
+};
+pub use signals::{BLOCKED, SPINNING, catch_signals, trap_cycle_counter};

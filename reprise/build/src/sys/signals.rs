@@ -1,0 +1,81 @@
+//! Turning signals into explained deaths.
+
+use crate::death::{armed, die};
+use crate::system_calls;
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
+use reprise_plan::protocol::{Cause, Leak};
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
+
+/// The watchdog's signal for a handler that has used up its CPU time.
+pub const SPINNING: c_int = libc::SIGUSR1;
+/// The watchdog's signal for a handler that waits for ever.
+pub const BLOCKED: c_int = libc::SIGUSR2;
+
+const SIGNAL_STACK_BYTES: usize = 256 << 10;
+/// A fault this close to the estimated end of the stack is an overflow.
+const STACK_END_SLACK: usize = 256 << 10;
+
+static STACK_END: AtomicUsize = AtomicUsize::new(0);
+static PROCESS_ID: AtomicI32 = AtomicI32::new(0);
+
+/// Handles signals on this thread, which must be near the start of a stack of `stack_bytes`.
+pub fn catch_signals(stack_bytes: usize) {
+    STACK_END.store((&raw const stack_bytes).addr() - stack_bytes, Relaxed);
+    PROCESS_ID.store(std::process::id() as i32, Relaxed);
+    let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
+    let stack = libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
+    // SAFETY: the spare stack lives for ever, all zeros is a valid `sigaction`, and the handler
+    // has the signature that `SA_SIGINFO` calls for.
+    unsafe {
+        assert_eq!(libc::sigaltstack(&stack, null_mut()), 0);
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_signal as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+        let fatal = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS];
+        for signal in fatal.into_iter().chain([SPINNING, BLOCKED]) {
+            assert_eq!(libc::sigaction(signal, &action, null_mut()), 0);
+        }
+    }
+}
+
+/// Makes `rdtsc` fault on this thread, if the kernel allows that.
+pub fn trap_cycle_counter() {
+    // SAFETY: the call takes only numbers.
+    unsafe { libc::prctl(libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV) };
+}
+
+extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontext_t) {
+    let register = |name: c_int| context.uc_mcontext.gregs[name as usize];
+    // SAFETY: a code of zero or less means that a process sent the signal, and `si_pid` is set.
+    if info.si_code <= 0 && unsafe { info.si_pid() } != PROCESS_ID.load(Relaxed) {
+        // Somebody else's doing must not be blamed on the run. The driver will try it again.
+        super::exit_now();
+    }
+    match signal {
+        SPINNING | BLOCKED if !armed() => {}
+        SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
+        BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
+        // The kernel leaves the call's number where the caller put it.
+        SIGSYS => system_calls::trapped(register(libc::REG_RAX)),
+        SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
+        SIGILL => die(Cause::Signal, format_args!("an illegal instruction")),
+        SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
+        _ => die(Cause::Signal, format_args!("signal {signal}")),
+    }
+}
+
+fn on_fault(info: &siginfo_t, instruction: *const c_void) -> ! {
+    const RDTSC: [u8; 2] = [0x0f, 0x31];
+    const RDTSCP: [u8; 2] = [0x0f, 0x01];
+    // SAFETY: `SI_KERNEL` means that the processor fetched the instruction and then refused it.
+    if info.si_code == libc::SI_KERNEL && matches!(unsafe { *instruction.cast() }, RDTSC | RDTSCP) {
+        die(Cause::Leak(Leak::Clock), format_args!("rdtsc"));
+    }
+    // SAFETY: these signals set `si_addr`.
+    let address = unsafe { info.si_addr() }.addr();
+    if address.abs_diff(STACK_END.load(Relaxed)) < STACK_END_SLACK {
+        die(Cause::StackOverflow, format_args!("overflowed the stack"));
+    }
+    die(Cause::Segfault, format_args!("a bad memory access"))
+}

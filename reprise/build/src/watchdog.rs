@@ -1,0 +1,67 @@
+//! Stops a handler that never returns. It goes by the simulation thread's CPU time and state, and
+//! never by the wall clock, so a slow, starved or paused machine is not a hang.
+
+use crate::sys::{self, Thread};
+use std::fs::File;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+const TICK_MS: u64 = 100;
+/// The system's code has nothing to wait for. This margin is for waits inside the kernel.
+const BLOCKED_TICKS_MAX: u32 = 10;
+/// How often to interrupt a thread before concluding that it cannot report its own death.
+const INTERRUPTS_MAX: u32 = 50;
+
+static BEATS: AtomicU64 = AtomicU64::new(0);
+static WATCHING: AtomicBool = AtomicBool::new(false);
+static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
+
+/// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
+#[inline]
+pub fn beat() {
+    BEATS.store(BEATS.load(Relaxed) + 1, Relaxed);
+}
+
+pub fn allow(handler_cpu_ms: u64) {
+    HANDLER_CPU_MS.store(handler_cpu_ms, Relaxed);
+}
+
+pub fn set_watching(watching: bool) {
+    beat();
+    WATCHING.store(watching, Relaxed);
+}
+
+/// What has been seen since the last beat.
+#[derive(Default)]
+struct Silence {
+    cpu_micros: u64,
+    blocked_ticks: u32,
+    interrupts: u32,
+}
+
+/// Watches `thread` until the driver closes `socket` or dies, and then exits.
+pub fn watch(thread: &Thread, socket: &File) -> ! {
+    let (mut beats, mut cpu_micros, mut silence) = (0, 0, Silence::default());
+    while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
+        let beats_before = std::mem::replace(&mut beats, BEATS.load(Relaxed));
+        let cpu_before = std::mem::replace(&mut cpu_micros, thread.cpu_micros());
+        if beats != beats_before || !WATCHING.load(Relaxed) {
+            silence = Silence::default();
+            continue;
+        }
+
+        // The time for which a virtual machine was frozen may be charged to the running thread.
+        let used = cpu_micros.saturating_sub(cpu_before).min(2 * TICK_MS * 1_000);
+        silence.cpu_micros += used;
+        let blocked = used == 0 && thread.is_asleep();
+        silence.blocked_ticks = if blocked { silence.blocked_ticks + 1 } else { 0 };
+
+        if silence.interrupts > 0 || silence.cpu_micros / 1_000 >= HANDLER_CPU_MS.load(Relaxed) {
+            silence.interrupts += 1;
+            thread.interrupt(sys::SPINNING);
+        } else if silence.blocked_ticks >= BLOCKED_TICKS_MAX {
+            silence.interrupts += 1;
+            thread.interrupt(sys::BLOCKED);
+        }
+    }
+    sys::exit_now()
+}

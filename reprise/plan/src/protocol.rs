@@ -1,0 +1,166 @@
+//! What the driver and a build's process say to each other. Only those two need this.
+//!
+//! The driver starts `BUILD serve VARIANT`, with a socket as its standard input and the
+//! [`recorder`](crate::recorder) as its standard output. The build moves both out of the system's
+//! reach and says [`Reply::Ready`]. Each [`Request`] is then a line of JSON, answered by any
+//! number of trace events, a line each, and one line that holds [`REPLY_MARK`] and a [`Reply`].
+
+use crate::{Catalog, Outcome, Plan, PlanError, Seed, TraceOptions};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+/// Raised whenever a driver could no longer understand older builds.
+pub const VERSION: u32 = 1;
+
+/// The first byte of a reply's line.
+pub const REPLY_MARK: u8 = b'=';
+
+/// What to run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject<'a> {
+    /// A seed, and a profile's text unless it is the reference profile.
+    Seed(Seed, Option<Cow<'a, str>>),
+    /// A plan.
+    Plan(Box<Cow<'a, Plan>>),
+}
+
+/// A job for a build.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request<'a> {
+    /// Describe yourself.
+    Catalog,
+    /// Give the plan.
+    Expand(Subject<'a>),
+    /// Run the plan.
+    Run(Subject<'a>, Tracing, Limits),
+}
+
+/// Whether a run is traced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tracing {
+    /// It is only hashed.
+    Off,
+    /// Every event is described and then dropped, which shows that tracing changes nothing.
+    Discard,
+    /// These events are sent.
+    Send(TraceOptions),
+}
+
+/// What one run may use before it is stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Live heap bytes. They are counted as requested, so the limit is the same on every machine.
+    pub memory_bytes: u64,
+    /// Bytes written to standard output and standard error.
+    pub output_bytes: u64,
+    /// CPU time within one handler.
+    pub handler_cpu_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { memory_bytes: 1 << 30, output_bytes: 64 << 20, handler_cpu_ms: 5_000 }
+    }
+}
+
+/// The end of a build's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply<'a> {
+    /// The process has started.
+    Ready {
+        /// Its [`VERSION`].
+        version: u32,
+    },
+    /// The catalog.
+    Catalog(Catalog),
+    /// The plan.
+    Plan(Plan),
+    /// The plan or profile makes no sense to this build.
+    Refused(PlanError),
+    /// The run reached its end or a violation.
+    Finished {
+        /// How it ended.
+        outcome: Outcome,
+        /// It changed a static or thread-local word that no earlier run had changed.
+        left_residue: bool,
+        /// The process's CPU time since it started.
+        cpu_micros: u64,
+    },
+    /// The process is about to exit. The recorder says in which handler.
+    Died(Death<'a>),
+}
+
+/// A process's last words. They borrow, because a dying process cannot trust its heap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Death<'a> {
+    /// What ended it.
+    pub cause: Cause,
+    /// The panic's message, the call that was trapped or the limit that was passed.
+    pub detail: Cow<'a, str>,
+    /// The stack, innermost first, as addresses in the executable file.
+    pub frames: Cow<'a, [u64]>,
+    /// The end of what the run printed.
+    pub output: Cow<'a, [u8]>,
+    /// The process's CPU time since it started.
+    pub cpu_micros: u64,
+}
+
+/// What ends a run early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A panic.
+    Panic,
+    /// A bad memory access.
+    Segfault,
+    /// An abort, or another fatal signal.
+    Signal,
+    /// The stack ran out.
+    StackOverflow,
+    /// A call to `exit`.
+    Exit,
+    /// It passed [`Limits::memory_bytes`].
+    Memory,
+    /// It passed [`Limits::output_bytes`].
+    Output,
+    /// It passed [`Limits::handler_cpu_ms`].
+    Spin,
+    /// A handler waited for another thread, and there is none.
+    Blocked,
+    /// Events kept coming while simulated time stood still.
+    Standstill,
+    /// There were far more events than the plan's length and load can explain.
+    Storm,
+    /// It reached for the real world.
+    Leak(Leak),
+}
+
+/// A part of the real world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Leak {
+    /// A real clock or the processor's cycle counter.
+    Clock,
+    /// The operating system's randomness, which also keys `HashMap` and `HashSet`.
+    Entropy,
+    /// A thread.
+    Thread,
+    /// A real file.
+    File,
+    /// A real socket or name lookup.
+    Socket,
+    /// An environment variable, or a fact about the machine.
+    Environment,
+    /// The process's ID, or another process.
+    Process,
+    /// A wait in real time.
+    Sleep,
+    /// A mathematical function whose last digit depends on the processor.
+    FloatingPoint,
+    /// Any other system call.
+    SystemCall,
+}

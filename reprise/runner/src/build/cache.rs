@@ -1,0 +1,86 @@
+//! Builds kept by ID.
+
+use super::error::At;
+use super::{Build, BuildError, BuildId, Source, compile};
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+const PREFIX_DIGITS_MIN: usize = 4;
+
+/// The builds kept under a state directory. Safe to use from many threads and processes.
+#[derive(Clone, Debug)]
+pub struct BuildCache {
+    directory: PathBuf,
+}
+
+impl BuildCache {
+    /// The cache under this state directory.
+    pub fn new(state: impl AsRef<Path>) -> BuildCache {
+        // Builds are started in other directories, so a relative path would not find them.
+        let directory = state.as_ref().join("builds");
+        BuildCache { directory: std::path::absolute(&directory).unwrap_or(directory) }
+    }
+
+    /// Compiles `source` and keeps the result.
+    pub fn make(&self, source: &Source) -> Result<Build, BuildError> {
+        self.keep(&compile::compile(source)?)
+    }
+
+    /// Keeps a copy of an executable that was built elsewhere.
+    pub fn import(&self, executable: &Path) -> Result<Build, BuildError> {
+        self.keep(&fs::read(executable).at(executable)?)
+    }
+
+    /// The build whose ID starts with `prefix`, verified against that ID. Text with a slash in it
+    /// is taken as the path of an executable, which is imported.
+    pub fn find(&self, prefix: &str) -> Result<Build, BuildError> {
+        if prefix.contains('/') {
+            return self.import(Path::new(prefix));
+        }
+        let prefix = prefix.to_ascii_lowercase();
+        if prefix.len() < PREFIX_DIGITS_MIN || !prefix.bytes().all(|b| b.is_ascii_hexdigit()) {
+            return Err(BuildError::Malformed(prefix));
+        }
+        let files = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let mut ids = files
+            .filter_map(|file| file.file_name().to_str()?.parse::<BuildId>().ok())
+            .filter(|id| id.as_str().starts_with(&prefix));
+        match (ids.next(), ids.next()) {
+            (Some(id), None) => self.verify(id),
+            (Some(_), Some(_)) => Err(BuildError::Ambiguous(prefix)),
+            (None, _) => Err(BuildError::Unknown { prefix, directory: self.directory.clone() }),
+        }
+    }
+
+    fn verify(&self, id: BuildId) -> Result<Build, BuildError> {
+        let path = self.directory.join(id.as_str());
+        if BuildId::of(&fs::read(&path).at(&path)?) != id {
+            return Err(BuildError::Damaged { id, path });
+        }
+        Ok(Build::new(id, path))
+    }
+
+    /// Also repairs a damaged copy. A finding may need this build long after its source is gone,
+    /// so it is synced.
+    fn keep(&self, executable: &[u8]) -> Result<Build, BuildError> {
+        let id = BuildId::of(executable);
+        self.verify(id.clone()).or_else(|_| {
+            let path = self.directory.join(id.as_str());
+            let write = || {
+                fs::create_dir_all(&self.directory)?;
+                // Keeps builds out of commits, and out of the copies that get patched.
+                fs::write(self.directory.join(".gitignore"), "*\n")?;
+                let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+                file.write_all(executable)?;
+                file.as_file().set_permissions(Permissions::from_mode(0o755))?;
+                file.as_file().sync_all()?;
+                file.into_temp_path().persist(&path)?;
+                fs::File::open(&self.directory)?.sync_all()
+            };
+            write().at(&path)?;
+            Ok(Build::new(id, path))
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! Running cargo so that the same source gives the same executable in any directory.
+//!
+//! Compilation happens in slots under `target/reprise/`, each with its own lock and its own
+//! compiled dependencies: one for the working tree, and a few for patched copies of it.
+
+use super::error::At;
+use super::workspace::{TARGET, Workspace};
+use super::{BuildError, Source, patched};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+/// A cargo profile: its name, and how it differs from the workspace's release profile.
+struct Profile(&'static str, &'static [&'static str]);
+
+const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto='thin'"]);
+const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
+/// Backtraces need the symbols, and `always!` unwinds.
+const EVERY_PROFILE: [&str; 5] = [
+    "inherits='release'",
+    "strip=false",
+    "split-debuginfo='off'",
+    "panic='unwind'",
+    "overflow-checks=true",
+];
+
+/// Returns the executable's contents.
+pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
+    let workspace = Workspace::of(source)?;
+    let slot = Slot::take(&workspace, source)?;
+    let tree = match source.patches[..] {
+        [] => workspace.root.clone(),
+        _ => patched::copy(&workspace, &source.patches, &slot.directory)?,
+    };
+    let Profile(profile, settings) = if source.debuggable { DEBUGGABLE } else { FAST };
+    let output_directory = slot.directory.join("target");
+
+    let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.current_dir(&tree).env("CARGO_INCREMENTAL", "0");
+    cargo.env("CARGO_ENCODED_RUSTFLAGS", flags(&workspace, &tree, &slot.directory)?.join("\x1f"));
+    cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
+    cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);
+    for setting in EVERY_PROFILE.iter().chain(settings) {
+        cargo.arg("--config").arg(format!("profile.{profile}.{setting}"));
+    }
+    let wraps: String = workspace.wrapped.iter().map(|name| format!(",--wrap={name}")).collect();
+    cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
+    if source.show_progress {
+        cargo.stderr(Stdio::inherit());
+    }
+
+    let output = cargo.output().at("cargo")?;
+    if !output.status.success() {
+        let messages = String::from_utf8_lossy(&output.stderr);
+        let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
+        let messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
+        let (package, messages) = (workspace.package, messages.join("\n"));
+        return Err(BuildError::Compile { package, messages });
+    }
+    // Read while the slot is still ours, since the next build overwrites it.
+    let executable = output_directory.join(TARGET).join(profile).join(&workspace.binary);
+    fs::read(&executable).at(&executable)
+}
+
+/// The user's own flags, static linking, and fixed names for every directory that varies.
+fn flags(workspace: &Workspace, tree: &Path, slot: &Path) -> Result<Vec<String>, BuildError> {
+    let unreadable = |error| BuildError::Workspace(format!("cargo's configuration: {error}"));
+    let config = cargo_config2::Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
+    let mut flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
+    flags.push("-Ctarget-feature=+crt-static".into());
+
+    let mut names = vec![(tree.to_owned(), ".".to_owned())];
+    names.push((slot.join("target"), "/target".into()));
+    names.extend(workspace.downloads.iter().map(|folder| (folder.clone(), "/deps".into())));
+    for folder in &workspace.neighbours {
+        let name = format!("/deps/{}", folder.file_name().unwrap_or_default().display());
+        names.push((patched::mirror(slot, folder), name.clone()));
+        names.push((folder.clone(), name));
+    }
+    names.push(standard_library(Command::from(config.rustc()).current_dir(&workspace.root))?);
+    // The last match wins, and one directory may lie inside another.
+    names.sort_by_key(|(directory, _)| directory.components().count());
+    flags.extend(names.into_iter().map(|(directory, name)| {
+        format!("--remap-path-prefix={}={name}", directory.components().as_path().display())
+    }));
+    Ok(flags)
+}
+
+/// Where the library's source is if it is installed, and what rustc calls it if not.
+fn standard_library(rustc: &mut Command) -> Result<(PathBuf, String), BuildError> {
+    let directory = rustc.get_current_dir().map(PathBuf::from).unwrap_or_default();
+    let ask = |question: &str| {
+        let mut asking = Command::new(rustc.get_program());
+        asking.args(rustc.get_args()).arg(question).current_dir(&directory);
+        Ok(String::from_utf8_lossy(&asking.output().at("rustc")?.stdout).into_owned())
+    };
+    let (sysroot, version) = (ask("--print=sysroot")?, ask("-vV")?);
+    let commit = version.lines().find_map(|line| line.strip_prefix("commit-hash: "));
+    let source = Path::new(sysroot.trim()).join("lib/rustlib/src/rust");
+    Ok((source, format!("/rustc/{}", commit.unwrap_or("unknown"))))
+}
+
+/// A directory in which nobody else compiles until this is dropped.
+struct Slot {
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl Slot {
+    /// Takes the first free slot, since that is the likeliest to have compiled dependencies.
+    fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let names: Vec<String> = match source.patches[..] {
+            [] => vec!["tree".into()],
+            _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
+        };
+        loop {
+            for name in &names {
+                let directory = workspace.target_directory.join("reprise").join(name);
+                fs::create_dir_all(&directory).at(&directory)?;
+                let lock = File::create(directory.join("lock")).at(&directory)?;
+                match lock.try_lock() {
+                    Ok(()) => return Ok(Slot { directory, _lock: lock }),
+                    Err(fs::TryLockError::WouldBlock) => {}
+                    Err(fs::TryLockError::Error(error)) => return Err(error).at(&directory),
+                }
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Build IDs.
+
+use crate::BuildError;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+
+const DIGITS: usize = 32;
+
+/// A hash of a build's executable, as 32 hex digits.
+///
+/// The executable is static, so nothing outside it can change a trace, and the ID needs no list
+/// of things that might.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct BuildId(String);
+
+impl BuildId {
+    /// The ID of an executable with these contents.
+    pub fn of(executable: &[u8]) -> BuildId {
+        BuildId(blake3::hash(executable).to_hex()[..DIGITS].into())
+    }
+
+    /// All the digits.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The first 12 digits, which [`BuildCache::find`](crate::BuildCache::find) accepts too.
+    pub fn short(&self) -> &str {
+        &self.0[..12]
+    }
+}
+
+impl fmt::Display for BuildId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl FromStr for BuildId {
+    type Err = BuildError;
+
+    fn from_str(text: &str) -> Result<BuildId, BuildError> {
+        if text.len() == DIGITS && text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            Ok(BuildId(text.to_ascii_lowercase()))
+        } else {
+            Err(BuildError::Malformed(text.into()))
+        }
+    }
+}
+
+impl TryFrom<String> for BuildId {
+    type Error = BuildError;
+
+    fn try_from(text: String) -> Result<BuildId, BuildError> {
+        text.parse()
+    }
+}

@@ -1,0 +1,74 @@
+//! From a source tree to a verified executable.
+
+mod cache;
+mod compile;
+mod error;
+mod id;
+mod patched;
+mod symbols;
+mod workspace;
+
+pub use cache::BuildCache;
+pub use error::BuildError;
+pub use id::BuildId;
+pub(crate) use symbols::{Frame, Symbols};
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+/// What to make a build from.
+#[derive(Clone, Debug, Default)]
+pub struct Source {
+    /// Any directory of a cargo workspace.
+    pub directory: PathBuf,
+    /// The package. By default `$REPRISE_PACKAGE`, or else the one whose manifest has a
+    /// `[package.metadata.reprise]` table.
+    pub package: Option<String>,
+    /// Patches to apply, in order, to a copy of the workspace.
+    pub patches: Vec<PathBuf>,
+    /// Show cargo's progress on standard error.
+    pub show_progress: bool,
+    /// Trade speed for full debug information. The ID differs, and the traces do not.
+    pub debuggable: bool,
+}
+
+impl Source {
+    /// The working tree of the workspace that holds `directory`.
+    pub fn new(directory: impl Into<PathBuf>) -> Source {
+        Source { directory: directory.into(), ..Source::default() }
+    }
+}
+
+/// A verified executable in the cache.
+#[derive(Clone, Debug)]
+pub struct Build {
+    id: BuildId,
+    path: PathBuf,
+    pub(crate) symbols: Arc<Symbols>,
+}
+
+impl Build {
+    fn new(id: BuildId, path: PathBuf) -> Build {
+        Build { id, symbols: Arc::new(Symbols::new(&path)), path }
+    }
+
+    /// Its ID.
+    pub fn id(&self) -> &BuildId {
+        &self.id
+    }
+
+    /// The executable's absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// A gdb session that stops just before an event. Run it from the workspace's root, where the
+    /// sources are found.
+    pub fn debugger(&self, plan_file: &Path, event: u64) -> Command {
+        let mut gdb = Command::new("gdb");
+        gdb.args(["--quiet", "-ex", "break reprise_stop", "-ex", "run", "--args"]);
+        gdb.arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
+        gdb
+    }
+}

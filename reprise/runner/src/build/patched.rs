@@ -1,0 +1,117 @@
+//! Patched copies of a workspace. The user's own tree is only read.
+
+use super::BuildError;
+use super::error::At;
+use super::workspace::Workspace;
+use ignore::WalkBuilder;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Brings the slot's copy up to date with the workspace and the patches, and returns its root.
+///
+/// The patches go onto a scratch copy first. Only files that then differ are written to the
+/// lasting one, so cargo recompiles no more than it must.
+pub fn copy(workspace: &Workspace, patches: &[PathBuf], slot: &Path) -> Result<PathBuf, BuildError> {
+    let (scratch, tree) = (slot.join("scratch"), mirror(slot, &workspace.root));
+    synchronise(&workspace.root, &sources(workspace), &scratch)?;
+    for patch in patches {
+        apply(patch, &scratch)?;
+    }
+    synchronise(&scratch, &all_files(&scratch), &tree)?;
+    for neighbour in &workspace.neighbours {
+        link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
+    }
+    Ok(tree)
+}
+
+/// Where a slot keeps its counterpart of an absolute path. The whole path is repeated, so that a
+/// dependency on `../library` finds something at the same distance.
+pub fn mirror(slot: &Path, path: &Path) -> PathBuf {
+    slot.join("mirror").join(path.strip_prefix("/").unwrap_or(path))
+}
+
+/// Every file that git would not ignore, whether or not there is a repository.
+fn sources(workspace: &Workspace) -> BTreeSet<PathBuf> {
+    let output = workspace.target_directory.clone();
+    let mut walk = WalkBuilder::new(&workspace.root);
+    walk.hidden(false).parents(false).require_git(false).ignore(false).git_global(false);
+    walk.filter_entry(move |entry| entry.file_name() != ".git" && entry.path() != output);
+    let mut files = files(&walk, &workspace.root);
+    files.insert("Cargo.lock".into());
+    files
+}
+
+fn all_files(root: &Path) -> BTreeSet<PathBuf> {
+    files(WalkBuilder::new(root).standard_filters(false), root)
+}
+
+fn files(walk: &WalkBuilder, root: &Path) -> BTreeSet<PathBuf> {
+    let entries = walk.build().flatten();
+    let files = entries.filter(|e| e.file_type().is_some_and(|t| t.is_file() || t.is_symlink()));
+    files.filter_map(|entry| Some(entry.path().strip_prefix(root).ok()?.into())).collect()
+}
+
+/// Makes `to` hold exactly `files`, leaving alone those that are right already.
+fn synchronise(from: &Path, files: &BTreeSet<PathBuf>, to: &Path) -> Result<(), BuildError> {
+    for stale in all_files(to).difference(files) {
+        fs::remove_file(to.join(stale)).at(to.join(stale))?;
+    }
+    for file in files {
+        match update(&from.join(file), &to.join(file)) {
+            // Editors and databases remove their temporary files at any time.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result.at(from.join(file))?,
+        }
+    }
+    Ok(())
+}
+
+fn update(from: &Path, to: &Path) -> io::Result<()> {
+    let link = fs::read_link(from).ok();
+    let is_current = match &link {
+        Some(_) => fs::read_link(to).ok() == link,
+        None => !to.is_symlink() && fs::read(to).ok() == Some(fs::read(from)?),
+    };
+    if is_current {
+        return Ok(());
+    }
+    // Whatever is in the way goes. If it stays, that shows as an error below.
+    let _ = fs::remove_file(to).or_else(|_| fs::remove_dir_all(to));
+    fs::create_dir_all(to.with_file_name(""))?;
+    match link {
+        Some(link) => symlink(link, to),
+        None => fs::copy(from, to).map(drop),
+    }
+}
+
+fn apply(patch: &Path, tree: &Path) -> Result<(), BuildError> {
+    let file = fs::canonicalize(patch).at(patch)?;
+    let mut git = Command::new("git");
+    // One line of context on each side is enough, so that a patch outlasts nearby edits.
+    git.args(["apply", "-C1", "--whitespace=nowarn"]).arg(file).current_dir(tree);
+    // If git found the repository around the copy, it would skip every file without a word.
+    git.env("GIT_CEILING_DIRECTORIES", tree.with_file_name(""));
+    git.env_remove("GIT_DIR").env_remove("GIT_WORK_TREE");
+    let output = git.output().at("git")?;
+    if output.status.success() {
+        return Ok(());
+    }
+    let problem = String::from_utf8_lossy(&output.stderr).trim_end().into();
+    Err(BuildError::Patch { patch: patch.into(), problem })
+}
+
+/// Links in the outermost folder that holds `neighbour` but not the workspace.
+fn link_neighbour(root: &Path, neighbour: &Path, slot: &Path) -> io::Result<()> {
+    let Some(folder) = neighbour.ancestors().take_while(|path| !root.starts_with(path)).last()
+    else {
+        return Ok(());
+    };
+    match symlink(folder, mirror(slot, folder).components().as_path()) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,92 @@
+//! What cargo knows about the workspace that holds a simulation.
+
+use super::{BuildError, Source};
+use cargo_metadata::{Metadata, MetadataCommand, Package};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+/// The one platform that builds run on.
+pub const TARGET: &str = "x86_64-unknown-linux-gnu";
+
+pub struct Workspace {
+    pub root: PathBuf,
+    pub target_directory: PathBuf,
+    /// The simulation package.
+    pub package: String,
+    /// Its one binary.
+    pub binary: String,
+    /// The C functions that its version of `reprise-build` wants wrapped.
+    pub wrapped: Vec<String>,
+    /// The folders into which cargo has put the sources of downloaded packages.
+    pub downloads: BTreeSet<PathBuf>,
+    /// The folders of path dependencies that lie outside the workspace.
+    pub neighbours: Vec<PathBuf>,
+}
+
+impl Workspace {
+    pub fn of(source: &Source) -> Result<Workspace, BuildError> {
+        let metadata = MetadataCommand::new()
+            .current_dir(&source.directory)
+            .other_options(["--filter-platform".into(), TARGET.into()])
+            .exec()
+            .map_err(|error| {
+                let problem = error.to_string();
+                let advice = "run this inside the cargo workspace of the system under test";
+                BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
+            })?;
+        let name = source.package.clone().or_else(|| std::env::var("REPRISE_PACKAGE").ok());
+        let package = choose(&metadata, name.as_deref()).map_err(BuildError::Workspace)?;
+        let binaries: Vec<_> = package.targets.iter().filter(|target| target.is_bin()).collect();
+        let is_build = package.dependencies.iter().any(|other| other.name == "reprise-build");
+        let ([binary], true) = (&binaries[..], is_build) else {
+            return Err(BuildError::Workspace(format!(
+                "package `{}` must depend on reprise-build, and have exactly one binary, which \
+                 calls `reprise_build::main`",
+                package.name
+            )));
+        };
+
+        let root = PathBuf::from(&metadata.workspace_root);
+        let folder = |package: &Package| PathBuf::from(&package.manifest_path).with_file_name("");
+        let (downloaded, local): (Vec<_>, Vec<_>) =
+            metadata.packages.iter().partition(|package| package.source.is_some());
+        let downloads = downloaded.into_iter().filter_map(|p| Some(folder(p).parent()?.into()));
+        Ok(Workspace {
+            target_directory: metadata.target_directory.clone().into(),
+            package: package.name.to_string(),
+            binary: binary.name.clone(),
+            wrapped: wrapped(&metadata),
+            downloads: downloads.collect(),
+            neighbours: local.into_iter().map(folder).filter(|f| !f.starts_with(&root)).collect(),
+            root,
+        })
+    }
+}
+
+fn choose<'a>(metadata: &'a Metadata, name: Option<&str>) -> Result<&'a Package, String> {
+    let root = &metadata.workspace_root;
+    let mut packages = metadata.workspace_packages();
+    if let Some(name) = name {
+        let named = packages.into_iter().find(|package| package.name.as_str() == name);
+        return named.ok_or_else(|| format!("the workspace at {root} has no package `{name}`"));
+    }
+    packages.retain(|package| package.metadata.get("reprise").is_some());
+    match packages[..] {
+        [package] => Ok(package),
+        [] => Err(format!(
+            "the workspace at {root} has no simulation; add an empty [package.metadata.reprise] \
+             table to the package that calls `reprise_build::main`"
+        )),
+        _ => {
+            let names: Vec<&str> = packages.iter().map(|package| package.name.as_str()).collect();
+            let names = names.join(", ");
+            Err(format!("there are several simulations; set REPRISE_PACKAGE to one of {names}"))
+        }
+    }
+}
+
+fn wrapped(metadata: &Metadata) -> Vec<String> {
+    let build = metadata.packages.iter().find(|package| package.name.as_str() == "reprise-build");
+    let names = build.and_then(|build| build.metadata.pointer("/linker/wrap")?.as_array());
+    names.into_iter().flatten().filter_map(|name| Some(name.as_str()?.into())).collect()
+}

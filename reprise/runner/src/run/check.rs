@@ -1,0 +1,111 @@
+//! Checked runs: the same input in processes that have as little in common as possible.
+
+use super::process::Sink;
+use super::runner::{Attempt, FRESH, LASTING};
+use super::{Input, Run, RunError, Runner, death};
+use reprise_plan::FailureKind;
+use reprise_plan::protocol::Tracing;
+use std::time::Duration;
+
+/// One pass in so many is rerun as a failure would be.
+const PASSES_PER_RERUN: u64 = 256;
+
+impl Runner {
+    /// Runs twice and compares the whole outcomes. A failure, and a sample of passes, is also
+    /// rerun with full tracing in a fresh process. A mismatch is located, and becomes the failure.
+    pub fn check(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
+        // Two processes that ran the same seeds would share their history. With three taking
+        // turns, a seed's two runs never follow the same run.
+        self.turn += 1;
+        let places = [self.turn % LASTING, (self.turn + 1) % LASTING];
+        let mut check = Check { runner: self, input, cost: Cost::default() };
+        let run = check.run(places)?;
+        let Cost { cpu, slowest, peak_memory } = check.cost;
+        Ok(Run { cpu, slowest, peak_memory, ..run })
+    }
+}
+
+/// A checked run in progress.
+pub(super) struct Check<'a> {
+    pub runner: &'a mut Runner,
+    input: &'a Input<'a>,
+    cost: Cost,
+}
+
+#[derive(Default)]
+struct Cost {
+    cpu: Duration,
+    slowest: Duration,
+    peak_memory: u64,
+}
+
+impl Check<'_> {
+    fn run(&mut self, [here, there]: [usize; 2]) -> Result<Run, RunError> {
+        let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
+        let mut reruns = Vec::new();
+        // A death's second run is the one in a fresh process.
+        if first.run.outcome.is_some() {
+            reruns.push((there, Tracing::Off));
+        }
+        let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
+        let is_replayed = first.run.failure.is_some() || is_sampled;
+        if is_replayed {
+            reruns.push((FRESH, Tracing::Discard));
+        }
+
+        let mut reruns = std::collections::VecDeque::from(reruns);
+        let mut may_repeat = true;
+        while let Some((place, tracing)) = reruns.pop_front() {
+            let rerun = self.attempt(place, tracing, &mut |_| Ok(()))?;
+            if !agree(&first.run, &rerun.run) {
+                return self.disagreement(first, rerun);
+            }
+            // If the run left something behind, see whether it finds that the next time.
+            if place == there && rerun.left_residue && std::mem::take(&mut may_repeat) {
+                reruns.push_front((there, Tracing::Off));
+            }
+        }
+        Ok(Run { replayed: is_replayed, ..first.run })
+    }
+
+    fn disagreement(&mut self, first: Attempt, second: Attempt) -> Result<Run, RunError> {
+        // A trap names the leak's very line, which is more than a comparison can.
+        match (is_trapped(&first.run), is_trapped(&second.run)) {
+            (true, _) => Ok(first.run),
+            (_, true) => Ok(second.run),
+            _ => {
+                let failure = self.locate(&first, &second)?;
+                Ok(Run { failure: Some(failure), outcome: None, ..first.run })
+            }
+        }
+    }
+
+    pub fn attempt(
+        &mut self,
+        place: usize,
+        tracing: Tracing,
+        sink: Sink<'_>,
+    ) -> Result<Attempt, RunError> {
+        let attempt = self.runner.attempt(place, self.input, tracing, sink)?;
+        self.cost.cpu += attempt.run.cpu;
+        self.cost.slowest = self.cost.slowest.max(attempt.run.slowest);
+        self.cost.peak_memory = self.cost.peak_memory.max(attempt.run.peak_memory);
+        Ok(attempt)
+    }
+}
+
+fn is_trapped(run: &Run) -> bool {
+    run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
+}
+
+fn agree(first: &Run, second: &Run) -> bool {
+    match (&first.outcome, &second.outcome, &first.failure, &second.failure) {
+        // Tracing needs memory too, so a slow leak may reach the limit a few events sooner.
+        (None, None, Some(one), Some(other)) if one.property == other.property => {
+            one.property == death::MEMORY
+                || (first.trace_hash, first.events) == (second.trace_hash, second.events)
+        }
+        (Some(one), Some(other), ..) => one == other,
+        _ => false,
+    }
+}

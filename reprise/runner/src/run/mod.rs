@@ -1,0 +1,83 @@
+//! Running a build under supervision.
+
+mod check;
+mod death;
+mod mismatch;
+mod process;
+mod recording;
+mod runner;
+
+pub use runner::Runner;
+
+use reprise_plan::protocol::Subject;
+use reprise_plan::{Failure, Outcome, Plan, PlanError, Seed, Span, TraceHash};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::time::Duration;
+
+/// What to run.
+#[derive(Clone, Copy, Debug)]
+pub enum Input<'a> {
+    /// A seed, which the build expands.
+    Seed {
+        /// The seed.
+        seed: Seed,
+        /// A profile's TOML text. By default, the reference profile.
+        profile: Option<&'a str>,
+    },
+    /// A plan.
+    Plan(&'a Plan),
+}
+
+impl<'a> Input<'a> {
+    /// A seed under a profile's TOML text, or under the reference profile.
+    pub fn seed(seed: Seed, profile: Option<&'a str>) -> Input<'a> {
+        Input::Seed { seed, profile }
+    }
+
+    fn subject(&self) -> Subject<'a> {
+        match *self {
+            Input::Seed { seed, profile } => Subject::Seed(seed, profile.map(Cow::Borrowed)),
+            Input::Plan(plan) => Subject::Plan(Box::new(Cow::Borrowed(plan))),
+        }
+    }
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// `None` for a pass.
+    pub failure: Option<Failure>,
+    /// `None` if the run died, hung or leaked.
+    pub outcome: Option<Outcome>,
+    /// The hash of the run to its end, or to the start of the fatal handler.
+    pub trace_hash: TraceHash,
+    /// The number of events that the hash covers.
+    pub events: u64,
+    /// The simulated time at that point.
+    pub simulated: Span,
+    /// Whether a fresh process has repeated this result, with full tracing. Only
+    /// [`Runner::check`] tries.
+    pub replayed: bool,
+    /// The CPU time of all the runs that this took.
+    pub cpu: Duration,
+    /// The CPU time of the slowest of them, traced ones aside.
+    pub slowest: Duration,
+    /// The most resident memory, in bytes, that any process which finished them has held.
+    pub peak_memory: u64,
+}
+
+/// Why there is no result. A death of the system under test is a result, not an error.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum RunError {
+    /// The build refused the plan or profile.
+    #[error(transparent)]
+    Invalid(#[from] PlanError),
+    /// The build could not be started or understood.
+    #[error("{0}")]
+    Process(String),
+    /// The trace could not be written.
+    #[error("cannot write the trace: {0}")]
+    Trace(std::io::Error),
+}

@@ -1,0 +1,152 @@
+//! One child process of a build.
+
+use super::RunError;
+use super::recording::Recording;
+use reprise_plan::protocol::{REPLY_MARK, Reply, Request, VERSION};
+use std::ffi::OsString;
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+const LINE_BYTES_MAX: u64 = 256 << 20;
+
+/// Takes each line of a trace.
+pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
+
+#[derive(Debug)]
+pub struct Process {
+    child: Child,
+    socket: BufReader<UnixStream>,
+    pub recording: Recording,
+    /// The CPU time that has been charged to runs.
+    charged: Duration,
+    /// Whether it has ended, or must not be asked anything more.
+    pub spent: bool,
+}
+
+impl Process {
+    /// Starts `program` in surroundings that differ from those of every other variant.
+    pub fn start(program: &[OsString], variant: u8) -> Result<Process, RunError> {
+        let failed = |problem: &dyn std::fmt::Display| {
+            RunError::Process(format!("cannot start {}: {problem}", program[0].display()))
+        };
+        let mut process = Process::spawn(program, variant).map_err(|error| failed(&error))?;
+        let errors = process.child.stderr.take();
+        match process.receive(&mut |_| Ok(()))? {
+            Some(Reply::Ready { version: VERSION }) => Ok(process),
+            Some(_) => Err(failed(&"it was made by another version of reprise; use that version")),
+            None => {
+                let status = process.end();
+                let mut message = String::new();
+                if let Some(errors) = errors {
+                    let _ = errors.take(4096).read_to_string(&mut message);
+                }
+                Err(failed(&format!("it ended with {status} before it was ready\n{message}")))
+            }
+        }
+    }
+
+    fn spawn(program: &[OsString], variant: u8) -> io::Result<Process> {
+        let (ours, theirs) = UnixStream::pair()?;
+        let (recording, recorder) = Recording::new()?;
+        let mut command = Command::new(&program[0]);
+        command.args(&program[1..]).arg("serve").arg(variant.to_string());
+        command.stdin(OwnedFd::from(theirs)).stdout(recorder).stderr(Stdio::piped());
+        // In a group of its own, Ctrl-C does not kill it and pass for a crash.
+        command.process_group(0);
+        vary_surroundings(&mut command, variant);
+
+        let mut patience = 100;
+        let child = loop {
+            match command.spawn() {
+                // Another thread's child may hold a newly written build open until it starts.
+                Err(error) if error.kind() == ErrorKind::ExecutableFileBusy && patience > 0 => {
+                    patience -= 1;
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                result => break result?,
+            }
+        };
+        let socket = BufReader::with_capacity(64 << 10, ours);
+        Ok(Process { child, socket, recording, charged: Duration::ZERO, spent: false })
+    }
+
+    /// Gives `None` if the process ends without a word.
+    pub fn ask(
+        &mut self,
+        request: &Request<'_>,
+        sink: Sink<'_>,
+    ) -> Result<Option<Reply<'static>>, RunError> {
+        let mut line = serde_json::to_vec(request).expect("a request is plain data");
+        line.push(b'\n');
+        // A failure to send shows as a failure to receive.
+        let _ = self.socket.get_mut().write_all(&line);
+        let reply = self.receive(sink);
+        self.spent |= matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_))));
+        reply
+    }
+
+    fn receive(&mut self, sink: Sink<'_>) -> Result<Option<Reply<'static>>, RunError> {
+        let mut line = Vec::new();
+        loop {
+            line.clear();
+            let _ = self.socket.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line);
+            match &line[..] {
+                [REPLY_MARK, reply @ .., b'\n'] => {
+                    return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
+                }
+                [.., b'\n'] => sink(&line)?,
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    /// The CPU time used since this was last called, given the process's own total.
+    pub fn charge(&mut self, total_micros: u64) -> Duration {
+        let total = Duration::from_micros(total_micros);
+        total.saturating_sub(std::mem::replace(&mut self.charged, total))
+    }
+
+    /// The most resident memory that it has held, or zero if it has ended.
+    pub fn peak_memory(&self) -> u64 {
+        let read = || {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
+            status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        read().unwrap_or(0) << 10
+    }
+
+    /// Makes sure that it has ended, and says how.
+    pub fn end(&mut self) -> String {
+        // This does not change the status of a process that is already on its way out.
+        let _ = self.child.kill();
+        self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+pub fn misunderstood(error: impl std::fmt::Display) -> RunError {
+    RunError::Process(format!("cannot understand the build: {error}"))
+}
+
+/// Code can read its arguments and list its environment without any call that could be trapped,
+/// so those are made to differ in number, length and content.
+fn vary_surroundings(command: &mut Command, variant: u8) {
+    let letter = char::from(b'a' + variant % 26).to_string();
+    let word = letter.repeat(3 + 7 * usize::from(variant));
+    command.env_clear().current_dir(["/", "/dev", "/proc"][usize::from(variant) % 3]);
+    if let Some(path) = std::env::var_os("PATH") {
+        // Only needed to find an emulator.
+        command.env("PATH", path);
+    }
+    command.envs(["HOME", "HOSTNAME", "LANG", "TMPDIR", "TZ", "USER"].map(|name| (name, &word)));
+    command.envs((0..variant).map(|extra| (format!("REPRISE_PADDING_{extra}"), &word)));
+}
