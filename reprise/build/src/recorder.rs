@@ -36,7 +36,8 @@ impl Recorder {
     pub fn note(&mut self, handler: &Handler) {
         let name = self.index_of((handler.kind, handler.label));
         let digest = layout::digest(handler.hash);
-        let [first, second] = Note { at: handler.at, actor: handler.actor, name, digest }.to_words();
+        let [first, second] =
+            Note { at: handler.at, actor: handler.actor, name, digest }.to_words();
         let position = layout::note_position(handler.number);
         self.words[position].store(first, Relaxed);
         self.words[position + 1].store(second, Relaxed);

@@ -26,7 +26,8 @@ pub const LATEST_EVENTS: u64 = 1 << 12;
 pub const NOTE_WORDS: usize = 2;
 
 /// The size of the whole. Pages that a run does not reach cost nothing.
-pub const WORDS: usize = name_position(NAMES) + (FIRST_EVENTS + LATEST_EVENTS) as usize * NOTE_WORDS;
+pub const WORDS: usize =
+    name_position(NAMES) + (FIRST_EVENTS + LATEST_EVENTS) as usize * NOTE_WORDS;
 
 /// Where a name is kept.
 pub const fn name_position(name: usize) -> usize {

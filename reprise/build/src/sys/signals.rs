@@ -24,7 +24,8 @@ pub fn catch_signals(stack_bytes: usize) {
     STACK_END.store((&raw const stack_bytes).addr() - stack_bytes, Relaxed);
     PROCESS_ID.store(std::process::id() as i32, Relaxed);
     let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
-    let stack = libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
+    let stack =
+        libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
     // SAFETY: the spare stack lives for ever, all zeros is a valid `sigaction`, and the handler
     // has the signature that `SA_SIGINFO` calls for.
     unsafe {

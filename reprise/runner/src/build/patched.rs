@@ -15,7 +15,11 @@ use std::process::Command;
 ///
 /// The patches go onto a scratch copy first. Only files that then differ are written to the
 /// lasting one, so cargo recompiles no more than it must.
-pub fn copy(workspace: &Workspace, patches: &[PathBuf], slot: &Path) -> Result<PathBuf, BuildError> {
+pub fn copy(
+    workspace: &Workspace,
+    patches: &[PathBuf],
+    slot: &Path,
+) -> Result<PathBuf, BuildError> {
     let (scratch, tree) = (slot.join("scratch"), mirror(slot, &workspace.root));
     synchronise(&workspace.root, &sources(workspace), &scratch)?;
     for patch in patches {

@@ -21,8 +21,10 @@ impl Check<'_> {
     /// difference never shows again. Only the event's contents need reruns.
     pub fn locate(&mut self, first: &Attempt, second: &Attempt) -> Result<Failure, RunError> {
         let recordings = [first, second].map(|attempt| self.runner.recording(attempt.place));
-        let mut evidence =
-            vec![format!("one run {}", ending(&first.run)), format!("another {}", ending(&second.run))];
+        let mut evidence = vec![
+            format!("one run {}", ending(&first.run)),
+            format!("another {}", ending(&second.run)),
+        ];
         let mismatch = |symptom, summary, handler| {
             death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, handler)
         };
@@ -30,11 +32,15 @@ impl Check<'_> {
         if let Some((field, values)) = differing_field(&first.run, &second.run) {
             let summary = format!("Two runs had the same events, but differed in their {field}.");
             let symptom = format!("the outcome's {field}");
-            return Ok(Failure { evidence: both_sides(values), ..mismatch(symptom, summary, None) });
+            return Ok(Failure {
+                evidence: both_sides(values),
+                ..mismatch(symptom, summary, None)
+            });
         }
         let common = recordings[0].steps_in_common(recordings[1]);
         // The last handler that both runs began alike is the one that ended differently.
-        let Some(culprit) = common.and_then(|steps| recordings[0].step(steps.checked_sub(1)?)) else {
+        let Some(culprit) = common.and_then(|steps| recordings[0].step(steps.checked_sub(1)?))
+        else {
             let when = common.map_or(format!("after event {FIRST_EVENTS}"), |_| "in setup".into());
             let summary = format!("Two runs of one plan first differed {when}.");
             return Ok(Failure { evidence, ..mismatch(format!("differs {when}"), summary, None) });
@@ -49,7 +55,11 @@ impl Check<'_> {
     }
 
     /// Traces the culprit again and again, until it has gone two different ways.
-    fn versions(&mut self, culprit: &Step, places: [usize; 3]) -> Result<Vec<TraceEvent>, RunError> {
+    fn versions(
+        &mut self,
+        culprit: &Step,
+        places: [usize; 3],
+    ) -> Result<Vec<TraceEvent>, RunError> {
         let (number, at) = (culprit.handler.number, culprit.handler.at);
         let window = Window { from: at, until: at + Span::micros(1) };
         let options = TraceOptions { window: Some(window), ..TraceOptions::default() };
@@ -127,7 +137,10 @@ fn show(versions: &[TraceEvent], next: &[Option<Step>; 2]) -> Vec<String> {
 fn both_sides([one, other]: [String; 2]) -> Vec<String> {
     let same = one.chars().zip(other.chars()).take_while(|(a, b)| a == b).count();
     let skip = same.saturating_sub(CONTEXT_CHARS);
-    vec![format!("one side:   {}", excerpt(&one, skip)), format!("other side: {}", excerpt(&other, skip))]
+    vec![
+        format!("one side:   {}", excerpt(&one, skip)),
+        format!("other side: {}", excerpt(&other, skip)),
+    ]
 }
 
 fn excerpt(text: &str, skip: usize) -> String {

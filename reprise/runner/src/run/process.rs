@@ -113,7 +113,8 @@ impl Process {
     /// The most resident memory that it has held, or zero if it has ended.
     pub fn peak_memory(&self) -> u64 {
         let read = || {
-            let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
+            let status =
+                std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
             status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
         };
         read().unwrap_or(0) << 10

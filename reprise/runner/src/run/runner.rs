@@ -100,7 +100,8 @@ impl Runner {
         options: &TraceOptions,
         mut each: impl FnMut(TraceEvent),
     ) -> Result<Run, RunError> {
-        let mut sink = |line: &[u8]| serde_json::from_slice(line).map(&mut each).map_err(misunderstood);
+        let mut sink =
+            |line: &[u8]| serde_json::from_slice(line).map(&mut each).map_err(misunderstood);
         Ok(self.attempt(FRESH, input, Tracing::Send(options.clone()), &mut sink)?.run)
     }
 

@@ -1,0 +1,103 @@
+//! Each leak is reported with its source.
+
+use super::*;
+use reprise_runner::FailureKind;
+
+fn leak(runner: &mut Runner, mishap: &str) -> (Run, Failure) {
+    let plan = plan_with(runner, 7, mishap);
+    let run = runner.check(&Input::Plan(&plan)).unwrap();
+    let failure = run.failure.clone().unwrap_or_else(|| panic!("{mishap} went unnoticed"));
+    assert_eq!(failure.kind, FailureKind::Nondeterminism, "{failure:#?}");
+    assert_eq!(failure.handler.as_ref().unwrap().label, "Copy", "{mishap}: {failure:#?}");
+    (run, failure)
+}
+
+pub const TRAPPED: [(&str, &str); 10] = [
+    ("leak_wall_clock", "clock"),
+    ("leak_monotonic_clock", "clock"),
+    ("leak_hash_order", "entropy"),
+    ("leak_thread", "thread"),
+    ("leak_file", "file"),
+    ("leak_socket", "socket"),
+    ("leak_variable", "environment"),
+    ("leak_process_id", "process"),
+    ("leak_sleep", "sleep"),
+    ("leak_floating_point", "floating_point"),
+];
+
+#[test]
+fn a_reach_for_the_real_world_is_trapped_at_its_line() {
+    let mut runner = runner(&TESTBED);
+    for (mishap, property) in TRAPPED {
+        let (run, failure) = leak(&mut runner, mishap);
+        assert_eq!(failure.property, property, "{failure:#?}");
+        assert_points_into(&failure, mishap);
+        assert!(failure.evidence.iter().any(|line| line.contains("on_copy")), "{failure:#?}");
+        assert!(run.replayed);
+    }
+}
+
+#[test]
+fn the_kernel_traps_what_bypasses_the_c_library() {
+    let mut runner = runner(&UNSAFE);
+    for (mishap, property) in [("leak_raw_system_call", "entropy"), ("leak_cycle_counter", "clock")]
+    {
+        let (_, failure) = leak(&mut runner, mishap);
+        assert_eq!(failure.property, property, "{failure:#?}");
+        assert!(failure.symptom.contains(mishap), "{failure:#?}");
+    }
+}
+
+/// Asserts that a lone check finds the mismatch, and shows the message that differed.
+fn shows_both_sides(build: &Build, mishap: &str) {
+    let (run, failure) = leak(&mut runner(build), mishap);
+    assert_eq!(failure.property, "mismatch", "{failure:#?}");
+    assert_eq!(failure.symptom, "node handler of message Copy");
+    assert!(!run.replayed);
+    let side = |name| failure.evidence.iter().find_map(|line| line.strip_prefix(name)).unwrap();
+    let sides = [side("one side:   "), side("other side: ")];
+    assert!(sides[0] != sides[1] && sides.iter().all(|it| it.contains("sent")), "{failure:#?}");
+}
+
+#[test]
+fn what_depends_on_memory_layout_or_surroundings_is_caught_by_comparison() {
+    for mishap in ["leak_heap_address", "leak_address_order", "leak_stack_address"] {
+        shows_both_sides(&TESTBED, mishap);
+    }
+    shows_both_sides(&TESTBED, "leak_environment_list");
+    shows_both_sides(&UNSAFE, "leak_fresh_memory");
+    shows_both_sides(&UNSAFE, "leak_processor_randomness");
+}
+
+#[test]
+fn what_depends_on_earlier_runs_is_caught_by_comparison() {
+    for mishap in ["leak_static_counter", "leak_first_run", "leak_previous_run"] {
+        shows_both_sides(&TESTBED, mishap);
+    }
+}
+
+#[test]
+fn a_static_on_a_rare_path_is_caught_the_first_time_that_the_path_is_taken() {
+    for mishap in ["leak_static_counter", "leak_first_run"] {
+        let mut runner = runner(&TESTBED);
+        assert!((100..400).all(|seed| check_seed(&mut runner, seed).failure.is_none()));
+        leak(&mut runner, mishap);
+    }
+}
+
+#[test]
+fn an_intermittent_leak_is_located_every_time_that_it_shows() {
+    let mut runner = runner(&UNSAFE);
+    let profile = Some("settings.leak_now_and_then = 1");
+    let runs = (0..).map(|seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap());
+    for failure in runs.filter_map(|run| run.failure).take(10) {
+        assert_eq!(failure.symptom, "node handler of message Copy", "{failure:#?}");
+        assert!(failure.evidence.last().unwrap().starts_with("other side"), "{failure:#?}");
+    }
+}
+
+#[test]
+fn a_crash_or_violation_that_does_not_repeat_is_not_blamed_on_the_system() {
+    let (_, failure) = leak(&mut runner(&TESTBED), "leak_into_panic");
+    assert!(failure.evidence.iter().any(|line| line.contains("panic")), "{failure:#?}");
+}
