@@ -42,6 +42,7 @@ impl Recorder {
         self.words[position].store(first, Relaxed);
         self.words[position + 1].store(second, Relaxed);
         self.words[layout::HASH].store(handler.hash.0, Relaxed);
+        self.words[layout::CAUSE].store(handler.cause.map_or(0, |cause| cause + 1), Relaxed);
         self.words[layout::STARTED].store(handler.number + 1, Relaxed);
     }
 

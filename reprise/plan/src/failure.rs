@@ -76,6 +76,8 @@ pub struct HandlerInfo {
     pub kind: EventKind,
     /// The message's kind, timer's name or fault's kind.
     pub label: String,
+    /// The event that caused it. Only known for a fatal handler.
+    pub cause: Option<u64>,
 }
 
 impl HandlerInfo {

@@ -12,6 +12,8 @@ use crate::{Actor, NodeId, Span, TraceHash};
 pub const STARTED: usize = 0;
 /// Holds the run's hash at the start of the latest handler.
 pub const HASH: usize = 1;
+/// Holds one more than the number of the event that caused the latest handler, or zero.
+pub const CAUSE: usize = 2;
 
 /// How many distinct pairs of event kind and label fit. Any more share the last place.
 pub const NAMES: usize = 1 << 12;

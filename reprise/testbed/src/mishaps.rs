@@ -3,7 +3,7 @@
 //! A mishap strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
 //! `mishap_needs_restart`, only in a follower that has restarted, so that it takes a fault.
 
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::float_arithmetic)]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::disallowed_macros)]
 
 use reprise_host::{Host, Span, TimerId};
 use std::collections::{BTreeMap, HashSet};

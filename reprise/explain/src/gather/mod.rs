@@ -66,11 +66,11 @@ fn unfinished(handler: &HandlerInfo) -> TraceEvent {
         label: handler.label.clone(),
         detail: String::new(),
         from: None,
-        cause: None,
+        cause: handler.cause,
         skew: 0,
         effects: Vec::new(),
         state: None,
-        hash: handler.hash,
+        hash: reprise_plan::TraceHash(0),
     }
 }
 

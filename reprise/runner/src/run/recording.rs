@@ -39,14 +39,15 @@ impl Recording {
 
     /// The last handler started.
     pub fn last(&self) -> Option<HandlerInfo> {
-        Some(self.step(self.started().checked_sub(1)?)?.handler)
+        let cause = self.words(layout::CAUSE, 1)[0].checked_sub(1);
+        Some(HandlerInfo { cause, ..self.step(self.started().checked_sub(1)?)?.handler })
     }
 
     /// The start of an event, if the run got that far.
     pub fn step(&self, number: u64) -> Option<Step> {
         let note = (number < self.started()).then(|| self.notes(number, 1)[0])?;
         let (kind, label) = self.name(note.name)?;
-        let handler = HandlerInfo { number, at: note.at, actor: note.actor, kind, label };
+        let handler = HandlerInfo { number, at: note.at, actor: note.actor, kind, label, cause: None };
         Some(Step { handler, digest: note.digest })
     }
 
