@@ -43,7 +43,7 @@ fn a_crash_ends_with_the_handler_that_never_returned() {
         actor: fatal.actor,
         kind: fatal.kind,
         label: fatal.label,
-        hash: TraceHash(0),
+        cause: None,
     };
     let mut failure: Failure = Violation::new("panic", "src/put.rs:9", "n1 panicked.").into();
     failure.evidence = vec!["cannot parse integer from empty string\nat src/put.rs:9".into()];
