@@ -73,7 +73,8 @@ fn die_by_abort(_: &mut dyn Host, _: u32) -> u64 {
 }
 
 fn die_by_stack_overflow(host: &mut dyn Host, depth: u32) -> u64 {
-    if black_box(false) { 0 } else { black_box(die_by_stack_overflow(black_box(host), depth + 1)) }
+    let deeper = black_box(depth) + 1;
+    if deeper == 0 { host.random() } else { black_box(die_by_stack_overflow(host, deeper)) }
 }
 
 fn die_by_exit(_: &mut dyn Host, _: u32) -> u64 {

@@ -44,7 +44,9 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     for setting in EVERY_PROFILE.iter().chain(settings) {
         cargo.arg("--config").arg(format!("profile.{profile}.{setting}"));
     }
-    let wraps: String = workspace.wrapped.iter().map(|name| format!(",--wrap={name}")).collect();
+    // The standard library refers to some functions weakly, which alone would not link them in.
+    let wrap = |name| format!(",--undefined={name},--wrap={name}");
+    let wraps: String = workspace.wrapped.iter().map(wrap).collect();
     cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
     if source.show_progress {
         cargo.stderr(Stdio::inherit());
