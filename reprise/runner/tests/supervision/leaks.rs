@@ -89,8 +89,10 @@ fn a_static_on_a_rare_path_is_caught_the_first_time_that_the_path_is_taken() {
 fn an_intermittent_leak_is_located_every_time_that_it_shows() {
     let mut runner = runner(&UNSAFE);
     let profile = Some("settings.leak_now_and_then = 1");
-    let runs = (0..).map(|seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap());
-    for failure in runs.filter_map(|run| run.failure).take(10) {
+    let runs = (0..20_000).map(|seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap());
+    let failures: Vec<Failure> = runs.filter_map(|run| run.failure).take(10).collect();
+    assert_eq!(failures.len(), 10);
+    for failure in failures {
         assert_eq!(failure.symptom, "node handler of message Copy", "{failure:#?}");
         assert!(failure.evidence.last().unwrap().starts_with("other side"), "{failure:#?}");
     }
