@@ -3,7 +3,7 @@
 use crate::script::{Script, hostile, node, stale_read};
 use expect_test::expect_file;
 use reprise_explain::list_event;
-use reprise_plan::{EventKind, Failure, FailureKind, HandlerInfo, Span, TraceHash, Violation};
+use reprise_plan::{EventKind, Failure, FailureKind, HandlerInfo, Span, Violation};
 use serde_json::json;
 
 #[test]
