@@ -3,7 +3,7 @@
 use crate::Context;
 use anyhow::{Context as _, Result};
 use reprise_runner::{Build, Source};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// The working tree, a patched copy of it, or a build made earlier.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -28,9 +28,6 @@ impl BuildChoice {
     /// Finds or compiles the build.
     pub fn get(&self, cx: &Context) -> Result<Build> {
         match &self.build {
-            Some(path) if path.contains('/') => {
-                cx.builds().import(Path::new(path)).context("--build")
-            }
             Some(id) => cx.builds().find(id).context("--build"),
             None => Ok(cx.builds().make(&self.source()?)?),
         }

@@ -16,6 +16,7 @@ mod view;
 use answer::Answer;
 use clap::Parser;
 use context::Context;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -44,6 +45,7 @@ fn main() -> ExitCode {
         Err(error) => return refuse_arguments(&error),
     };
     exit_on_panic(context.json);
+    allow_more_open_files();
     match command.run(&context) {
         Ok(answer) => {
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
@@ -74,6 +76,13 @@ fn refuse_arguments(error: &clap::Error) -> ExitCode {
         print_json_error(text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: "));
     }
     COULD_NOT.into()
+}
+
+/// Each core has several processes, so a large machine needs more than the customary 1,024.
+fn allow_more_open_files() {
+    if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
+    }
 }
 
 /// A bug in the driver, on any thread, must not look like a pass or a finding.

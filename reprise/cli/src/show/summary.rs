@@ -3,7 +3,7 @@
 use super::Table;
 use super::coverage::{coverage_text, never_json};
 use super::finding::{finding_json, finding_text, headline, label};
-use super::words::{counted, grouped, percent, time};
+use super::words::{counted, grouped, percent, time, width};
 use crate::{Answer, Context};
 use anyhow::Result;
 use console::style;
@@ -92,7 +92,7 @@ fn work(report: &Report) -> String {
     for (name, stat) in &report.stats {
         table.row([name.clone(), grouped(stat.median), grouped(stat.total), percent(stat.share)]);
     }
-    format!("\n{}\n{table}", style("Work done").bold())
+    format!("\n{}\n{}", style("Work done").bold(), table.folded(width()))
 }
 
 fn earlier(cx: &Context, report: &Report) -> String {

@@ -24,6 +24,24 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
     pub fn row(&mut self, cells: [String; COLUMNS]) {
         self.rows.push(cells);
     }
+
+    /// The table in two halves side by side, if it is long and they fit in `width`.
+    pub fn folded(&self, width: usize) -> String {
+        let (headings, rows) = self.rows.split_at(1);
+        let (first, second) = rows.split_at(rows.len().div_ceil(2));
+        let [left, right] = [first, second].map(|rows| {
+            Table { alignments: self.alignments, rows: [headings, rows].concat() }.to_string()
+        });
+        let widest = |text: &str| text.lines().map(measure_text_width).max().unwrap_or(0);
+        let middle = widest(&left) + 2;
+        if rows.len() < 10 || middle + widest(&right) > width {
+            return self.to_string();
+        }
+        let join = |(left, right): (&str, &str)| {
+            format!("{}{right}", pad_str(left, middle, Alignment::Left, None)).trim_end().to_owned()
+        };
+        left.lines().zip(right.lines().chain([""])).map(|pair| join(pair) + "\n").collect()
+    }
 }
 
 impl<const COLUMNS: usize> fmt::Display for Table<COLUMNS> {

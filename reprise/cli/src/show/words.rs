@@ -37,7 +37,7 @@ pub fn time(time: Duration) -> String {
 
 /// The width to which text is wrapped.
 pub fn width() -> usize {
-    console::Term::stdout().size_checked().map_or(100, |(_, columns)| columns.clamp(60, 120).into())
+    console::Term::stdout().size_checked().map_or(110, |(_, columns)| columns.clamp(60, 120).into())
 }
 
 /// Indented lines of items, with commas between them and no item split.

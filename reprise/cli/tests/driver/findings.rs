@@ -1,0 +1,89 @@
+//! Findings, within a campaign and from build to build.
+
+use crate::desk::{Desk, list, number, text};
+use serde_json::Value;
+
+#[test]
+fn the_first_finding_comes_with_a_shrunk_plan_that_needs_the_bug() {
+    let desk = Desk::new();
+    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..1000000000 --first --jobs 2");
+    let [finding] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
+    assert_eq!((text(&finding["kind"]), text(&finding["property"])), ("violation", "fresh_reads"));
+    assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding:#}");
+
+    let faults = |words: String| list(&desk.json(0, &words)["faults"]).len();
+    let (seed, plan) = (text(&finding["example_seed"]), text(&finding["plan"]));
+    assert_eq!(finding["faults_before"], faults(format!("plan {seed} --build BUGGY")));
+    assert_eq!(finding["faults_after"], faults(format!("plan {plan} --build BUGGY")));
+    assert!(number(&finding["faults_after"]) <= 2);
+    desk.json(1, &format!("replay {plan} --build BUGGY"));
+    desk.json(0, &format!("replay {plan} --build CLEAN"));
+}
+
+#[test]
+fn every_failing_seed_belongs_to_one_finding() {
+    let desk = Desk::new();
+    desk.profile("bugs.toml", &["bug_no_resend", "bug_late_copy"]);
+    let hunt = desk.json(1, "hunt --build CLEAN --profile bugs.toml --seeds 0..500 --jobs 2");
+    assert!(list(&hunt["findings"]).len() >= 2, "{hunt:#}");
+
+    let mut members = Vec::new();
+    for finding in list(&hunt["findings"]) {
+        let seeds = desk.json(0, &format!("seeds hunt-1 --finding {}", text(&finding["id"])));
+        assert_eq!(finding["seeds"], list(&seeds["failing"]).len());
+        assert!(list(&seeds["failing"]).contains(&finding["example_seed"]));
+        members.extend_from_slice(list(&seeds["failing"]));
+    }
+    members.sort_by_key(|seed| text(seed).parse::<u64>().unwrap());
+    assert_eq!(members, list(&desk.json(0, "seeds hunt-1")["failing"]));
+}
+
+#[test]
+fn a_finding_is_new_then_known_then_gone() {
+    let desk = Desk::new();
+    let only = |findings: &Value| match list(findings) {
+        [finding] => (finding["id"].clone(), text(&finding["label"]).to_owned()),
+        _ => panic!("{findings:#}"),
+    };
+    let hunt = "hunt --build BUGGY --seeds 0..1000000 --first --jobs 1";
+    let (id, label) = only(&desk.json(1, hunt)["findings"]);
+    assert_eq!(label, "new");
+
+    // The same bug, in another build and in other seeds.
+    desk.profile("bug.toml", &["bug_late_copy"]);
+    let again = "hunt --build CLEAN --profile bug.toml --seeds 1000000..2000000 --first --jobs 1";
+    assert_eq!(only(&desk.json(1, again)["findings"]), (id.clone(), "known".into()));
+    assert_eq!(only(&desk.json(1, hunt)["findings"]), (id.clone(), "known".into()));
+
+    let fixed = desk.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
+    assert_eq!(only(&fixed["earlier_findings"]), (id.clone(), "gone".into()));
+    assert_eq!(only(&desk.json(0, "findings")["findings"]), (id, "gone".into()));
+}
+
+#[test]
+fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
+    let desk = Desk::new();
+    desk.profile("bug.toml", &["bug_no_resend"]);
+    desk.json(1, "hunt --build BUGGY --profile bug.toml --seeds 0..1000000 --first --jobs 1");
+    let later = desk.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
+    assert_eq!(later["earlier_findings"][0]["label"], "known");
+}
+
+#[test]
+fn deaths_and_leaks_are_findings_of_their_own_kinds() {
+    let mishaps = [
+        ("die_by_abort", "crash"),
+        ("die_by_standstill", "hang"),
+        ("leak_heap_address", "nondeterminism"),
+    ];
+    for (mishap, kind) in mishaps {
+        let desk = Desk::new();
+        desk.profile("it.toml", &[mishap]);
+        let hunt =
+            desk.json(1, "hunt --build CLEAN --profile it.toml --seeds 0..2 -j2 --no-shrink");
+        let finding = &hunt["findings"][0];
+        assert_eq!((text(&finding["kind"]), &finding["shrunk"]), (kind, &false.into()));
+        let replay = desk.json(1, &format!("replay {}", text(&finding["id"])));
+        assert_eq!(replay["violation"]["kind"], kind);
+    }
+}

@@ -1,0 +1,8 @@
+//! The driver as a user meets it, against real builds of the testbed.
+
+mod bad_input;
+mod desk;
+mod findings;
+mod hunting;
+mod replaying;
+mod stopping;

@@ -1,0 +1,70 @@
+//! Repeating a run, here or elsewhere, and with the right build.
+
+use crate::desk::{Desk, text};
+use reprise_plan::TraceEvent;
+use std::process::Command;
+
+#[test]
+fn a_seed_and_its_saved_plan_leave_the_same_trace_in_any_directory() {
+    let (here, there) = (Desk::new(), Desk::new());
+    let by_seed = here.json(0, "replay 0x2a --build CLEAN --trace trace");
+    there.write("plan.json", &here.run("plan 42 --build CLEAN").text(0));
+    let by_plan = there.json(0, "replay plan.json --build CLEAN --trace trace");
+    assert_eq!(by_seed, by_plan);
+    assert!(by_seed["violation"].is_null() && by_seed["simulated_seconds"].as_f64() > Some(0.0));
+
+    let trace = here.read("trace");
+    assert!(trace == there.read("trace"));
+    let events: Vec<TraceEvent> =
+        trace.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    assert!(events.iter().zip(0..).all(|(event, number)| event.number == number));
+    assert_eq!(by_seed["events"], events.len());
+    assert_ne!(here.json(0, "replay 43 --build CLEAN")["trace_hash"], by_seed["trace_hash"]);
+}
+
+#[test]
+fn a_copied_state_directory_is_all_that_a_replay_needs() {
+    let (here, there) = (Desk::new(), Desk::new());
+    here.profile("bug.toml", &["bug_no_resend"]);
+    let hunt = here.json(1, "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first -j2");
+    let id = text(&hunt["findings"][0]["id"]);
+    let original = here.json(1, &format!("replay {id}"));
+
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-r")
+            .arg(here.path(".reprise"))
+            .arg(there.path("copy"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    drop(here);
+    assert_eq!(there.json(1, &format!("replay {id} --state copy")), original);
+
+    // The profile's file is gone too, but `seeds` knows of a copy.
+    let seeds = there.run("seeds --state copy");
+    let (advice, failing) = (seeds.errors(), seeds.text(0));
+    let command = advice.split_once("reprise ").unwrap().1;
+    there.json(1, &command.replace("SEED", failing.lines().next().unwrap()));
+}
+
+#[test]
+fn a_finding_keeps_to_its_own_build_unless_asked() {
+    let desk = Desk::new();
+    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
+    let replay = format!("replay {}", text(&hunt["findings"][0]["id"]));
+    assert_eq!(desk.json(1, &replay)["build_id"], hunt["build_id"]);
+
+    let other = desk.run(&format!("{replay} --build CLEAN --json"));
+    assert_ne!(other.json(0)["build_id"], hunt["build_id"]);
+    assert!(other.errors().contains("was found on build"));
+
+    let own = desk.path(&format!(".reprise/builds/{}", text(&hunt["build_id"])));
+    let mut bytes = std::fs::read(&own).unwrap();
+    std::fs::remove_file(&own).unwrap();
+    assert!(text(&desk.json(2, &replay)["error"]).contains("needs its own build"));
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&own, bytes).unwrap();
+    assert!(text(&desk.json(2, &replay)["error"]).contains("damaged"));
+}

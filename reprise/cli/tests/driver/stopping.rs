@@ -1,0 +1,77 @@
+//! Hunts that are interrupted or killed.
+
+use crate::desk::{Desk, number, text, wait_until};
+use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
+
+/// Waits until the first campaign has more seeds on record than `before`, and says how many.
+fn wait_for_progress(desk: &Desk, before: u64) -> u64 {
+    let checked = || desk.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64();
+    wait_until(|| checked() > Some(before));
+    checked().unwrap()
+}
+
+#[test]
+fn ctrl_c_keeps_the_results_so_far_and_prints_them() {
+    let desk = Desk::new();
+    let hunt = desk.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 2 --json");
+    let seen = wait_for_progress(&desk, 0);
+    assert_eq!(desk.json(0, "report")["status"], "running");
+    assert!(text(&desk.json(2, "hunt --resume hunt-1")["error"]).contains("still running"));
+
+    hunt.signal(SIGINT);
+    let summary = hunt.finish().json(0);
+    assert_eq!(summary["status"], "stopped");
+    assert!(number(&summary["seeds_checked"]) >= seen);
+    assert_eq!(desk.json(0, "report"), summary);
+    assert_eq!(desk.build_processes(), 0);
+}
+
+#[test]
+fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
+    let (calm, stormy) = (Desk::new(), Desk::new());
+    let words = "hunt --build CLEAN --profile bug.toml --seeds 0..6000 --jobs 2";
+    for desk in [&calm, &stormy] {
+        desk.profile("bug.toml", &["bug_early_reply"]);
+    }
+    let undisturbed = calm.start(&format!("{words} --json"));
+
+    let mut checked = 0;
+    for words in [words, "hunt --resume --jobs 3", "hunt --resume hunt-1 --jobs 1"] {
+        let hunt = stormy.start(words);
+        checked = wait_for_progress(&stormy, checked);
+        hunt.signal(SIGKILL);
+        hunt.finish();
+        // What is resumed is the profile as it was.
+        stormy.write("bug.toml", "");
+    }
+    assert_eq!(stormy.json(0, "report")["status"], "stopped");
+
+    let (resumed, undisturbed) =
+        (stormy.json(1, "hunt --resume -j2"), undisturbed.finish().json(1));
+    for field in ["status", "seeds_checked", "seeds_failed", "stats", "coverage"] {
+        assert_eq!(resumed[field], undisturbed[field], "{field}");
+    }
+    assert_eq!(stormy.json(0, "seeds")["failing"], calm.json(0, "seeds")["failing"]);
+    assert_eq!(resumed["findings"][0]["shrunk"], true);
+}
+
+#[test]
+fn no_build_outlives_a_killed_driver() {
+    let desk = Desk::new();
+    desk.profile("spin.toml", &["die_by_spin"]);
+    let hunt = desk.start("hunt --build CLEAN --profile spin.toml --seeds 0..100 --jobs 2");
+    wait_until(|| desk.json(0, "campaigns")["campaigns"][0]["status"] == "running");
+    wait_until(|| desk.build_processes() >= 2);
+    hunt.signal(SIGKILL);
+    hunt.finish();
+    wait_until(|| desk.build_processes() == 0);
+}
+
+#[test]
+fn a_paused_hunt_does_not_keep_its_report_from_being_read() {
+    let desk = Desk::new();
+    let hunt = desk.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
+    let seen = wait_for_progress(&desk, 0);
+    hunt.signal(SIGSTOP);
+    assert!(number(&desk.json(0, "report")["seeds_checked"]) >= seen);
+}
