@@ -41,7 +41,9 @@ fn main() -> Result<(), StorageError> {
     time("get", 1_000_000, || view.get(&keys[dice.below(KEYS) as usize]).map(drop))?;
     drop((view, engine));
     let size = device.state().durable.len();
-    time("the device's share of an opening", 1_000, || Ok(reprise_host::File::drop_cache(&*device)?))?;
+    time("the device's share of an opening", 1_000, || {
+        Ok(reprise_host::File::drop_cache(&*device)?)
+    })?;
     time("open, read the summary and drop", 1_000, || {
         let engine = chainkv_engine::open(device.clone(), CACHE_BYTES)?;
         engine.view()?.summary().map(drop)

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
 use chainkv_engine::open;
 use reprise_sim::Dice;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 fn kilobyte_values(keys: std::ops::Range<u32>) -> Vec<Change> {
     let value = |key: u32| Bytes::from(key.to_le_bytes().repeat(256));
@@ -42,16 +41,14 @@ fn a_view_stands_still_while_another_thread_checkpoints() {
     let mut dice = Dice::new(1);
     let (device, mut contents) = used_device(&mut dice);
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
-    let (view, frozen, done) = (engine.view().unwrap(), contents.clone(), AtomicBool::new(false));
+    let (view, frozen) = (engine.view().unwrap(), contents.clone());
     std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Ordering::SeqCst) {
-                assert!(Contents::of(&*view).unwrap() == frozen);
-            }
+        let writer = scope.spawn(|| {
+            (0..200).try_for_each(|_| contents.checkpoint(&mut *engine, &mut dice)).unwrap();
         });
-        let result = (0..200).try_for_each(|_| contents.checkpoint(&mut *engine, &mut dice));
-        done.store(true, Ordering::SeqCst);
-        result.unwrap();
+        while !writer.is_finished() {
+            assert!(Contents::of(&*view).unwrap() == frozen);
+        }
     });
     assert!(Contents::of(&*view).unwrap() == frozen);
     assert!(Contents::on(&device.copy()).unwrap() == contents);

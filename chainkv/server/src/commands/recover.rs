@@ -56,6 +56,8 @@ fn check(present: &[Status]) -> Result<()> {
         present.len(),
         NODES / 2 + 1
     );
+    let works = |node: &Status| node.is("serving") && admin::can_read(node.address);
+    ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");
     Ok(())
 }
 
