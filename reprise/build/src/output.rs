@@ -1,21 +1,27 @@
 //! What the system prints. It is counted, and its end is kept to explain a death.
 
 use crate::death::die;
+use crate::watchdog;
 use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
 
 const TAIL_BYTES: usize = 512;
+/// One handler may print only this fraction of the limit, so that a loop of tiny writes is seen as
+/// a flood on every machine, long before it could be seen as a spin.
+const HANDLER_SHARE: u64 = 64;
 
 struct Output {
     limit: u64,
     written: u64,
+    /// The watchdog's count in the latest handler that printed, and `written` when it began.
+    handler: (u64, u64),
     /// The latest bytes, pushed in from the right.
     tail: [u8; TAIL_BYTES],
 }
 
 thread_local! {
     static OUTPUT: RefCell<Output> =
-        const { RefCell::new(Output { limit: 0, written: 0, tail: [0; TAIL_BYTES] }) };
+        const { RefCell::new(Output { limit: 0, written: 0, handler: (0, 0), tail: [0; TAIL_BYTES] }) };
 }
 
 /// Starts counting afresh.
@@ -28,10 +34,14 @@ pub fn absorb(bytes: &[u8]) {
         let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];
         output.tail.copy_within(kept.len().., 0);
         output.tail[TAIL_BYTES - kept.len()..].copy_from_slice(kept);
+        if output.handler.0 != watchdog::beats() {
+            output.handler = (watchdog::beats(), output.written);
+        }
         output.written += bytes.len() as u64;
-        (output.written > output.limit).then_some(output.limit)
+        let in_handler = (output.written - output.handler.1, output.limit / HANDLER_SHARE);
+        [(output.written, output.limit), in_handler].into_iter().find(|(used, limit)| used > limit)
     });
-    if let Some(limit) = passed_limit {
+    if let Some((_, limit)) = passed_limit {
         die(Cause::Output, format_args!("printed more than {} KiB", limit >> 10));
     }
 }

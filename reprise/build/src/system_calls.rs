@@ -20,6 +20,7 @@ const HARMLESS: &[i64] = &[
     libc::SYS_madvise,
     libc::SYS_rt_sigprocmask,
     libc::SYS_rt_sigreturn,
+    libc::SYS_sigaltstack,
     libc::SYS_restart_syscall,
     libc::SYS_futex,
     libc::SYS_sched_yield,

@@ -18,7 +18,12 @@ static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
 /// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
 #[inline]
 pub fn beat() {
-    BEATS.store(BEATS.load(Relaxed) + 1, Relaxed);
+    BEATS.store(beats() + 1, Relaxed);
+}
+
+#[inline]
+pub fn beats() -> u64 {
+    BEATS.load(Relaxed)
 }
 
 pub fn allow(handler_cpu_ms: u64) {

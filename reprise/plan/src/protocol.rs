@@ -54,7 +54,7 @@ pub enum Tracing {
 pub struct Limits {
     /// Live heap bytes. They are counted as requested, so the limit is the same on every machine.
     pub memory_bytes: u64,
-    /// Bytes written to standard output and standard error.
+    /// Bytes written to standard output and standard error. One handler may use a 64th of them.
     pub output_bytes: u64,
     /// CPU time within one handler.
     pub handler_cpu_ms: u64,

@@ -166,7 +166,10 @@ impl System for Testbed {
     }
 
     fn describe_message(bytes: &[u8]) -> String {
-        Message::decode(bytes).map_or("corrupt".into(), |message| format!("{message:?}"))
+        match Message::decode(bytes) {
+            Some(message) => format!("{message:?}"),
+            None => bytes.escape_ascii().to_string(),
+        }
     }
 
     fn describe_stream(bytes: &[u8]) -> String {

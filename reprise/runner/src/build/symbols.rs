@@ -50,9 +50,14 @@ fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {
     let mut inlined = loader.find_frames(address).ok()?;
     let mut frames = Vec::new();
     while let Ok(Some(frame)) = inlined.next() {
-        let (Some(function), Some(location)) = (frame.function, frame.location) else { continue };
+        let Some(location) = frame.location else { continue };
+        // Line tables do not name a function into which nothing was inlined.
+        let name = match &frame.function {
+            Some(function) => function.demangle().ok()?,
+            None => addr2line::demangle_auto(loader.find_symbol(address)?.into(), None),
+        };
         frames.push(Frame {
-            function: plain_name(&function.demangle().ok()?),
+            function: plain_name(&name),
             file: location.file?.trim_start_matches("./").into(),
             line: location.line.unwrap_or(0),
         });
