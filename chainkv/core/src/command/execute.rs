@@ -4,7 +4,6 @@ use super::{Command, Condition, Reply};
 use crate::codec;
 use crate::engine::StorageError;
 use alloc::vec::Vec;
-use bytes::Bytes;
 use serde_bytes::Bytes as Slice;
 
 /// Keys and their values.
@@ -13,7 +12,7 @@ pub(crate) trait Keyspace {
     fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError>;
 
     /// Sets a key's value, or with `None` deletes it.
-    fn put(&mut self, key: &[u8], value: Option<Bytes>);
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>);
 }
 
 /// Appends the reply to a command that only reads. Any other command gets none.
@@ -50,16 +49,14 @@ pub(crate) fn read(
 /// Executes a logged request's commands in order, and appends their replies.
 pub(crate) fn write(
     keys: &mut impl Keyspace,
-    commands: &Bytes,
+    commands: &[u8],
     replies: &mut Vec<u8>,
 ) -> Result<(), StorageError> {
-    // Values share the request's buffer, which is counted against the checkpoint size.
-    let shared = |value: &Slice| Some(commands.slice_ref(value));
     for command in Command::decode_all(commands) {
         let reply = match command {
             Command::Set { key, value, only_if } => {
                 if holds(keys, key, only_if)? {
-                    keys.put(key, shared(value));
+                    keys.put(key, Some(value));
                     Reply::Ok
                 } else {
                     Reply::Nil
@@ -67,7 +64,7 @@ pub(crate) fn write(
             }
             Command::SetMany(pairs) => {
                 for (key, value) in pairs {
-                    keys.put(key, shared(value));
+                    keys.put(key, Some(value));
                 }
                 Reply::Ok
             }
@@ -143,7 +140,7 @@ fn counter(keys: &impl Keyspace, key: &[u8]) -> Result<Option<i64>, StorageError
 }
 
 fn set_counter(keys: &mut impl Keyspace, key: &[u8], value: i64) {
-    keys.put(key, Some(Bytes::copy_from_slice(itoa::Buffer::new().format(value).as_bytes())));
+    keys.put(key, Some(itoa::Buffer::new().format(value).as_bytes()));
 }
 
 /// Parses an integer as strictly as Redis does: no plus sign, spaces or leading zeros.

@@ -2,6 +2,7 @@
 
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
+use alloc::borrow::ToOwned;
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -10,7 +11,7 @@ use foldhash::fast::FixedState;
 use reprise_host::{Host, sometimes};
 
 /// Never iterated without sorting, so its order cannot leak into a run.
-type Changes = hashbrown::HashMap<Bytes, Option<Bytes>, FixedState>;
+type Changes = hashbrown::HashMap<Box<[u8]>, Option<Vec<u8>>, FixedState>;
 
 pub(super) struct Table {
     recent: Changes,
@@ -66,8 +67,9 @@ impl Table {
 }
 
 fn sorted(changes: &Changes) -> Vec<Change> {
+    let shared = Bytes::copy_from_slice;
     let mut sorted: Vec<Change> =
-        changes.iter().map(|(key, value)| (key.clone(), value.clone())).collect();
+        changes.iter().map(|(key, value)| (shared(key), value.as_deref().map(shared))).collect();
     sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     sorted
 }
@@ -81,10 +83,11 @@ impl Keyspace for Table {
         }
     }
 
-    fn put(&mut self, key: &[u8], value: Option<Bytes>) {
-        match self.recent.get_mut(key) {
-            Some(slot) => *slot = value,
-            None => drop(self.recent.insert(Bytes::copy_from_slice(key), value)),
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
+        match (self.recent.get_mut(key), value) {
+            // A hot key's buffer is used again.
+            (Some(Some(old)), Some(new)) => new.clone_into(old),
+            _ => drop(self.recent.insert(key.into(), value.map(Vec::from))),
         }
     }
 }
