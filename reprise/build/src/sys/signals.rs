@@ -31,7 +31,7 @@ pub fn catch_signals(stack_bytes: usize) {
     unsafe {
         assert_eq!(libc::sigaltstack(&stack, null_mut()), 0);
         let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = on_signal as *const () as usize;
+        action.sa_sigaction = align_and_call_on_signal as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
         let fatal = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS];
         for signal in fatal.into_iter().chain([SPINNING, BLOCKED]) {
@@ -44,6 +44,23 @@ pub fn catch_signals(stack_bytes: usize) {
 pub fn trap_cycle_counter() {
     // SAFETY: the call takes only numbers.
     unsafe { libc::prctl(libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV) };
+}
+
+/// QEMU 7 enters signal handlers on a misaligned stack, where compiled code would fault again.
+// SAFETY: this is an ordinary frame around one call, which passes on the three arguments.
+#[unsafe(naked)]
+extern "C" fn align_and_call_on_signal() {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rbp; .cfi_def_cfa_offset 16; .cfi_offset rbp, -16",
+        "mov rbp, rsp; .cfi_def_cfa_register rbp",
+        "and rsp, -16",
+        "call {}",
+        "leave; .cfi_def_cfa rsp, 8",
+        "ret",
+        ".cfi_endproc",
+        sym on_signal,
+    )
 }
 
 extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontext_t) {
