@@ -1,6 +1,8 @@
 //! Times the engine's calls at the size of a simulated run, on a file in memory:
 //! `cargo run --release -p chainkv-engine --example cost`.
 
+#![allow(clippy::disallowed_types, reason = "this does not run in a simulation")]
+
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
 use reprise_sim::Dice;

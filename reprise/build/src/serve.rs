@@ -119,7 +119,7 @@ impl Server {
 /// Runs the system's code within `limits`, with the traps armed.
 fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
     output::allow(limits.output_bytes);
-    watchdog::allow(limits.handler_cpu_ms);
+    watchdog::allow(limits);
     sys::allow_memory(Some(limits.memory_bytes));
     death::set_armed(true);
     let result = work();

@@ -2,6 +2,7 @@
 //! never by the wall clock, so a slow, starved or paused machine is not a hang.
 
 use crate::sys::{self, Thread};
+use reprise_plan::protocol::Limits;
 use std::fs::File;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -13,6 +14,7 @@ const INTERRUPTS_MAX: u32 = 50;
 
 static BEATS: AtomicU64 = AtomicU64::new(0);
 static WATCHING: AtomicBool = AtomicBool::new(false);
+static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
 
 /// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
@@ -26,8 +28,11 @@ pub fn beats() -> u64 {
     BEATS.load(Relaxed)
 }
 
-pub fn allow(handler_cpu_ms: u64) {
-    HANDLER_CPU_MS.store(handler_cpu_ms, Relaxed);
+pub fn allow(limits: Limits) {
+    HANDLER_CPU_MS.store(limits.handler_cpu_ms, Relaxed);
+    // So far above the allocator's exact count that only C code can get there first.
+    let resident_bytes = limits.memory_bytes.saturating_mul(2).saturating_add(512 << 20);
+    RESIDENT_BYTES_MAX.store(resident_bytes, Relaxed);
 }
 
 pub fn set_watching(watching: bool) {
@@ -47,6 +52,9 @@ struct Silence {
 pub fn watch(thread: &Thread, socket: &File) -> ! {
     let (mut beats, mut cpu_micros, mut silence) = (0, 0, Silence::default());
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
+        if resident_bytes() > Some(RESIDENT_BYTES_MAX.load(Relaxed)) {
+            thread.interrupt(sys::BLOATED);
+        }
         let beats_before = std::mem::replace(&mut beats, BEATS.load(Relaxed));
         let cpu_before = std::mem::replace(&mut cpu_micros, thread.cpu_micros());
         if beats != beats_before || !WATCHING.load(Relaxed) {
@@ -69,4 +77,9 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
         }
     }
     sys::exit_now()
+}
+
+fn resident_bytes() -> Option<u64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<u64>().ok()? * 4096)
 }

@@ -6,6 +6,8 @@
 //!
 //! It is not the workspace's default simulation: choose it with `REPRISE_PACKAGE=reprise-testbed`.
 
+#![allow(clippy::disallowed_macros, reason = "a mishap needs one, and only a crate can allow it")]
+
 mod bugs;
 mod message;
 mod mishaps;

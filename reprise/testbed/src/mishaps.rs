@@ -3,7 +3,7 @@
 //! A mishap strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
 //! `mishap_needs_restart`, only in a follower that has restarted, so that it takes a fault.
 
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::disallowed_macros)]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 use reprise_host::{Host, Span, TimerId};
 use std::collections::{BTreeMap, HashSet};
@@ -187,9 +187,10 @@ fn leak_static_counter(_: &mut dyn Host, _: u32) -> u64 {
     NEXT.fetch_add(1, Relaxed)
 }
 
+thread_local!(static IS_WARM: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
 /// Differs just once in a process's life.
 fn leak_first_run(_: &mut dyn Host, _: u32) -> u64 {
-    thread_local!(static IS_WARM: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
     IS_WARM.replace(true).into()
 }
 

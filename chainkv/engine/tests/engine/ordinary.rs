@@ -1,5 +1,7 @@
 //! Without faults.
 
+#![allow(clippy::disallowed_methods, reason = "this does not run in a simulation")]
+
 use crate::device::Device;
 use crate::model::{Contents, SMALL_CACHE, used_device};
 use bytes::Bytes;

@@ -21,4 +21,4 @@ pub use process::{
     EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, silence_standard_streams,
     take_standard_streams, wait_for_hangup,
 };
-pub use signals::{BLOCKED, SPINNING, catch_signals, trap_cycle_counter};
+pub use signals::{BLOATED, BLOCKED, SPINNING, catch_signals, trap_cycle_counter};

@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 pub const SPINNING: c_int = libc::SIGUSR1;
 /// The watchdog's signal for a handler that waits for ever.
 pub const BLOCKED: c_int = libc::SIGUSR2;
+/// The watchdog's signal for a process that has grown behind the allocator's back.
+pub const BLOATED: c_int = libc::SIGXFSZ;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 /// A fault this close to the estimated end of the stack is an overflow.
@@ -34,7 +36,7 @@ pub fn catch_signals(stack_bytes: usize) {
         action.sa_sigaction = align_and_call_on_signal as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
         let fatal = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS];
-        for signal in fatal.into_iter().chain([SPINNING, BLOCKED]) {
+        for signal in fatal.into_iter().chain([SPINNING, BLOCKED, BLOATED]) {
             assert_eq!(libc::sigaction(signal, &action, null_mut()), 0);
         }
     }
@@ -71,9 +73,10 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontex
         super::exit_now();
     }
     match signal {
-        SPINNING | BLOCKED if !armed() => {}
+        SPINNING | BLOCKED | BLOATED if !armed() => {}
         SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
+        BLOATED => die(Cause::Memory, format_args!("took too much memory from the C library")),
         // The kernel leaves the call's number where the caller put it.
         SIGSYS => system_calls::trapped(register(libc::REG_RAX)),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),

@@ -1,5 +1,7 @@
 //! The etcd histories that Jepsen recorded, which come with porcupine-rs.
 
+#![allow(clippy::disallowed_types, reason = "this does not run in a simulation")]
+
 use crate::bank::{Ask, Bank};
 use crate::simulated::Record;
 use reprise_linearizability::{DEFAULT_BUDGET, Outcome, Verdict, check};

@@ -47,7 +47,8 @@ impl Recording {
     pub fn step(&self, number: u64) -> Option<Step> {
         let note = (number < self.started()).then(|| self.notes(number, 1)[0])?;
         let (kind, label) = self.name(note.name)?;
-        let handler = HandlerInfo { number, at: note.at, actor: note.actor, kind, label, cause: None };
+        let handler =
+            HandlerInfo { number, at: note.at, actor: note.actor, kind, label, cause: None };
         Some(Step { handler, digest: note.digest })
     }
 

@@ -86,6 +86,15 @@ fn allocating_without_end_is_a_crash() {
 }
 
 #[test]
+fn allocating_without_end_from_the_c_library_is_a_crash() {
+    let limits = Limits { memory_bytes: 16 << 20, handler_cpu_ms: 60_000, ..Limits::default() };
+    let mut runner = Runner::new(&UNSAFE).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, "die_by_c_memory");
+    let failure = runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap();
+    assert_eq!((failure.kind, failure.property.as_str()), (Crash, "memory"));
+}
+
+#[test]
 fn spinning_in_a_handler_is_a_hang() {
     let failure = dies(&TESTBED, "die_by_spin", Hang, "spin");
     assert!(failure.symptom.starts_with("node handler of message Copy"), "{failure:#?}");
