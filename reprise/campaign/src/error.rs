@@ -13,7 +13,9 @@ pub enum Error {
     #[error("cannot use {0}: {1}; check its permissions and the free space")]
     File(PathBuf, std::io::Error),
     /// The database refused, or holds something unreadable.
-    #[error("cannot use the state directory's database: {0}; another --state starts afresh")]
+    #[error(
+        "cannot use the state directory's database: {0}; check the free space, or try another --state"
+    )]
     Database(rusqlite::Error),
     /// The database has another layout.
     #[error("{0} has layout {1}, from another version of reprise; use another --state")]

@@ -149,7 +149,11 @@ impl Crew {
         };
         let mut ledger = self.ledger();
         ledger.charge(run.cpu);
-        ledger.batch.rechecks.push(Recheck { id: finding.id, still_fails: run.failure.is_some() });
+        // Another kind of failure may have cut the run short, which says nothing either way.
+        if run.failure.as_ref().is_none_or(|it| finding.cause.classes.contains(&Class::of(it))) {
+            let still_fails = run.failure.is_some();
+            ledger.batch.rechecks.push(Recheck { id: finding.id, still_fails });
+        }
         Ok(())
     }
 

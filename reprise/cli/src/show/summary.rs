@@ -113,8 +113,12 @@ fn earlier(cx: &Context, report: &Report) -> String {
 fn verdict(cx: &Context, report: &Report, status: &str) -> String {
     let Report { campaign, totals, findings, .. } = report;
     let checked = counted(totals.seeds_checked, "checked seed");
-    let verdict = if totals.seeds_failed == 0 {
-        style(format!("No failure in {checked}.")).green()
+    let lingers = report.earlier.iter().any(|(label, _)| *label == Label::Known);
+    let verdict = if totals.seeds_failed == 0 && lingers {
+        style(format!("No failure in {checked}, but a known plan still fails.")).yellow()
+    } else if totals.seeds_failed == 0 {
+        let verdict = style(format!("No failure in {checked}."));
+        if campaign.finished { verdict.green() } else { verdict }
     } else {
         let (found, failed) =
             (counted(findings.len() as u64, "finding"), grouped(totals.seeds_failed));

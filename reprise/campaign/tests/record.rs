@@ -1,0 +1,68 @@
+//! The record's own guarantees, whoever writes to it.
+
+use reprise_campaign::{Batch, CampaignId, Error, Goal, State};
+use reprise_plan::{Catalog, Seed, Span, TraceHash, Violation};
+use reprise_runner::Run;
+use std::time::Duration;
+
+fn catalog() -> Catalog {
+    let empty = r#"{ "system": "toy", "nodes": 1, "roles": [], "message_kinds": [], "operations": [],
+                     "properties": [], "settings": [], "probes": [], "buggify_sites": [] }"#;
+    serde_json::from_str(empty).unwrap()
+}
+
+fn begin(state: &State) -> CampaignId {
+    let (build, goal) = ("ab".repeat(16).parse().unwrap(), Goal::new("0..100000".parse().unwrap()));
+    state.create_campaign(&build, &catalog(), &goal).unwrap().id
+}
+
+/// The results of these seeds, of which the odd ones fail.
+fn batch(seeds: impl IntoIterator<Item = u64>) -> Batch {
+    let (mut batch, catalog) = (Batch::default(), catalog());
+    for seed in seeds {
+        let run = Run {
+            failure: (seed % 2 == 1)
+                .then(|| Violation::new("evenness", "odd", "It is odd.").into()),
+            outcome: None,
+            trace_hash: TraceHash(seed),
+            events: 0,
+            simulated: Span::ZERO,
+            replayed: true,
+            cpu: Duration::from_secs(1),
+            slowest: Duration::ZERO,
+            peak_memory: 0,
+        };
+        batch.add(&catalog, Seed(seed), run);
+    }
+    batch
+}
+
+#[test]
+fn a_batch_that_repeats_a_seed_is_refused_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = State::open(directory.path()).unwrap();
+    let campaign = begin(&state);
+    state.record(campaign, &batch([0, 1, 4])).unwrap();
+    let before = state.totals(campaign).unwrap();
+
+    let refusal = state.record(campaign, &batch([2, 3, 4])).unwrap_err();
+    assert!(matches!(refusal, Error::Repeated(_, Seed(4))), "{refusal}");
+    assert_eq!(state.totals(campaign).unwrap(), before);
+    assert_eq!(state.checked(campaign).unwrap(), [0..2, 4..5].into());
+    assert_eq!(state.failing_seeds(campaign).unwrap(), [Seed(1)]);
+}
+
+#[test]
+fn a_flood_leaves_one_range_and_a_small_row_for_each_failure() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = State::open(directory.path()).unwrap();
+    let campaign = begin(&state);
+    for thousand in (0..100).rev() {
+        state.record(campaign, &batch(thousand * 1_000..(thousand + 1) * 1_000)).unwrap();
+    }
+    assert_eq!(state.checked(campaign).unwrap().len(), 1);
+    assert_eq!(state.failing_seeds(campaign).unwrap().len(), 50_000);
+    drop(state);
+    let bytes = directory.path().join("results.sqlite").metadata().unwrap().len();
+    assert!(bytes / 50_000 < 50, "{bytes}");
+}
