@@ -54,6 +54,13 @@ pub enum Hint {
     Read { index: u64, leased: bool },
 }
 
+impl Hint {
+    pub fn index(self) -> u64 {
+        let (Hint::Written { index, .. } | Hint::Read { index, .. }) = self;
+        index
+    }
+}
+
 pub type RequestKey = (u64, u64, u16);
 
 pub fn request_key(request: RequestId) -> RequestKey {
@@ -142,11 +149,8 @@ impl Record {
     }
 
     fn hint(&mut self, op: OpId, hint: Hint) {
-        let (index, place) = match hint {
-            Hint::Written { index, offset } => (index, offset),
-            Hint::Read { index, .. } => (index, u32::MAX),
-        };
-        self.history.hint(op, index << 32 | u64::from(place));
+        let place = if let Hint::Written { offset, .. } = hint { offset } else { u32::MAX };
+        self.history.hint(op, hint.index() << 32 | u64::from(place));
         self.details[op.0 as usize].hint = Some(hint);
     }
 

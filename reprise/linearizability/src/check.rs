@@ -1,7 +1,7 @@
 //! The decision, from the cheapest method to the dearest.
 
-use crate::diagnose::diagnose;
-use crate::order::{self, DeadEnd};
+use crate::diagnose::{blame_refusal, diagnose};
+use crate::order::{self, DeadEnd, took_effect};
 use crate::partition::{Part, parts};
 use crate::refute::refute;
 use crate::search::{Item, Searched, search};
@@ -15,11 +15,12 @@ pub const DEFAULT_BUDGET: u64 = 6_000_000;
 /// Judges a history, searching for at most about `budget` steps if the hints do not prove it good.
 pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
     let all: Vec<OpId> = history.ids().collect();
-    if order::replay(history, &order::hinted(history, &all, &history.returns)).is_ok() {
+    if order::replay(history, &order::hinted(history, &all, &history.returns, took_effect)).is_ok()
+    {
         return Verdict::Linearizable;
     }
     let with_dead_end = |part: Part| {
-        let order = order::hinted(history, &part.ops, &part.returns);
+        let order = order::hinted(history, &part.ops, &part.returns, took_effect);
         order::replay(history, &order).err().map(|dead_end| (part, dead_end))
     };
     let mut suspects: Vec<_> = parts(history).into_iter().filter_map(with_dead_end).collect();
@@ -38,8 +39,19 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
         budget += share;
     }
     undecided.map_or(Verdict::Linearizable, |(part, dead_end)| {
-        Verdict::Undecided(diagnose(history, part, dead_end))
+        Verdict::Undecided(blame_refusal(history, part, diagnose(history, part, dead_end)))
     })
+}
+
+/// What an operation would have given if the system had acted in the order that it hinted.
+pub fn hinted_output<M: Model>(history: &History<M>, id: OpId) -> M::Output {
+    let all: Vec<OpId> = history.ids().collect();
+    let order = order::hinted(history, &all, &history.returns, took_effect);
+    let mut cells = history.fresh_cells();
+    for &earlier in order.iter().take_while(|&&earlier| earlier != id) {
+        history.fits(earlier, &mut cells);
+    }
+    history.model.apply(&mut cells, history.input(id))
 }
 
 /// Judges one part, whose hinted order failed. `None` if the budget runs out.
@@ -49,14 +61,15 @@ fn decide<M: Model>(
     hinted: &DeadEnd,
     budget: &mut u64,
 ) -> Option<Verdict> {
-    let explain = |dead_end| Some(Verdict::Violated(diagnose(history, part, dead_end)));
+    let violated = |found| Some(Verdict::Violated(blame_refusal(history, part, found)));
+    let explain = |dead_end| violated(diagnose(history, part, dead_end));
     if let Some(proof) = refute(history, part) {
         // A value from nowhere is better explained by the order that led up to it.
         let unexplained = proof.symptom == Symptom::ImpossibleOutput;
         if unexplained && proof.culprit == hinted.culprit {
             return explain(hinted);
         }
-        return Some(Verdict::Violated(proof));
+        return violated(proof);
     }
 
     let mut share = *budget / 4;

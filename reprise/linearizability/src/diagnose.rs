@@ -1,12 +1,13 @@
 //! Names the simplest mistake that would explain a dead end. This labels; it proves nothing.
 
-use crate::order::DeadEnd;
+use crate::history::Op;
+use crate::order::{self, DeadEnd};
 use crate::partition::Part;
 use crate::{Cells, Contradiction, History, Model, OpId, Symptom};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-/// How many of the latest writes are each suspected of being lost or repeated.
+/// How many nearby writes are each suspected of being lost, repeated or seen too soon.
 const SUSPECTS_MAX: usize = 64;
 
 pub(crate) fn diagnose<M: Model>(
@@ -15,13 +16,7 @@ pub(crate) fn diagnose<M: Model>(
     dead_end: &DeadEnd,
 ) -> Contradiction {
     let culprit = dead_end.culprit;
-    let mut keys = Vec::new();
-    history.accesses(culprit, |access| keys.push(access.key));
-    let affects_culprit = |id: OpId| {
-        let mut affects = false;
-        history.accesses(id, |access| affects |= access.writes() && keys.contains(&access.key));
-        affects && id != culprit
-    };
+    let affects_culprit = affects(history, culprit);
     let mut scene = Scene { history, culprit, cells: history.fresh_cells(), writes: Vec::new() };
     for &id in &dead_end.prefix {
         let mark = scene.cells.mark();
@@ -34,14 +29,50 @@ pub(crate) fn diagnose<M: Model>(
     let unplaced = part.ops.iter().filter(|&&id| !placed.contains(&id) && affects_culprit(id));
     let mut unplaced: Vec<OpId> = unplaced.copied().collect();
     unplaced.sort_by_key(|id| id.0.abs_diff(culprit.0));
+    unplaced.truncate(SUSPECTS_MAX);
     let latest = scene.writes.last().map(|&(id, _)| id);
+    let last_answered =
+        scene.writes.iter().map(|&(id, _)| id).rfind(|&id| history.precedes(id, culprit));
 
     let (symptom, others) = scene
         .outdated()
         .or_else(|| scene.mishandled())
         .or_else(|| scene.premature(&unplaced))
-        .unwrap_or((Symptom::ImpossibleOutput, Vec::new()));
+        .unwrap_or((Symptom::ImpossibleOutput, last_answered.into_iter().collect()));
     Contradiction::new(symptom, culprit, others.into_iter().chain(latest))
+}
+
+/// Several refused writes that took effect can look like any other mistake. If the hints place
+/// some, and counting them explains the culprit, that is the better reading.
+pub(crate) fn blame_refusal<M: Model>(
+    history: &History<M>,
+    part: &Part,
+    found: Contradiction,
+) -> Contradiction {
+    let included = |op: &Op<M>| op.output().is_some() || op.hint.is_some();
+    let order = order::hinted(history, &part.ops, &part.returns, included);
+    let before = order.iter().position(|&id| id == found.culprit).expect("it has an output");
+    let refused =
+        || order[..before].iter().rev().copied().filter(|&id| history.op(id).is_refused());
+    let affects_culprit = affects(history, found.culprit);
+    match refused().find(|&id| affects_culprit(id)).or_else(|| refused().next()) {
+        Some(write) if order::replay(history, &order[..=before]).is_ok() => {
+            let operations = found.operations.into_iter().chain([write]);
+            Contradiction::new(Symptom::RefusedWriteApplied, found.culprit, operations)
+        }
+        _ => found,
+    }
+}
+
+/// Tells whether another operation writes to one of the culprit's keys.
+fn affects<M: Model>(history: &History<M>, culprit: OpId) -> impl Fn(OpId) -> bool {
+    let mut keys = Vec::new();
+    history.accesses(culprit, |access| keys.push(access.key));
+    move |id| {
+        let mut affects = false;
+        history.accesses(id, |access| affects |= access.writes() && keys.contains(&access.key));
+        affects && id != culprit
+    }
 }
 
 struct Scene<'a, M: Model> {
@@ -73,7 +104,9 @@ impl<M: Model> Scene<'_, M> {
         let (write, culprit) = (self.writes[missed].0, self.culprit);
         let stream = |id| self.history.op(id).stream;
         let pipelined = stream(write).is_some() && stream(write) == stream(culprit);
-        let symptom = if pipelined && !self.history.precedes(write, culprit) {
+        let hints = self.history.op(write).hint.zip(self.history.op(culprit).hint);
+        let overtook = hints.is_none_or(|(write, culprit)| culprit < write);
+        let symptom = if pipelined && overtook && !self.history.precedes(write, culprit) {
             Symptom::OutOfOrder
         } else if self.history.writes(culprit) {
             Symptom::LostWrite

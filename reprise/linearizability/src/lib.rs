@@ -31,7 +31,7 @@ mod verdict;
 mod window;
 
 pub use cells::Cells;
-pub use check::{DEFAULT_BUDGET, check};
+pub use check::{DEFAULT_BUDGET, check, hinted_output};
 pub use history::{History, OpId, Outcome};
 pub use model::{Access, Key, Leaves, Model};
 pub use verdict::{Contradiction, Symptom, Verdict};

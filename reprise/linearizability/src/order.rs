@@ -1,5 +1,6 @@
 //! The fast path: the order that the hints suggest, and its verification.
 
+use crate::history::Op;
 use crate::{History, Model, OpId};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -10,9 +11,19 @@ pub(crate) struct DeadEnd {
     pub culprit: OpId,
 }
 
-/// Sorts `ops` by their hints, except that none goes before an operation that must precede it.
-/// `ops` are in the order of their calls, and `returns` are the same in the order of their returns.
-pub(crate) fn hinted<M: Model>(history: &History<M>, ops: &[OpId], returns: &[OpId]) -> Vec<OpId> {
+/// Whether an operation belongs in the hinted order.
+pub(crate) fn took_effect<M: Model>(op: &Op<M>) -> bool {
+    op.output().is_some() || (op.hint.is_some() && !op.is_refused())
+}
+
+/// Sorts the `included` `ops` by their hints, except that none goes before one that must precede
+/// it. `ops` are in the order of their calls, and `returns` are the same in that of their returns.
+pub(crate) fn hinted<M: Model>(
+    history: &History<M>,
+    ops: &[OpId],
+    returns: &[OpId],
+    included: impl Fn(&Op<M>) -> bool,
+) -> Vec<OpId> {
     let span = ops.last().map_or(0, |last| last.0 as usize + 1);
     let mut positions = vec![0; span];
     let mut stream_floors: Vec<u64> = Vec::new();
@@ -24,7 +35,7 @@ pub(crate) fn hinted<M: Model>(history: &History<M>, ops: &[OpId], returns: &[Op
         while let Some(earlier) = returns.next_if(|&&earlier| history.precedes(earlier, id)) {
             floor = floor.max(positions[earlier.0 as usize]);
         }
-        if op.is_refused() || (op.output().is_none() && op.hint.is_none()) {
+        if !included(op) {
             continue;
         }
         let mut position = floor.max(op.hint.unwrap_or(0));

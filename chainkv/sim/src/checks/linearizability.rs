@@ -5,7 +5,9 @@
 //! It leaves alone how long operations take, and whether the store's hints were right.
 
 use crate::record::{Hint, Record};
-use reprise_linearizability::{Contradiction, DEFAULT_BUDGET, Verdict};
+use reprise_linearizability::{
+    Contradiction, DEFAULT_BUDGET, OpId, Symptom, Verdict, hinted_output,
+};
 use reprise_plan::Violation;
 
 pub const PROPERTY: (&str, &str) = (
@@ -31,14 +33,27 @@ pub fn check(record: &Record) -> Result<(), Violation> {
 fn violation(record: &Record, found: &Contradiction, verdict: &str) -> Violation {
     let (command, details) = (record.history.input(found.culprit), record.details(found.culprit));
     let reply = record.reply(found.culprit).expect("only a reply can be wrong");
-    let seen_by = match details.hint {
-        Some(Hint::Read { leased: true, .. }) => "lease read",
-        _ if command.is_read() => "clock-free read",
-        _ => "write",
-    };
-    let symptom = format!("{} (seen by a {seen_by})", found.symptom);
-    let summary = format!("{verdict} why {command} gave {reply}");
+    let symptom = symptom(record, found);
+    let mut summary = format!("{verdict} why {command} gave {reply}");
+    let expected = hinted_output(&record.history, found.culprit);
+    if expected != *reply {
+        summary += &format!(" rather than {expected}");
+    }
     let at = details.ended.map(|ended| ended.at);
     record
         .cite(&found.operations, Violation { at, ..Violation::new(PROPERTY.0, &symptom, summary) })
+}
+
+/// Who happened to notice a wrong state says nothing about its cause, so it is left out. How a read
+/// was served matters only if the store admits that it read an old state.
+fn symptom(record: &Record, found: &Contradiction) -> String {
+    let hint = |op: &OpId| record.details(*op).hint;
+    let latest = found.operations.iter().filter_map(hint).map(Hint::index).max();
+    match (found.symptom, hint(&found.culprit)) {
+        (Symptom::StaleRead, Some(Hint::Read { index, leased })) if Some(index) < latest => {
+            format!("stale read, {}", if leased { "by lease" } else { "clock-free" })
+        }
+        (Symptom::StaleRead, Some(Hint::Written { .. })) => Symptom::LostWrite.to_string(),
+        (symptom, _) => symptom.to_string(),
+    }
 }

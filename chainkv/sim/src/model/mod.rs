@@ -9,4 +9,4 @@ mod value;
 pub use command::{Command, Condition, Reply, Word};
 pub use key::{GROUP, Key, Keys, Space};
 pub use spec::KeyValue;
-pub use value::{Value, parse_integer, push_integer};
+pub use value::{UNIQUE_BYTES, Value, parse_integer, push_integer};

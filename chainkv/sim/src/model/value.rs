@@ -18,7 +18,10 @@ pub enum Value {
     },
 }
 
-const PERIOD: usize = 9;
+/// The length from which text holds its whole tag.
+pub const UNIQUE_BYTES: u32 = 9;
+
+const PERIOD: usize = UNIQUE_BYTES as usize;
 
 impl Value {
     /// Text with as much of `tag` as fits.

@@ -3,7 +3,7 @@
 //! Keys and values come from the arrival's own dice, so dropping one arrival changes no other,
 //! except for the value that a compare-and-set expects.
 
-use crate::model::{Command, Condition, GROUP, Key, Keys, Reply, Space, Value};
+use crate::model::{Command, Condition, GROUP, Key, Keys, Reply, Space, UNIQUE_BYTES, Value};
 use reprise_plan::{PlanError, Workload};
 use reprise_sim::Dice;
 
@@ -169,9 +169,11 @@ impl Generator {
         (0..count).map(|nth| first.neighbour(nth * stride)).collect()
     }
 
-    /// Short values are the commoner, so that a few long ones do not make every run slow.
+    /// Short values are the commoner, so that a few long ones do not make every run slow. But those
+    /// too short to be unique are rare, since a repeated value can excuse a stale read.
     fn value(&self, dice: &mut Dice) -> Value {
         let (min, max) = self.value_bytes;
+        let min = if dice.below(32) == 0 { min } else { min.max(UNIQUE_BYTES.min(max)) };
         Value::text(dice.roll() as u32, min + dice.skewed(max.saturating_sub(min) + 1, 3))
     }
 }

@@ -3,7 +3,7 @@
 
 use super::connections::{Connections, Lane};
 use super::generator::Generator;
-use crate::model::{Command, Condition, Key, Keys, Space, Value};
+use crate::model::{Command, Condition, Key, Keys, Space, UNIQUE_BYTES, Value};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
 use reprise_host::NodeId;
@@ -92,7 +92,7 @@ impl Goal {
         let canary = |node: NodeId| Key::new(Space::Canary, node.0.into());
         let (node, mode, command) = match self {
             Goal::Write(node) => {
-                let value = Value::text(clients.dice(FIRST_OWN_CLIENT).roll() as u32, 9);
+                let value = Value::text(clients.dice(FIRST_OWN_CLIENT).roll() as u32, UNIQUE_BYTES);
                 (node, ReadMode::Auto, Command::Set(canary(node), value, Condition::Always))
             }
             Goal::Read(node, mode) => (node, mode, Command::Get(canary(node))),
