@@ -36,6 +36,9 @@ const SMALL_DEFAULTS: [(&str, u64); 5] = [
     ("chunk_bytes", 4 << 10),
 ];
 
+/// With fewer, the workload's idle connections could lock out the liveness check's own.
+const CONNECTIONS_MIN: u64 = 1_024;
+
 /// One run of five replicas under load.
 pub struct ChainKv {
     config: Config,
@@ -60,7 +63,7 @@ impl System for ChainKv {
         let settings = Settings::ALL.iter().map(|info| Setting {
             name: info.name.into(),
             default: small(info.name).map_or(info.default, |(_, default)| default),
-            min: info.min,
+            min: if info.name == "connections_max" { CONNECTIONS_MIN } else { info.min },
             max: info.max,
         });
         Spec {

@@ -57,7 +57,7 @@ pub(crate) fn blame_refusal<M: Model>(
     let affects_culprit = affects(history, found.culprit);
     match refused().find(|&id| affects_culprit(id)).or_else(|| refused().next()) {
         Some(write) if order::replay(history, &order[..=before]).is_ok() => {
-            let operations = found.operations.into_iter().chain([write]);
+            let operations = found.operations.into_iter().rev().take(3).chain([write]);
             Contradiction::new(Symptom::RefusedWriteApplied, found.culprit, operations)
         }
         _ => found,

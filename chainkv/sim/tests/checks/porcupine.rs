@@ -23,7 +23,8 @@ fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
             json!([{ "at": "5s", "lasts": "2s", "target": { "role": role }, "do": "power_loss" }]),
         );
         (plan.luck, plan.calm_at) = (Seed(luck), Span::secs(10));
-        (plan.workload.rate, plan.workload.keys) = (25, 32);
+        // Porcupine takes minutes once an outage piles dozens of operations on one group of keys.
+        (plan.workload.rate, plan.workload.keys, plan.workload.key_skew) = (20, 64, 1);
         assert_eq!(run::<Sabotaged<SecondOpinion<Honest>>>(&plan).violation, None);
         let verdict = run::<Sabotaged<SecondOpinion<CachesReads>>>(&plan).violation;
         violations += u32::from(verdict.is_some());
