@@ -8,7 +8,7 @@ use reprise_sim::Inspector;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Tells one entry, at one index, from every other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,9 +18,9 @@ impl Fingerprint {
     /// `None` for entries that hold no commands.
     pub fn of(index: u64, entry: &Entry) -> Option<Fingerprint> {
         let Entry::Request { request, commands } = entry else { return None };
-        let seed =
-            index << 32 ^ request.session << 48 ^ request.sequence << 8 ^ u64::from(request.lane);
-        Some(Fingerprint(xxh3_64_with_seed(commands, seed)))
+        // Not as the hash's seed: for short input, a change of seed can cancel a change of bytes.
+        let words = [xxh3_64(commands), index, request.session, request.sequence];
+        Some(Fingerprint(xxh3_64(words.map(u64::to_le_bytes).as_flattened())))
     }
 }
 
