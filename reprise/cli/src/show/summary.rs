@@ -3,7 +3,7 @@
 use super::Table;
 use super::coverage::{coverage_text, never_json};
 use super::finding::{finding_json, finding_text, headline, label};
-use super::words::{counted, grouped, percent, time, width};
+use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context};
 use anyhow::Result;
 use console::style;
@@ -90,7 +90,7 @@ fn work(report: &Report) -> String {
     }
     let mut table = Table::new(["", ">median", ">total", ">seeds"]);
     for (name, stat) in &report.stats {
-        table.row([name.clone(), grouped(stat.median), grouped(stat.total), percent(stat.share)]);
+        table.row([name.clone(), grouped(stat.median), abridged(stat.total), percent(stat.share)]);
     }
     format!("\n{}\n{}", style("Work done").bold(), table.folded(width()))
 }

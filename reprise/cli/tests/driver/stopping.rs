@@ -3,11 +3,14 @@
 use crate::desk::{Desk, number, text, wait_until};
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
 
-/// Waits until the first campaign has more seeds on record than `before`, and says how many.
+/// The number of seeds that the first campaign has on record.
+fn on_record(desk: &Desk) -> u64 {
+    desk.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64().unwrap_or(0)
+}
+
 fn wait_for_progress(desk: &Desk, before: u64) -> u64 {
-    let checked = || desk.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64();
-    wait_until(|| checked() > Some(before));
-    checked().unwrap()
+    wait_until(|| on_record(desk) > before);
+    on_record(desk)
 }
 
 #[test]
@@ -35,10 +38,10 @@ fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
     }
     let undisturbed = calm.start(&format!("{words} --json"));
 
-    let mut checked = 0;
     for words in [words, "hunt --resume --jobs 3", "hunt --resume hunt-1 --jobs 1"] {
+        let before = on_record(&stormy);
         let hunt = stormy.start(words);
-        checked = wait_for_progress(&stormy, checked);
+        wait_for_progress(&stormy, before);
         hunt.signal(SIGKILL);
         hunt.finish();
         // What is resumed is the profile as it was.
