@@ -14,7 +14,8 @@ use std::time::Duration;
 /// A cargo profile: its name, and how it differs from the workspace's release profile.
 struct Profile(&'static str, &'static [&'static str]);
 
-const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto='thin'"]);
+/// Link-time optimisation across crates doubles the cost of a rebuild, and gains too little.
+const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto=false"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
 /// Backtraces need the symbols, and `always!` unwinds.
 const EVERY_PROFILE: [&str; 5] = [
