@@ -58,6 +58,12 @@ pub fn vary_heap(variant: u8) {
     std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
 }
 
+/// The addresses of this thread's bookkeeping.
+pub fn own_variables() -> std::ops::Range<u64> {
+    let start = HEAP.with(|heap| (&raw const *heap).addr() as u64);
+    start..start + size_of::<Heap>() as u64
+}
+
 /// Has the C library keep freed memory, so that the next run does not fault it in again.
 pub fn keep_freed_memory() {
     // SAFETY: these calls only set numbers.

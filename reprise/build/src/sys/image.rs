@@ -62,8 +62,8 @@ pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
 ///
 /// A static counter on a rare path reads zero in both of a seed's runs, so comparing them shows
 /// nothing. The driver can only catch it by running that seed again in the same process, and this
-/// tells it when that is worth the cost. Words that have changed before, such as the allocator's,
-/// are ignored.
+/// tells it when that is worth the cost. Words that have changed before are ignored, and so are
+/// the allocators' free lists, which would come into use one by one.
 pub struct Statics {
     /// The addresses of the words that have never changed, with their values.
     unchanged: Vec<(*const u64, u64)>,
@@ -87,10 +87,15 @@ impl Statics {
             }
             _ => None,
         });
-        let words = |span: Range<u64>| (span.start & !7..span.end).step_by(8);
-        let addresses = writable.flat_map(words).filter(|address| !read_only.contains(address));
-        let with_value = |address| (address as *const u64, peek(address as *const u64));
-        Statics { unchanged: addresses.map(with_value).collect() }
+        let writable: Vec<Range<u64>> = writable.collect();
+        let free_lists = super::allocator::own_variables();
+        let words = |span: &Range<u64>| (span.start & !7..span.end).step_by(8);
+        let unchanged = (writable.iter().flat_map(words))
+            .filter(|address| !read_only.contains(address) && !free_lists.contains(address))
+            .map(|address| (address as *const u64, peek(address as *const u64)))
+            // The C library's empty free lists point at themselves.
+            .filter(|&(address, value)| value.abs_diff(address as u64) > 32);
+        Statics { unchanged: unchanged.collect() }
     }
 
     pub fn any_newly_changed(&mut self) -> bool {

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-/// A cargo profile: its name, and how it differs from the workspace's release profile.
+/// A cargo profile: its name, and how it differs from the workspace's release profile. Cargo's
+/// environment variables can override these.
 struct Profile(&'static str, &'static [&'static str]);
 
 /// Link-time optimisation across crates doubles the cost of a rebuild, and gains too little.
@@ -42,7 +43,12 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags(&workspace, &tree, &slot.directory)?.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
     cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);
-    for setting in EVERY_PROFILE.iter().chain(settings) {
+    let is_left_to_us = |setting: &&&str| {
+        let key = setting.split('=').next().unwrap_or_default();
+        let variable = format!("CARGO_PROFILE_{profile}_{key}").to_uppercase().replace('-', "_");
+        std::env::var_os(variable).is_none()
+    };
+    for setting in EVERY_PROFILE.iter().chain(settings.iter().filter(is_left_to_us)) {
         cargo.arg("--config").arg(format!("profile.{profile}.{setting}"));
     }
     // The standard library refers to some functions weakly, which alone would not link them in.
