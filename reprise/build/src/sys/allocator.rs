@@ -14,6 +14,8 @@ const GRAIN: usize = 16;
 const SMALL_MAX: usize = 1024;
 const CLASSES: usize = SMALL_MAX / GRAIN + 1;
 const CHUNK_BYTES: usize = 16 << 10;
+/// Enough for a disk page, without touching all of a big reservation.
+const GARBAGE_MAX: usize = 16 << 10;
 /// Far from both ends of the range, so that counting cannot overflow.
 const UNLIMITED: isize = isize::MAX / 2;
 
@@ -151,7 +153,7 @@ unsafe impl GlobalAlloc for Allocator {
             if variant != 0 && !block.is_null() {
                 let garbage = variant.wrapping_mul(0x5b);
                 // SAFETY: the block is ours, and at least this long.
-                unsafe { block.write_bytes(garbage, layout.size().min(SMALL_MAX)) };
+                unsafe { block.write_bytes(garbage, layout.size().min(GARBAGE_MAX)) };
             }
             block
         })
