@@ -4,6 +4,9 @@ use super::due::Due;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// Entries due sooner than this go in the short sorted list, while that has room.
+const NEAR_MICROS: u64 = 20_000;
+const NEAR_CAPACITY: usize = 16;
 /// Larger buffers are freed and not kept for reuse.
 const POOLED_BYTES: usize = 16 << 10;
 const LANE_BITS: u32 = 20;
@@ -29,7 +32,9 @@ impl Parcel {
 /// the order of two parties' events does not depend on which was scheduled first.
 #[derive(Default)]
 pub(crate) struct Queue {
-    heap: BinaryHeap<Reverse<u128>>,
+    /// Latest first.
+    near: Vec<u128>,
+    far: BinaryHeap<Reverse<u128>>,
     /// A free slot keeps its buffer, so that a steady flow of messages allocates nothing.
     slots: Vec<Parcel>,
     free: Vec<u32>,
@@ -48,7 +53,17 @@ impl Queue {
         let when = at.min(LATEST) << LANE_BITS | u64::from(due.lane());
         let key =
             u128::from(when) << 64 | u128::from(self.inserted << Self::SLOT_BITS | slot as u64);
-        self.heap.push(Reverse(key));
+        if at - self.now < NEAR_MICROS && self.near.len() < NEAR_CAPACITY {
+            let mut place = self.near.len();
+            self.near.push(key);
+            while place > 0 && self.near[place - 1] < key {
+                self.near[place] = self.near[place - 1];
+                place -= 1;
+            }
+            self.near[place] = key;
+        } else {
+            self.far.push(Reverse(key));
+        }
         let parcel = &mut self.slots[slot];
         (parcel.due, parcel.cause, parcel.digest) = (due, cause, 0);
         parcel.bytes.clear();
@@ -72,7 +87,11 @@ impl Queue {
     /// Swaps the next parcel into `parcel`, and returns its time.
     #[inline]
     pub fn pop(&mut self, parcel: &mut Parcel) -> u64 {
-        let Reverse(key) = self.heap.pop().expect("the end of the run is always pending");
+        let Reverse(far) = *self.far.peek().unwrap_or(&Reverse(u128::MAX));
+        let key = self
+            .near
+            .pop_if(|near| *near < far)
+            .unwrap_or_else(|| self.far.pop().expect("the end of the run is always pending").0);
         let slot = key as u32 & ((1 << Self::SLOT_BITS) - 1);
         if parcel.bytes.capacity() > POOLED_BYTES {
             parcel.bytes = Vec::new();
