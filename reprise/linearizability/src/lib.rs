@@ -12,7 +12,7 @@
 //! 5. `search`: search the whole part.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
-//! invent one. There are no threads, clocks or random keys: the verdict is a function of the history.
+//! invent one. There are no threads, clocks or random keys: a history has one verdict.
 
 #![no_std]
 

@@ -188,7 +188,7 @@ impl Leases {
 }
 
 impl Tail {
-    /// The lease is judged at the read's arrival, since a pause after reading the clocks is harmless.
+    /// Judged at the arrival of the read, since a pause after reading the clocks is harmless.
     fn check_lease(
         &self,
         world: &dyn Inspector,

@@ -234,13 +234,46 @@ fn lease_catches_a_lease_that_lasts_too_long() {
     #[derive(Default)]
     struct SlowClocks;
     impl Sabotage for SlowClocks {
-        const CLOCK_DIVISOR: u64 = 2;
+        fn clock_percents(&self) -> (u64, i64) {
+            (50, 50)
+        }
     }
     let plan = plan(json!([{
         "at": "10s", "lasts": "3s", "target": "all",
         "do": { "loss": { "per_million": 1_000_000, "kind": "probed" } },
     }]));
     fires::<SlowClocks>(&plan, "lease", "lease read after the lease expired");
+}
+
+#[test]
+fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
+    /// Its clock leaps when a chain of four is confirmed, so it does not wait.
+    #[derive(Default)]
+    struct Impatient(u64);
+    impl Sabotage for Impatient {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if matches!(&message, Message::Confirm { chain, .. } if chain.members.len() < 5) {
+                self.0 = 50;
+            }
+            Some(message)
+        }
+
+        fn clock_percents(&self) -> (u64, i64) {
+            (100 + self.0, 100)
+        }
+    }
+    // The tail is taken for dead and hears nothing of it, but renews its lease until the seal.
+    let lose = |kind, from, to| {
+        let loss = json!({ "per_million": 1_000_000, "kind": kind, "to": to });
+        json!({ "at": "10s", "lasts": "4s", "target": from, "do": { "loss": loss } })
+    };
+    let (tail, all) = (&json!({ "role": "tail" }), &json!("all"));
+    let plan = plan(json!([
+        lose("heartbeat", tail, all),
+        lose("heartbeat", all, tail),
+        lose("seal", all, tail),
+    ]));
+    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
 }
 
 #[test]

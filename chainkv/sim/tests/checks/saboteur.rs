@@ -44,8 +44,10 @@ pub trait Sabotage: Default + 'static {
         file.clone()
     }
 
-    /// By how much both clocks are slowed.
-    const CLOCK_DIVISOR: u64 = 1;
+    /// The speeds of the monotonic clock, with its timers, and of the wall clock.
+    fn clock_percents(&self) -> (u64, i64) {
+        (100, 100)
+    }
 
     /// Looks at a run that reached its end, with the final checks' verdict.
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
@@ -139,11 +141,11 @@ struct Tap<'a, S> {
 
 impl<S: Sabotage> Host for Tap<'_, S> {
     fn now(&mut self) -> Instant {
-        Instant(self.host.now().0 / S::CLOCK_DIVISOR)
+        Instant(self.host.now().0 * self.sabotage.clock_percents().0 / 100)
     }
 
     fn wall_time(&mut self) -> WallTime {
-        WallTime(self.host.wall_time().0 / S::CLOCK_DIVISOR as i64)
+        WallTime(self.host.wall_time().0 * self.sabotage.clock_percents().1 / 100)
     }
 
     fn random(&mut self) -> u64 {
@@ -151,7 +153,7 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 
     fn set_timer(&mut self, timer: TimerId, after: Span) {
-        self.host.set_timer(timer, after);
+        self.host.set_timer(timer, after * 100 / self.sabotage.clock_percents().0);
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
