@@ -2,7 +2,7 @@
 
 use crate::checks::logged_command;
 use crate::workload::resp::{Frame, Frames};
-use chainkv_core::{Command, Entry, Message, Reply, RequestId, Status};
+use chainkv_core::{Command, Entry, Message, Replica, Reply, RequestId, Status};
 
 /// The most items of a list, and bytes of a value, that are shown.
 const ITEMS_MAX: usize = 4;
@@ -60,6 +60,15 @@ pub fn message(bytes: &[u8]) -> String {
             format!("snapshot_chunk {snapshot:?} from {first}: {} keys{end}", pairs.len())
         }
     }
+}
+
+/// A node's status, less what never changes and what its roles already say.
+pub fn node(replica: &Replica) -> String {
+    const LEFT_OUT: [&str; 6] = ["node", "cluster", "boot_id", "serving", "role", "voter"];
+    let status = replica.status();
+    let fields = status.lines().filter_map(|line| line.split_once(':'));
+    let fields = fields.filter(|(name, _)| !LEFT_OUT.contains(name));
+    fields.map(|(name, value)| format!("{name}: {value}\n")).collect()
 }
 
 /// Commands or replies. A connection's bytes are split anywhere, so there may be fragments.

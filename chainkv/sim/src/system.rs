@@ -173,6 +173,6 @@ impl System for ChainKv {
     }
 
     fn describe_node(node: &Replica) -> String {
-        node.status().lines().map(|line| line.replacen(':', ": ", 1) + "\n").collect()
+        describe::node(node)
     }
 }

@@ -33,6 +33,8 @@ pub struct Case<'a> {
     pub failure: Option<&'a Failure>,
     /// `None` if the run died, hung or was trapped.
     pub outcome: Option<&'a Outcome>,
+    /// Some ordinary runs of the same build, which show which probes are routine. May be empty.
+    pub usual: &'a [Outcome],
     /// Where the run came from, such as its seed and build.
     pub origin: &'a str,
     /// The command that repeats the run.
@@ -69,6 +71,7 @@ pub fn explain<E>(
 ) -> Result<Explanation, E> {
     let mut survey = Survey::new(case);
     gather::read(case, &mut trace, |seen| survey.add(&seen))?;
+    survey.finish(case);
     let plot = Plot::choose(case, &survey, limits.moments);
     let mut excerpt = Excerpt::new(&survey, &plot.events(), limits.events);
     gather::read(case, &mut trace, |seen| excerpt.add(seen))?;

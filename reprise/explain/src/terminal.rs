@@ -75,11 +75,11 @@ fn faults(out: &mut Sheet, story: &Story) {
 
 fn moments(out: &mut Sheet, story: &Story) {
     out.heading("What happened");
-    let widest = |cell: fn(&Moment) -> usize| story.moments.iter().map(cell).max().unwrap_or(0);
-    let time_width = widest(|moment| clock(moment.at).len());
-    let event_width = widest(|moment| moment.event.to_string().len());
-    // A chorus of nodes is rare, and may spill over rather than widen every row.
-    let who_width = widest(|moment| moment.who.len()).min(5);
+    let widest =
+        |cell: &dyn Fn(&Moment) -> usize| story.moments.iter().map(cell).max().unwrap_or(0);
+    let time_width = widest(&|moment| clock(moment.at).len());
+    let event_width = widest(&|moment| moment.event.to_string().len());
+    let who_width = widest(&|moment| who(story, moment).len()).min(12);
     for moment in &story.moments {
         let (sign, style) = match moment.tone {
             Tone::Evidence => ('►', ALARM),
@@ -88,17 +88,12 @@ fn moments(out: &mut Sheet, story: &Story) {
             Tone::Plain => (' ', PLAIN),
             Tone::Detail => (' ', DIM),
         };
-        let (at, event) = (clock(moment.at), moment.event);
-        let (who, spilt) = match moment.who.len() > who_width {
-            true => ("", format!("{}: ", moment.who)),
-            false => (moment.who.as_str(), String::new()),
-        };
+        let (at, event, who) = (clock(moment.at), moment.event, who(story, moment));
         let mut margin =
             format!("{sign} {at:>time_width$} #{event:<event_width$} {who:<who_width$} ");
         let blank = " ".repeat(margin.chars().count());
-        for (index, line) in moment.lines.iter().enumerate() {
-            let line = if index == 0 { format!("{spilt}{line}") } else { line.clone() };
-            out.row(&std::mem::replace(&mut margin, blank.clone()), style, &line);
+        for line in &moment.lines {
+            out.row(&std::mem::replace(&mut margin, blank.clone()), style, line);
         }
         for note in &moment.notes {
             out.row(&blank, DIM, note);
@@ -107,6 +102,16 @@ fn moments(out: &mut Sheet, story: &Story) {
     if story.untold > 0 {
         let rest = count(story.untold, "lesser moment");
         out.row("  ", DIM, &format!("{rest} left out; --moments N tells more."));
+    }
+}
+
+/// `n2`, or for several nodes `n0,2,3` or `all`.
+fn who(story: &Story, moment: &Moment) -> String {
+    let nodes = moment.who.iter().filter(|who| who.starts_with('n')).count();
+    if nodes > 1 && nodes == story.nodes {
+        "all".into()
+    } else {
+        moment.who.join(",").replace(",n", ",")
     }
 }
 

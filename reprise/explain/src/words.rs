@@ -61,6 +61,8 @@ pub fn payload(label: &str, detail: &str) -> String {
     match (repeats, detail) {
         (true, _) => detail.into(),
         (false, "") => label.into(),
+        // What a connection carries speaks for itself.
+        (false, _) if label == "bytes" => detail.into(),
         (false, _) => format!("{label} {detail}"),
     }
 }

@@ -130,9 +130,10 @@ impl Durability {
             return Ok(());
         }
         let summary = format!("{command} was acknowledged, but no node has ever synced it");
-        Err(scene
-            .record
-            .cite(&[op], Violation::new(PROPERTY.0, "acknowledged but on no disk", summary)))
+        let broken = Violation::new(PROPERTY.0, "acknowledged but on no disk", summary);
+        let mut broken = scene.record.cite(&[op], broken);
+        broken.evidence.extend(scene.chains.intact().next().map(|node| durable_files(scene, node)));
+        Err(broken)
     }
 
     fn holds(
@@ -291,9 +292,17 @@ impl Durability {
         let mut broken = scene.record.cite(&[op], broken);
         broken.evidence.extend([
             format!("{node}'s synced log ends at #{last}, and its checkpoint at #{checkpoint}"),
+            durable_files(scene, node),
             format!("the chain is {chain}, of epoch {:?}, since {}", chain.epoch, created.at),
         ]);
         broken.events.extend(matches!(occasion, Occasion::NewChain).then_some(created.event));
         broken
     }
+}
+
+/// A file whose bytes are synced is lost all the same if its name is not.
+fn durable_files(scene: &Scene<'_>, node: NodeId) -> String {
+    let files = scene.world.durable_files(node);
+    let files = if files.is_empty() { "no files".into() } else { files.join(", ") };
+    format!("{node}'s directory, as last synced, holds {files}")
 }

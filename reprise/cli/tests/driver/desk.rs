@@ -56,6 +56,7 @@ impl Desk {
             word => word,
         }));
         command.current_dir(self.0.path()).env_clear().env("PATH", self.0.path());
+        command.stdin(Stdio::null());
         Running(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
     }
 

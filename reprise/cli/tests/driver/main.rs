@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod desk;
+mod explaining;
 mod findings;
 mod hunting;
 mod replaying;

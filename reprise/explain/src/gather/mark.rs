@@ -3,6 +3,7 @@
 use super::{Seen, field, fields};
 use crate::words::{fault_name, payload};
 use reprise_plan::{Effect, EventKind};
+use std::cmp::Ordering;
 
 /// What sort of thing a [`Mark`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,8 +14,10 @@ pub enum MarkKind {
     Down,
     Boot,
     Log,
-    /// A field of the node's state changed.
+    /// A field of the node's state changed. A counter that rises is routine, and is not marked.
     Change,
+    /// A counter in the node's state went down.
+    Fall,
     Probe,
 }
 
@@ -51,7 +54,8 @@ impl Mark {
                     match previous {
                         Some(&Effect::Sent { to, ref label, ref detail }) => {
                             let text = format!("{text} (to {to}: {})", payload(label, detail));
-                            add(kind, label.clone(), text);
+                            let verb = what.split(' ').next().unwrap_or(what);
+                            add(kind, format!("{label} {verb}"), text);
                         }
                         _ => add(kind, shape(what), text),
                     }
@@ -60,13 +64,17 @@ impl Mark {
             }
             previous = Some(effect);
         }
-        // A new process has no earlier state to differ from.
-        if event.kind != EventKind::Boot && seen.before != seen.after {
+        if seen.before != seen.after && !seen.before.is_empty() {
             for (name, new) in fields(&seen.after).filter(|(name, _)| !name.is_empty()) {
-                let old = field(&seen.before, name);
-                if old != Some(new) {
-                    let text = format!("{name}: {} → {}", or_none(old), or_none(Some(new)));
-                    add(MarkKind::Change, name.into(), text);
+                let old = field(&seen.before, name).unwrap_or("");
+                let text = || format!("{name}: {} → {}", or_none(old), or_none(new));
+                match counter_moves(old, new) {
+                    Some(Ordering::Greater) => add(MarkKind::Fall, name.into(), text()),
+                    // Of a new process, only what it has lost is news.
+                    None if old != new && event.kind != EventKind::Boot => {
+                        add(MarkKind::Change, name.into(), text());
+                    }
+                    _ => {}
                 }
             }
         }
@@ -74,20 +82,52 @@ impl Mark {
     }
 }
 
-fn or_none(value: Option<&str>) -> &str {
-    value.filter(|value| !value.is_empty()).unwrap_or("none")
+impl MarkKind {
+    /// Whether it is small print, beside the words of the system or the simulator.
+    pub fn is_detail(self) -> bool {
+        matches!(self, MarkKind::Change | MarkKind::Fall | MarkKind::Probe)
+    }
 }
 
-/// A line with every word that holds a digit left out, so that its repetitions compare equal.
+/// How `old` compares with `new`, if they first differ in a number that counts something: one
+/// that is not a flag, nor part of a name such as `n2`.
+fn counter_moves(old: &str, new: &str) -> Option<Ordering> {
+    let same = old.chars().zip(new.chars()).take_while(|(a, b)| a == b);
+    let lead =
+        old[..same.map(|(c, _)| c.len_utf8()).sum()].trim_end_matches(|c: char| c.is_ascii_digit());
+    let number = |text: &str| {
+        let word = text.get(lead.len()..)?.split(|c: char| !c.is_alphanumeric()).next()?;
+        word.parse::<u64>().ok()
+    };
+    let (old, new) = (number(old)?, number(new)?);
+    (!lead.ends_with(char::is_alphabetic) && old.max(new) > 1).then(|| old.cmp(&new))
+}
+
+fn or_none(value: &str) -> &str {
+    if value.is_empty() { "none" } else { value }
+}
+
+/// A line with every word that holds a digit blurred, so that its repetitions compare equal.
 fn shape(line: &str) -> String {
-    let words = line.split(|c: char| !c.is_alphanumeric());
-    let plain = words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric));
-    plain.take(12).collect::<Vec<_>>().join(" ")
+    let blur = |word| if str::contains(word, char::is_numeric) { "…" } else { word };
+    let mut words: Vec<&str> = line.split_whitespace().map(blur).collect();
+    words.dedup();
+    words.truncate(12);
+    words.join(" ")
 }
 
 #[cfg(test)]
 mod tests {
-    use super::shape;
+    use super::*;
+
+    #[test]
+    fn counters_are_told_from_flags_and_names() {
+        assert_eq!(counter_moves("9", "10"), Some(Ordering::Less));
+        assert_eq!(counter_moves("e1#120", "e1#12"), Some(Ordering::Greater));
+        for (old, new) in [("1", "0"), ("n1>n2", "n1>n3"), ("idle", "busy"), ("", "7")] {
+            assert_eq!(counter_moves(old, new), None, "{old} to {new}");
+        }
+    }
 
     #[test]
     fn lines_that_differ_only_in_numbers_have_one_shape() {

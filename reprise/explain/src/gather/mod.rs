@@ -11,8 +11,8 @@ pub use mark::{Mark, MarkKind};
 pub use survey::{FaultTrack, Series, Sighting, Survey};
 
 use crate::Case;
-use crate::words::shorten;
-use reprise_plan::{Actor, Effect, HandlerInfo, TraceEvent};
+use crate::words::{join, shorten};
+use reprise_plan::{Actor, Effect, HandlerInfo, TraceEvent, TraceHash};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -40,20 +40,21 @@ pub fn read<E>(
         trim(&mut event);
         let state = states.entry(event.actor).or_default();
         let before = state.clone();
-        if let Some(changed) = event.state.take() {
+        // A node that is down has no state, but its last is still worth knowing.
+        if let Some(changed) = event.state.take().filter(|state| !state.is_empty()) {
             *state = changed.into();
         }
         each(Seen { event, before, after: state.clone() });
     };
-    let mut last = None;
+    let mut fatal = case.failure.and_then(|failure| failure.handler.as_ref()).map(unfinished);
     trace(&mut |event| {
-        last = Some(event.number);
+        fatal.take_if(|fatal| fatal.number <= event.number);
+        if let Some(fatal) = fatal.as_mut().filter(|fatal| fatal.cause == Some(event.number)) {
+            recover_payload(fatal, &event);
+        }
         take(event);
     })?;
-    let fatal = case.failure.and_then(|failure| failure.handler.as_ref());
-    if let Some(handler) = fatal.filter(|handler| Some(handler.number) > last) {
-        take(unfinished(handler));
-    }
+    fatal.into_iter().for_each(take);
     Ok(())
 }
 
@@ -70,7 +71,21 @@ fn unfinished(handler: &HandlerInfo) -> TraceEvent {
         skew: 0,
         effects: Vec::new(),
         state: None,
-        hash: reprise_plan::TraceHash(0),
+        hash: TraceHash(0),
+    }
+}
+
+/// Only its sender knows what the message that a fatal handler got said.
+fn recover_payload(fatal: &mut TraceEvent, cause: &TraceEvent) {
+    let candidates = cause.effects.iter().filter_map(|effect| match effect {
+        Effect::Sent { to, label, detail } if *to == fatal.actor && *label == fatal.label => {
+            Some(detail)
+        }
+        _ => None,
+    });
+    let candidates: Vec<_> = candidates.collect();
+    if !candidates.is_empty() {
+        (fatal.from, fatal.detail) = (Some(cause.actor), join(candidates, " OR "));
     }
 }
 

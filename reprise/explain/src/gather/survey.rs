@@ -121,6 +121,17 @@ impl Survey {
         }
     }
 
+    /// Ends the pass. The event in which a check fired is evidence, even if the check cites others.
+    pub fn finish(&mut self, case: &Case<'_>) {
+        if let Some(last) = self.links.all().last().filter(|_| case.failure.is_some())
+            && last.number == self.crux.0
+            && last.actor != Actor::World
+            && self.evidence.last() < Some(&last.number)
+        {
+            self.evidence.push(last.number);
+        }
+    }
+
     /// Follows faults and outages, and tells whether the mark begins a chapter.
     fn track(&mut self, seen: &Seen, mark: &Mark) -> bool {
         let event = &seen.event;
@@ -139,7 +150,7 @@ impl Survey {
                 {
                     fault.nodes.push(node);
                 }
-                if event.kind != EventKind::Fault {
+                if event.kind != EventKind::Fault && !begins {
                     *fault.effects.entry(mark.topic.clone()).or_default() += 1;
                 }
                 begins
@@ -162,7 +173,7 @@ impl Survey {
                 }
                 true
             }
-            MarkKind::Log | MarkKind::Change | MarkKind::Probe => false,
+            MarkKind::Log | MarkKind::Change | MarkKind::Fall | MarkKind::Probe => false,
         }
     }
 
@@ -177,7 +188,7 @@ impl Survey {
         if node.skew.last().is_none_or(|(_, skew)| skew.abs_diff(event.skew) >= SKEW_STEP) {
             node.skew.push((event.at, event.skew));
         }
-        if before_crux && !seen.after.is_empty() {
+        if before_crux {
             node.state = seen.after.clone();
         }
     }

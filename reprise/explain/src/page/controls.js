@@ -79,14 +79,14 @@ function across(direction) {
 function onKey(press) {
   if (press.ctrlKey || press.metaKey || press.altKey || !view.selected) return;
   const number = view.selected.n;
-  const told = (moment) => eventsByNumber.get(moment?.event);
+  const eventOf = (moment) => eventsByNumber.get(moment?.event);
   const actions = {
     ArrowLeft: () => (press.shiftKey ? pan(-120) : select(along(-1))),
     ArrowRight: () => (press.shiftKey ? pan(120) : select(along(1))),
     c: () => select(eventsByNumber.get(view.selected.cause?.n)),
     e: () => select(effectsOf(view.selected)[0]),
-    n: () => select(told(story.moments.find((moment) => moment.event > number))),
-    p: () => select(told(story.moments.findLast((moment) => moment.event < number))),
+    n: () => select(eventOf(story.moments.find((moment) => moment.event > number))),
+    p: () => select(eventOf(story.moments.findLast((moment) => moment.event < number))),
     t: () => useTrueScale(!byId("true-time").checked),
     a: () => frame(0, run.end),
     0: frameStory,
@@ -108,7 +108,7 @@ function showTooltip(event, x, y) {
   tooltip.hidden = !event;
   byId("diagram").classList.toggle("pointing", Boolean(event));
   if (!event) return;
-  const moment = story.moments.find((moment) => moment.event === event.n);
+  const moment = story.moments.find((moment) => moment.event === event.n || moment.echoes.includes(event.n));
   tooltip.textContent = `${clock(event.at)} ${event.who} ${clip(moment?.lines[0] ?? event.text, 200)}`;
   tooltip.style.left = "0";
   tooltip.style.left = `${Math.max(0, Math.min(x + 12, diagramWidth - tooltip.offsetWidth - 8))}px`;

@@ -3,11 +3,11 @@
 use crate::gather::{Excerpt, Link, Seen, Survey};
 use crate::story::Story;
 use crate::words;
-use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent};
+use reprise_plan::{Actor, Effect, EventKind, NodeId, Span, TraceEvent};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// A message sent this near to the end may still be on its way.
+/// A message may be on its way for this long.
 const IN_FLIGHT: Span = Span::millis(100);
 /// A drifting clock has many samples of skew, which are thinned to about this many.
 const SKEW_SAMPLES: usize = 1_500;
@@ -81,6 +81,16 @@ impl<'a> Page<'a> {
                 deliveries.entry(cause).or_default().push(link);
             }
         }
+        // A node that was paused to the end has not lost what still waits for it.
+        let mut last_heard = BTreeMap::new();
+        for link in links.iter().filter(|link| link.at + IN_FLIGHT < end) {
+            last_heard.insert(link.actor, link.at);
+        }
+        for (node, track) in (0..).map(NodeId).zip(&survey.nodes) {
+            if track.outages.last().is_some_and(|outage| outage.2.is_none()) {
+                last_heard.insert(Actor::Node(node), end);
+            }
+        }
         let mut lines = Lines::default();
         let events = excerpt.events.values().map(|Seen { event, before, after }| {
             let changed = after.lines().filter(|line| !before.lines().any(|old| old == *line));
@@ -93,7 +103,11 @@ impl<'a> Page<'a> {
                 text: words::trigger(event),
                 skew: event.skew,
                 cause: event.cause.and_then(|cause| survey.links.get(cause)).map(Reference::to),
-                effects: deeds(event, deliveries.remove(&event.number).unwrap_or_default(), end),
+                effects: deeds(
+                    event,
+                    deliveries.remove(&event.number).unwrap_or_default(),
+                    &last_heard,
+                ),
                 changed: changed.map(|line| lines.index(line)).collect(),
                 state: after.lines().map(|line| lines.index(line)).collect(),
             }
@@ -127,7 +141,11 @@ impl Reference {
 }
 
 /// An event's effects, with each message matched to the event that handled it.
-fn deeds(event: &TraceEvent, mut deliveries: Vec<&Link>, end: Span) -> Vec<Deed> {
+fn deeds(
+    event: &TraceEvent,
+    mut deliveries: Vec<&Link>,
+    last_heard: &BTreeMap<Actor, Span>,
+) -> Vec<Deed> {
     let told = event.effects.iter().map(words::effect);
     let mut deeds: Vec<Deed> =
         told.map(|(verb, text)| Deed { verb, text, arrives: None, lost: None }).collect();
@@ -143,9 +161,10 @@ fn deeds(event: &TraceEvent, mut deliveries: Vec<&Link>, end: Span) -> Vec<Deed>
             |link: &&Link| link.actor == *to && (!between_nodes || *link.label == **label);
         let found = deliveries.iter().position(matches);
         let corrupted = || deliveries.iter().position(|l| struck(index) && l.actor == *to);
+        let overdue = last_heard.get(to).is_some_and(|&heard| event.at + IN_FLIGHT < heard);
         match found.or_else(corrupted) {
             Some(found) => deeds[index].arrives = Some(Reference::to(deliveries.remove(found))),
-            None if between_nodes && (struck(index) || event.at + IN_FLIGHT < end) => {
+            None if between_nodes && (struck(index) || overdue) => {
                 deeds[index].lost = Some(to.to_string());
             }
             None => {}

@@ -129,7 +129,7 @@ function drawTraffic() {
   const snapped = (event) => pointOf(event).map((value) => Math.round(value * 2) / 2);
   for (const event of run.events) {
     const [x, y] = snapped(event);
-    if (event.cause && event.cause.who !== event.who) messages.add(segment(snapped(event.cause), [x, y]));
+    if (event.cause && ["message", "connection"].includes(event.kind)) messages.add(segment(snapped(event.cause), [x, y]));
     for (const effect of event.effects) {
       if (effect.arrives && !eventsByNumber.has(effect.arrives.n)) messages.add(segment([x, y], snapped(effect.arrives)));
       if (effect.lost && inView(x)) {
@@ -191,14 +191,17 @@ function drawChains() {
 }
 
 function drawMoments() {
-  return story.moments.filter((moment) => inView(xOf(moment.at))).flatMap((moment) =>
-    moment.who.split(",").map((who) => {
-      const transform = `translate(${xOf(moment.at)},${laneOf(who).y})`;
-      const own = eventsByNumber.get(moment.event)?.who === who;
-      const attributes = { class: `badge tone-${moment.tone}`, transform, opacity: own ? 1 : 0.45 };
-      if (own) attributes["data-event"] = moment.event;
-      return svg("g", attributes, svg("circle", { r: 9 }), svg("text", { y: 3.5 }, `${moment.number}`));
-    }));
+  const badge = (moment, number) => {
+    const event = eventsByNumber.get(number);
+    if (!event || !inView(xOf(event.at))) return [];
+    const classes = `badge tone-${moment.tone} ${number === moment.event ? "" : "echo"}`;
+    const attributes = { class: classes, "data-event": number, transform: `translate(${pointOf(event)})` };
+    return svg("g", attributes, svg("circle", { r: 9 }), svg("text", { y: 3.5 }, `${moment.number}`));
+  };
+  return [
+    ...story.moments.flatMap((moment) => moment.echoes.flatMap((number) => badge(moment, number))),
+    ...story.moments.flatMap((moment) => badge(moment, moment.event)),
+  ];
 }
 
 function drawMarkers() {
@@ -242,7 +245,6 @@ function draw() {
 
 /** The event drawn nearest to a point, if any is near. Those of the story win close calls. */
 function eventNear(x, y) {
-  const told = new Set([...story.moments.map((moment) => moment.event), ...evidenceChains]);
   let [best, least] = [null, 12];
   for (const event of x < GUTTER ? [] : run.events) {
     const [eventX, eventY] = pointOf(event);

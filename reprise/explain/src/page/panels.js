@@ -22,12 +22,12 @@ function storyRow({ number, tone, event, at, who, lines, notes }) {
   return html("button", { class: `row tone-${tone}`, "data-event": event, click },
     html("span", { class: "number" }, `${number}`),
     html("span", { class: "time" }, clock(at)),
-    html("span", { class: "who" }, who.replaceAll(",", " ")),
+    html("span", { class: "who" }, who.join(",").replaceAll(",n", ",")),
     html("span", { class: "text" }, lines.map((line) => html("div", {}, line)), notes.map(note)));
 }
 
 function showStory() {
-  const faultRow = (fault) => storyRow({ ...fault, number: fault.name, tone: "fault", who: "", lines: [fault.text] });
+  const faultRow = (fault) => storyRow({ ...fault, number: fault.name, tone: "fault", who: [], lines: [fault.text] });
   byId("faults").append(...(faults.length ? faults.map(faultRow) : [note("No fault struck.")]));
   byId("moments").append(...story.moments.map(storyRow));
   if (story.untold) byId("moments").append(note(`${story.untold} lesser moments are left out.`));
@@ -74,12 +74,13 @@ function showEvent(event) {
   const skew = Math.abs(event.skew) >= 1000 ? ` · wall clock ${signed(event.skew)}` : "";
   const section = (heading, body) => (body.hasChildNodes() ? html("div", {}, html("h2", {}, heading), body) : "");
   byId("inspector").replaceChildren(
-    html("h3", { id: "selected" }, `${event.who} ${event.label}`,
+    html("h3", { id: "selected" }, `${event.who} · ${event.kind.replace("_", " ")}`,
       html("span", { class: "note" }, `#${event.n} · ${clock(event.at)}${skew}`)),
     html("div", { id: "payload" }, event.text),
-    section("Effects", html("dl", { id: "effects" }, effectRows(event))),
     html("div", { class: "columns" },
-      section("Causes, nearest first", html("div", { id: "causes" }, causeRows(event))),
+      html("div", {},
+        section("Effects", html("dl", { id: "effects" }, effectRows(event))),
+        section("Causes, nearest first", html("div", { id: "causes" }, causeRows(event)))),
       section(`State of ${event.who} afterwards`, html("dl", { id: "state" }, stateRows(event)))),
   );
   byId("inspector").scrollTop = 0;

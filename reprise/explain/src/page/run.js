@@ -57,6 +57,9 @@ const faults = story.faults
 /** The events of the evidence and all their causes. */
 const evidenceChains = new Set(story.moments.flatMap((moment) => moment.chain));
 
+/** Those, and the events of the story's moments. */
+const told = new Set([...story.moments.flatMap((moment) => [moment.event, ...moment.echoes]), ...evidenceChains]);
+
 /** Nodes first. The clients in the evidence get a lane each, and the others share one. */
 const lanes = (() => {
   const lanes = run.nodes.map((node, index) => ({ name: `n${index}`, node }));

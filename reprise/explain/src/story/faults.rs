@@ -82,11 +82,13 @@ fn with_roles(node: NodeId, track: &FaultTrack) -> String {
 
 /// What a fault did while it lasted, such as the kinds of message that it lost.
 fn difference(track: &FaultTrack) -> Option<String> {
-    let mut effects: Vec<_> = track.effects.iter().collect();
+    // One blurred line says less than the story will.
+    let worth_counting = |(what, times): &(&String, &usize)| **times > 1 || !what.contains('…');
+    let mut effects: Vec<_> = track.effects.iter().filter(worth_counting).collect();
     effects.sort_by_key(|(_, times)| std::cmp::Reverse(**times));
     let listed = effects.iter().take(8).map(|(what, times)| format!("{what} ×{times}"));
     let rest = if effects.len() > 8 { ", …" } else { "" };
-    (!effects.is_empty()).then(|| format!("hit {}{rest}", join(listed, ", ")))
+    (!effects.is_empty()).then(|| format!("{}{rest}", join(listed, ", ")))
 }
 
 fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {

@@ -23,6 +23,7 @@ const EVIDENCE_LIMIT: usize = 24;
 #[derive(Serialize)]
 pub struct Story {
     pub system: String,
+    pub nodes: usize,
     pub origin: String,
     /// `None` for a pass.
     pub kind: Option<FailureKind>,
@@ -60,6 +61,7 @@ impl Story {
         }
         Story {
             system: case.catalog.system.clone(),
+            nodes: case.catalog.nodes.into(),
             origin: case.origin.into(),
             kind: case.failure.map(|failure| failure.kind),
             title,
@@ -67,13 +69,13 @@ impl Story {
             summary,
             evidence,
             faults: faults::tell(case, survey),
-            setting: setting::tell(case),
+            setting: setting::tell(case, crux_at),
             moments: moments::tell(survey, plot, excerpt),
             untold: plot.untold,
             crux_at,
             crux_event,
             states: states::compare(survey),
-            traffic: case.failure.and_then(|_| states::traffic(survey)),
+            traffic: case.failure.and_then(|_| states::traffic(survey, case.plan.calm_at)),
             replay: case.replay.into(),
         }
     }

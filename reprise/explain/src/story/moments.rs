@@ -27,7 +27,9 @@ pub enum Tone {
 pub struct Moment {
     pub event: u64,
     pub at: Span,
-    pub who: String,
+    pub who: Vec<String>,
+    /// The events of all but the first of them.
+    pub echoes: Vec<u64>,
     pub tone: Tone,
     /// What happened.
     pub lines: Vec<String>,
@@ -39,16 +41,21 @@ pub struct Moment {
 
 pub fn tell(survey: &Survey, plot: &Plot<'_>, excerpt: &Excerpt) -> Vec<Moment> {
     let mut path_told = Vec::new();
-    plot.beats.iter().map(|beat| moment(survey, beat, excerpt, &mut path_told)).collect()
+    plot.beats.iter().map(|beat| moment(survey, plot, beat, excerpt, &mut path_told)).collect()
 }
 
-fn moment(survey: &Survey, beat: &Beat<'_>, excerpt: &Excerpt, path_told: &mut Vec<u64>) -> Moment {
+fn moment(
+    survey: &Survey,
+    plot: &Plot<'_>,
+    beat: &Beat<'_>,
+    excerpt: &Excerpt,
+    path_told: &mut Vec<u64>,
+) -> Moment {
     let texts = |wanted: fn(MarkKind) -> bool| {
         beat.lines.iter().filter(move |line| wanted(line.series.kind)).map(repeated)
     };
-    let mut lines: Vec<String> =
-        texts(|kind| !matches!(kind, MarkKind::Change | MarkKind::Probe)).collect();
-    let changes = texts(|kind| kind == MarkKind::Change);
+    let mut lines: Vec<String> = texts(|kind| !kind.is_detail()).collect();
+    let changes = texts(|kind| matches!(kind, MarkKind::Change | MarkKind::Fall));
     let probes = texts(|kind| kind == MarkKind::Probe).map(|probe| format!("[{probe}]"));
     let details = join(changes.chain(probes), "; ");
     let mut notes: Vec<String> = (!details.is_empty()).then_some(details).into_iter().collect();
@@ -58,7 +65,7 @@ fn moment(survey: &Survey, beat: &Beat<'_>, excerpt: &Excerpt, path_told: &mut V
     match event {
         Some(event) if beat.role != Role::Marked => {
             lines.insert(0, words::trigger(event));
-            lines.extend(deeds(event));
+            lines.extend(deeds(event, survey, plot));
             let links = survey.links.chain(beat.event);
             chain = links.iter().map(|link| link.number).collect();
             let fresh = links.iter().take_while(|link| !path_told.contains(&link.number)).count();
@@ -72,8 +79,17 @@ fn moment(survey: &Survey, beat: &Beat<'_>, excerpt: &Excerpt, path_told: &mut V
     }
     let mut actors = beat.actors.clone();
     actors.sort();
-    let who = join(actors, ",");
-    Moment { event: beat.event, at: beat.at, who, tone, lines, notes, chain }
+    let who = actors.iter().map(ToString::to_string).collect();
+    Moment {
+        event: beat.event,
+        at: beat.at,
+        who,
+        echoes: beat.echoes.clone(),
+        tone,
+        lines,
+        notes,
+        chain,
+    }
 }
 
 fn tone(beat: &Beat<'_>) -> Tone {
@@ -93,23 +109,54 @@ fn tone(beat: &Beat<'_>) -> Tone {
 fn repeated(line: &Line<'_>) -> String {
     let text = shortened(&line.sighting.text, LINE_LIMIT);
     match (line.skipped, line.series.kind) {
-        (0, _) | (_, MarkKind::Change) => text,
+        (0, _) | (_, MarkKind::Change | MarkKind::Fall) => text,
         (skipped, _) => format!("{text} (after {skipped} more like it)"),
     }
 }
 
-/// What an event sent and did to its disk.
-fn deeds(event: &TraceEvent) -> Vec<String> {
-    let visible = |effect: &&Effect| matches!(effect, Effect::Sent { .. } | Effect::Disk(_));
-    let deeds = event.effects.iter().filter(visible).map(words::effect);
-    let mut deeds: Vec<String> =
-        deeds.map(|(verb, rest)| shortened(&format!("↳ {verb} {rest}"), LINE_LIMIT)).collect();
+/// What an event did to its disk, and what it sent. If the evidence descends from one of its
+/// messages, the others are left out, and so is that one if its arrival is told.
+fn deeds(event: &TraceEvent, survey: &Survey, plot: &Plot<'_>) -> Vec<String> {
+    let chains = survey.evidence.iter().flat_map(|&event| survey.links.chain(event));
+    let heirs: Vec<&Link> = chains.filter(|link| link.cause == Some(event.number)).collect();
+    let untold = |heir: &Link| {
+        plot.beats.iter().all(|beat| beat.event != heir.number || beat.role == Role::Marked)
+    };
+    let visible = |effect: &&Effect| match effect {
+        Effect::Sent { to, .. } => {
+            heirs.is_empty() || heirs.iter().any(|heir| heir.actor == *to && untold(heir))
+        }
+        other => matches!(other, Effect::Disk(_)),
+    };
+    let effects: Vec<&Effect> = event.effects.iter().filter(visible).collect();
+    let alike = effects.chunk_by(|a, b| message(a).is_some() && message(a) == message(b));
+    let mut deeds: Vec<String> = alike.map(deed).collect();
     if deeds.len() > EFFECT_LIMIT {
         let middle = EFFECT_LIMIT / 2..deeds.len() - EFFECT_LIMIT / 2;
         let note = format!("↳ {}", count(middle.len(), "other effect"));
         deeds.splice(middle, [note]);
     }
     deeds
+}
+
+fn message(effect: &Effect) -> Option<String> {
+    match effect {
+        Effect::Sent { label, detail, .. } => Some(words::payload(label, detail)),
+        _ => None,
+    }
+}
+
+/// One effect, or one message to several receivers.
+fn deed(alike: &[&Effect]) -> String {
+    let receivers = alike.iter().filter_map(|effect| match effect {
+        Effect::Sent { to, .. } => Some(to),
+        _ => None,
+    });
+    let text = match message(alike[0]) {
+        Some(message) => format!("↳ to {}: {message}", join(receivers, ",")),
+        None => format!("↳ disk: {}", words::effect(alike[0]).1),
+    };
+    shortened(&text, LINE_LIMIT)
 }
 
 /// A chain of causes on one line, earliest first, showing any long wait.

@@ -13,6 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 const LEAST_WEIGHT: f64 = 1.0;
 /// At most this many pieces of evidence get a moment: the first and the last ones.
 const EVIDENCE_LIMIT: usize = 8;
+/// This many moments are told from before the first fault.
+const PROLOGUE: usize = 3;
+/// A detail this soon after a log line is taken to follow from it, unless it is a probe this heavy.
+const AFTERMATH: Span = Span::millis(20);
+const RARE_PROBE: f64 = 4.0;
+/// A run in which more faults struck has not been shrunk.
+const FEW_FAULTS: usize = 10;
 /// Actors that say the same within this time share one moment.
 const CHORUS: Span = Span::millis(250);
 
@@ -31,6 +38,8 @@ pub struct Beat<'a> {
     pub at: Span,
     /// Its actor, and any others that said the same just after.
     pub actors: Vec<Actor>,
+    /// The events in which those others did.
+    pub echoes: Vec<u64>,
     pub lines: Vec<Line<'a>>,
     pub role: Role,
 }
@@ -40,7 +49,7 @@ pub struct Beat<'a> {
 pub enum Role {
     /// For its marks.
     Marked,
-    /// It is where a node did what a client then saw.
+    /// It sent a message that led straight to the evidence.
     Answer,
     Evidence,
 }
@@ -58,7 +67,7 @@ impl<'a> Plot<'a> {
         let mut beats: BTreeMap<u64, Beat<'a>> = BTreeMap::new();
         let beat = |event, at, actor, role| {
             let lines = Vec::new();
-            Beat { event, at, actors: vec![actor], lines, role }
+            Beat { event, at, actors: vec![actor], echoes: Vec::new(), lines, role }
         };
         for (event, role) in fixed_points(survey) {
             if let Some(link) = survey.links.get(event) {
@@ -80,8 +89,18 @@ impl<'a> Plot<'a> {
                 beats.entry(sighting.event).or_insert_with(new).lines.push(line);
             }
         }
+        let beats = join_choruses(drop_aftermath(beats.into_values()));
         let (mut marked, fixed): (Vec<_>, Vec<_>) =
-            join_choruses(beats.into_values()).into_iter().partition(|b| b.role == Role::Marked);
+            beats.into_iter().partition(|beat| beat.role == Role::Marked);
+        // What came before the opening is routine, but its last lines set the scene.
+        let prologue = marked.partition_point(|beat| beat.event < scales.opening);
+        let mut routine =
+            prologue.saturating_sub(if scales.strikes == 0 { limit / 3 } else { PROLOGUE });
+        marked.retain(|beat| {
+            let dropped = routine > 0 && !scales.causes.contains(&beat.event);
+            routine = routine.saturating_sub(1);
+            !dropped
+        });
         marked.sort_by(|a, b| b.weight().total_cmp(&a.weight()).then(b.event.cmp(&a.event)));
         let untold = marked.len().saturating_sub(limit);
         let mut beats: Vec<_> = marked.into_iter().take(limit).chain(fixed).collect();
@@ -91,7 +110,7 @@ impl<'a> Plot<'a> {
 
     /// The numbers of the events that are told.
     pub fn events(&self) -> Vec<u64> {
-        self.beats.iter().map(|beat| beat.event).collect()
+        self.beats.iter().flat_map(|beat| beat.echoes.iter().copied().chain([beat.event])).collect()
     }
 }
 
@@ -102,14 +121,13 @@ impl Beat<'_> {
 
     /// What it says, apart from details if it has anything better.
     fn gist(&self) -> Vec<&str> {
-        let detail = |line: &&Line| matches!(line.series.kind, MarkKind::Change | MarkKind::Probe);
-        let all_details = self.lines.iter().all(|line| detail(&line));
-        let lines = self.lines.iter().filter(|line| all_details || !detail(line));
+        let all_details = self.lines.iter().all(|line| line.series.kind.is_detail());
+        let lines = self.lines.iter().filter(|line| all_details || !line.series.kind.is_detail());
         lines.map(|line| line.sighting.text.as_str()).collect()
     }
 }
 
-/// The evidence, and for a client's part in it, the node's event that it heard from.
+/// The evidence, and the last two nodes' events that sent it on its way.
 fn fixed_points(survey: &Survey) -> BTreeMap<u64, Role> {
     let mut evidence = survey.evidence.clone();
     if evidence.len() > EVIDENCE_LIMIT {
@@ -117,14 +135,32 @@ fn fixed_points(survey: &Survey) -> BTreeMap<u64, Role> {
     }
     let mut points = BTreeMap::new();
     for event in evidence {
-        if let [heard, said, ..] = survey.links.chain(event)[..]
-            && matches!((heard.actor, said.actor), (Actor::Client(_), Actor::Node(_)))
-        {
-            points.entry(said.number).or_insert(Role::Answer);
+        let chain = survey.links.chain(event);
+        let hops = chain.windows(2).take(2).take_while(|hop| hop[0].actor != hop[1].actor);
+        for hop in hops.take_while(|hop| matches!(hop[1].actor, Actor::Node(_))) {
+            points.entry(hop[1].number).or_insert(Role::Answer);
         }
         points.insert(event, Role::Evidence);
     }
     points
+}
+
+/// Drops the everyday details that come with or just after an actor's own words, which say it better.
+fn drop_aftermath<'a>(beats: impl Iterator<Item = Beat<'a>>) -> impl Iterator<Item = Beat<'a>> {
+    let mut spoke: BTreeMap<Actor, Span> = BTreeMap::new();
+    beats.filter_map(move |mut beat| {
+        if beat.lines.iter().any(|line| line.series.kind == MarkKind::Log) {
+            spoke.insert(beat.actors[0], beat.at);
+        }
+        if spoke.get(&beat.actors[0]).is_some_and(|&at| beat.at <= at + AFTERMATH) {
+            beat.lines.retain(|line| match line.series.kind {
+                MarkKind::Change => false,
+                MarkKind::Probe => line.weight >= RARE_PROBE,
+                _ => true,
+            });
+        }
+        (beat.role != Role::Marked || !beat.lines.is_empty()).then_some(beat)
+    })
 }
 
 /// Merges beats in which different actors say the same at about the same time.
@@ -140,6 +176,7 @@ fn join_choruses<'a>(beats: impl Iterator<Item = Beat<'a>>) -> Vec<Beat<'a>> {
         match recent.find(|earlier| earlier.gist() == gist) {
             Some(chorus) => {
                 chorus.actors.push(actor);
+                chorus.echoes.push(beat.event);
                 // A detail that is true of only some of them would be a lie about the others.
                 let shared = |text| beat.lines.iter().any(|line| line.sighting.text == text);
                 chorus.lines.retain(|line| shared(line.sighting.text.as_str()));
@@ -159,6 +196,10 @@ struct Scales<'a> {
     causes: BTreeSet<u64>,
     /// The times of the evidence and the crux.
     focus: Vec<Span>,
+    /// How often an ordinary run hits each probe.
+    usual_hits: BTreeMap<String, f64>,
+    /// How many faults struck.
+    strikes: usize,
     /// The event at which the run stopped being routine.
     opening: u64,
 }
@@ -169,11 +210,18 @@ impl<'a> Scales<'a> {
         let named = case.failure.iter().flat_map(|failure| &failure.nodes);
         let evidence = survey.evidence.iter().filter_map(|&event| survey.links.get(event));
         let strikes = survey.faults.iter().filter_map(|fault| Some(fault.began?.0));
+        let usual_hits = case.catalog.probes.iter().enumerate().map(|(index, probe)| {
+            let hits = case.usual.iter().filter_map(|outcome| outcome.probe_hits.get(index));
+            let hits: f64 = hits.copied().map(f64::from).sum();
+            (probe.name.clone(), hits / case.usual.len().max(1) as f64)
+        });
         Scales {
             survey,
+            usual_hits: usual_hits.collect(),
             concerned: named.map(|&n| Actor::Node(n)).chain(chains().map(|l| l.actor)).collect(),
             causes: chains().map(|link| link.number).collect(),
             focus: evidence.map(|link| link.at).chain([survey.crux.1]).collect(),
+            strikes: strikes.clone().count(),
             opening: strikes.chain(survey.evidence.first().copied()).min().unwrap_or(0),
         }
     }
@@ -187,14 +235,19 @@ impl<'a> Scales<'a> {
             MarkKind::Fault(_) => 24.0 / (total as f64).powf(1.2),
             MarkKind::FaultEnded(_) => 30.0,
             MarkKind::Down => 60.0,
-            MarkKind::Boot if sighting.event > self.opening => 40.0,
+            MarkKind::Boot if self.restarts(series.actor, sighting.at) => 40.0,
             MarkKind::Boot => 0.0,
             MarkKind::Log => 20.0 / each.powf(0.4),
             MarkKind::Change => 5.0 / each.powf(0.6),
-            MarkKind::Probe => 8.0 / (total as f64).powf(0.6),
+            MarkKind::Fall => 15.0 / each.powf(0.6),
+            MarkKind::Probe => {
+                let usual = self.usual_hits.get(&*series.topic).copied().unwrap_or(0.0);
+                12.0 / (total as f64 + usual).powf(0.6)
+            }
         };
         if index > 0 && index + 1 < series.sightings.len() {
-            weight *= if series.count > series.sightings.len() { 0.2 } else { 0.7 };
+            let one_of_many = series.count > series.sightings.len() || series.kind.is_detail();
+            weight *= if one_of_many { 0.2 } else { 0.7 };
         }
         if matches!(series.actor, Actor::Client(_)) && !self.concerned.contains(&series.actor) {
             weight *= 0.1;
@@ -204,10 +257,16 @@ impl<'a> Scales<'a> {
         }
         if self.causes.contains(&sighting.event) {
             weight *= 3.0;
-        } else if sighting.event < self.opening {
-            weight *= 0.04;
+        } else if sighting.event < self.opening && series.kind != MarkKind::Log {
+            return 0.0;
         }
         weight * self.nearness(sighting.at)
+    }
+
+    fn restarts(&self, actor: Actor, at: Span) -> bool {
+        let Actor::Node(node) = actor else { return false };
+        let track = self.survey.nodes.get(node.index());
+        track.is_some_and(|track| track.outages.iter().any(|outage| outage.2 == Some(at)))
     }
 
     fn begins(&self, fault: usize, sighting: &Sighting) -> bool {
@@ -219,6 +278,8 @@ impl<'a> Scales<'a> {
     fn nearness(&self, at: Span) -> f64 {
         let gaps = self.focus.iter().map(|focus| focus.as_micros().abs_diff(at.as_micros()));
         let seconds = gaps.min().unwrap_or(0) as f64 / 1e6;
-        1.0 / (1.0 + (seconds / 10.0).powf(0.75))
+        let nearness = 1.0 / (1.0 + (seconds / 10.0).powf(0.75));
+        // Each fault of a shrunk plan matters, however early. Of many, most do not.
+        if self.strikes > FEW_FAULTS { nearness.powi(3) } else { nearness }
     }
 }

@@ -54,13 +54,12 @@ pub fn compare(survey: &Survey) -> Vec<(String, String)> {
 }
 
 /// The messages delivered just before the crux. A system that is stuck is usually doing one thing
-/// over and over, or has stopped doing it. Not told if some node's event shows the failure.
-pub fn traffic(survey: &Survey) -> Option<String> {
-    let mut evidence = survey.evidence.iter().flat_map(|&event| survey.links.chain(event));
-    if evidence.any(|link| matches!(link.actor, Actor::Node(_))) {
+/// over and over, or has stopped doing it. Told only of a failure long after the faults stopped.
+pub fn traffic(survey: &Survey, calm_at: Span) -> Option<String> {
+    let (crux, at) = survey.crux;
+    if at < calm_at + RECENT {
         return None;
     }
-    let (crux, at) = survey.crux;
     let since = at.saturating_sub(RECENT);
     let mut kinds: BTreeMap<&str, BTreeMap<Actor, usize>> = BTreeMap::new();
     for link in survey.links.all() {

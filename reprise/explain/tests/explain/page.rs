@@ -16,7 +16,7 @@ fn a_reader_follows_the_story_with_the_mouse() {
     let mut page = Browser::open(&script.explain().html());
     page.screenshot("explain-opening");
     assert_eq!(page.text("#title"), "freshness: stale read");
-    assert_eq!(page.text("#payload"), "from c1: bytes GET x", "it opens on the wrong answer");
+    assert_eq!(page.text("#payload"), "from c1: GET x", "it opens on the wrong answer");
     for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".crux", 1), (".skew", 3)] {
         assert_eq!(page.count(&format!("#diagram {part}")), expected, "{part}");
     }
@@ -30,7 +30,7 @@ fn a_reader_follows_the_story_with_the_mouse() {
     assert_eq!((page.count("#causes .link"), page.count("#diagram .arrow.cause")), (2, 2));
 
     page.click("#causes .link");
-    assert_eq!(page.text("#payload"), "from c0: bytes SET x 7");
+    assert_eq!(page.text("#payload"), "from c0: SET x 7");
     page.click("#moments .tone-process");
     assert!(page.text("#effects").contains("recovered term 1"));
 }
@@ -49,7 +49,7 @@ fn the_diagram_zooms_about_the_pointer_and_pans() {
     let zoomed = page.locate(&put);
     page.drag(zoomed, (zoomed.0 - 200.0, zoomed.1));
     assert!((page.locate(&put).0 - (zoomed.0 - 200.0)).abs() < 3.0);
-    assert_eq!(page.text("#payload"), "from c1: bytes GET x", "a drag selects nothing");
+    assert_eq!(page.text("#payload"), "from c1: GET x", "a drag selects nothing");
 
     page.click("#show-story");
     assert_eq!(page.locate(&put), before);
@@ -60,12 +60,12 @@ fn the_keyboard_alone_gets_everywhere() {
     let mut page = Browser::open(&stale_read(Span::secs(600)).explain().html());
     for (key, expected) in [
         ("c", "issues get"),
-        ("p", "from n1: bytes OK"),
+        ("p", "from n1: OK"),
         ("c", "from n2: PutOk"),
-        ("ArrowLeft", "from c0: bytes SET x 7"),
+        ("ArrowLeft", "from c0: SET x 7"),
         ("ArrowDown", "from n1: Put x=7"),
         ("e", "from n2: PutOk"),
-        ("n", "from n1: bytes OK"),
+        ("n", "from n1: OK"),
     ] {
         page.press(key);
         assert_eq!(page.text("#payload"), expected, "after {key}");

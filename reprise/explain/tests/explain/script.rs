@@ -129,6 +129,7 @@ impl Script {
             plan: &self.plan,
             failure: self.failure.as_ref(),
             outcome: None,
+            usual: &[],
             origin: "seed 1",
             replay: "reprise replay 1",
         };
@@ -154,6 +155,7 @@ pub fn stale_read(start: Span) -> Script {
         {"at": start, "lasts": "500ms", "target": {"nodes": [2]}, "do": "power_loss"},
         {"at": "0s", "on": {"probe": "never"}, "target": "prober", "do": "wipe"},
     ]));
+    script.plan.calm_at = start + Span::secs(20);
     script.idle_until(start).event(Actor::World, EventKind::Fault, "partition");
     script.effect(Effect::Fault { index: 0, what: "n0 is cut off".into() }).cut_off = Some(node(0));
     script.event(node(2), EventKind::Fault, "power_loss");

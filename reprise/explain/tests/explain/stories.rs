@@ -3,7 +3,7 @@
 use crate::script::{Script, hostile, node, stale_read};
 use expect_test::expect_file;
 use reprise_explain::list_event;
-use reprise_plan::{EventKind, Failure, FailureKind, HandlerInfo, Span, Violation};
+use reprise_plan::{Actor, EventKind, Failure, FailureKind, HandlerInfo, Span, Violation};
 use serde_json::json;
 
 #[test]
@@ -43,7 +43,7 @@ fn a_crash_ends_with_the_handler_that_never_returned() {
         actor: fatal.actor,
         kind: fatal.kind,
         label: fatal.label,
-        cause: None,
+        cause: fatal.cause,
     };
     let mut failure: Failure = Violation::new("panic", "src/put.rs:9", "n1 panicked.").into();
     failure.evidence = vec!["cannot parse integer from empty string\nat src/put.rs:9".into()];
@@ -62,6 +62,7 @@ fn a_system_that_is_stuck_shows_what_it_keeps_doing() {
             script.event(node(voter), EventKind::Message, "Vote").log("refuses to vote for n1");
         }
     }
+    script.event(Actor::World, EventKind::Phase, "end");
     script.failure = Some(Violation::new("progress", "no primary", "No write finished.").into());
     expect_file!["snapshots/stuck.txt"].assert_eq(&script.text());
 }

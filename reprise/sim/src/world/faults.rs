@@ -183,7 +183,8 @@ impl World<'_> {
         state.effect.roles = roles;
         state.active = lasts_a_while(&fault.action);
         self.recorder.note(|| {
-            let what = format!("{} strikes {:?}", state.effect.kind, state.effect.nodes);
+            let nodes: Vec<String> = nodes.iter().map(|node| node.to_string()).collect();
+            let what = format!("{} strikes {}", state.effect.kind, nodes.join(", "));
             Effect::Fault { index, what }
         });
         if state.active {

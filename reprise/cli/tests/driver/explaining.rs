@@ -1,0 +1,125 @@
+//! Stories of real runs, and looking inside a replay.
+
+use crate::desk::{Desk, list, number, text};
+use reprise_plan::TraceEvent;
+use std::os::unix::fs::symlink;
+
+/// A seed that fails with this switch of the testbed on, under the profile `bug.toml`.
+fn failing_seed(desk: &Desk, switch: &str) -> String {
+    desk.profile("bug.toml", &[switch]);
+    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first --no-shrink -j2";
+    text(&desk.json(1, hunt)["findings"][0]["example_seed"]).into()
+}
+
+#[test]
+fn a_seed_is_shrunk_and_explained_and_its_replay_command_repeats_that_very_run() {
+    let desk = Desk::new();
+    let seed = failing_seed(&desk, "bug_unsynced_directory");
+    let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2");
+    let shrunk = desk.json(1, &format!("{explain} --html page.html"));
+    let story = &shrunk["story"];
+    assert!(list(&story["moments"]).iter().any(|moment| moment["tone"] == "evidence"));
+    assert!(story["setting"].to_string().contains("bug_unsynced_directory=1 (default 0)"));
+    assert!(desk.read("page.html").contains(text(&story["promise"])));
+
+    let replay = text(&story["replay"]).strip_prefix("reprise ").unwrap();
+    assert_eq!(desk.json(1, replay)["trace_hash"], shrunk["trace_hash"]);
+    let whole = desk.json(1, &format!("{explain} --no-shrink"));
+    let plain = desk.json(1, &format!("replay {seed} --profile bug.toml --build CLEAN"));
+    assert_eq!(whole["trace_hash"], plain["trace_hash"]);
+}
+
+#[test]
+fn crashes_hangs_and_leaks_end_at_the_handler_to_blame() {
+    for (switch, kind) in [
+        ("die_by_panic", "CRASH"),
+        ("die_by_standstill", "HANG"),
+        ("leak_wall_clock", "NONDETERMINISM"),
+        ("leak_static_counter", "NONDETERMINISM"),
+    ] {
+        let desk = Desk::new();
+        let seed = failing_seed(&desk, switch);
+        let explain = format!("explain {seed} --profile bug.toml --build CLEAN --no-shrink");
+        let story = desk.run(&explain).text(1);
+        assert!(story.starts_with(kind) && story.contains("\n► "), "{story}");
+        assert!(!story.contains('\u{1b}'), "a pipe gets no colours");
+    }
+}
+
+#[test]
+fn a_pass_is_explained_as_a_pass() {
+    assert!(Desk::new().run("explain 1 --build CLEAN").text(0).starts_with("No failure"));
+}
+
+#[test]
+fn replay_lists_just_the_events_asked_for() {
+    let desk = Desk::new();
+    desk.run("replay 1 --build CLEAN --trace all").text(0);
+    let parse = |line: &str| serde_json::from_str::<TraceEvent>(line).unwrap();
+    let wanted: Vec<String> = (desk.read("all").lines().map(parse))
+        .filter(|event| event.actor.to_string() == "n1")
+        .filter(|event| (1_000_000..2_000_000).contains(&event.at.as_micros()))
+        .map(|event| format!("#{}", event.number))
+        .collect();
+
+    let listing = desk.run("replay 1 --build CLEAN --node n1 --from 1s --until 2s").text(0);
+    let numbers = listing.lines().filter_map(|line| line.split_whitespace().nth(1));
+    let listed: Vec<&str> = numbers.filter(|word| word.starts_with('#')).collect();
+    assert!(!wanted.is_empty());
+    assert_eq!(listed, wanted);
+}
+
+#[test]
+fn replay_prints_states_at_an_event_or_a_time() {
+    let desk = Desk::new();
+    desk.run("replay 1 --build CLEAN --trace all --states --node 0").text(0);
+    let all = desk.read("all");
+    let events = all.lines().map(|line| serde_json::from_str::<TraceEvent>(line).unwrap());
+    let changed = events.filter(|event| event.state.as_ref().is_some_and(|it| !it.is_empty()));
+    let event = changed.take(5).last().unwrap();
+    for point in [event.number.to_string(), event.at.to_string()] {
+        let states =
+            desk.run(&format!("replay 1 --build CLEAN --state-at {point} --node 0")).text(0);
+        let state = event.state.as_ref().unwrap().trim_end().replace('\n', "\n  ");
+        assert!(
+            states.contains(&format!("\nn0\n  {state}\n")) && !states.contains("\nn1"),
+            "{states}"
+        );
+    }
+}
+
+#[test]
+fn a_place_that_is_not_in_the_run_is_refused() {
+    let desk = Desk::new();
+    let events = number(&desk.json(0, "replay 1 --build CLEAN")["events"]);
+    for (options, complaint) in [
+        ("--node 9".into(), "--node: there is no n9"),
+        ("--from 2s --until 1s".into(), "--until"),
+        ("--state-at soon".into(), "like 12.5s"),
+        (format!("--state-at {events}"), "there is no event"),
+        (format!("--debug-at {events}"), "there is no event"),
+        ("--debug-at 5".into(), "cannot start gdb"),
+    ] {
+        let reply = desk.run(&format!("replay 1 --build CLEAN {options}"));
+        reply.text(2);
+        assert!(reply.errors().contains(complaint), "{options}: {}", reply.errors());
+    }
+}
+
+#[test]
+fn gdb_stops_in_the_chosen_events_handler() {
+    let desk = Desk::new();
+    let path = std::env::var_os("PATH").unwrap();
+    let gdb = std::env::split_paths(&path).map(|folder| folder.join("gdb")).find(|it| it.exists());
+    symlink(gdb.expect("this test needs `gdb` on PATH"), desk.path("gdb")).unwrap();
+    desk.run("replay 1 --build CLEAN --trace all").text(0);
+    let all = desk.read("all");
+    let mut events = all.lines().map(|line| serde_json::from_str::<TraceEvent>(line).unwrap());
+    let event = events.find(|event| event.kind == reprise_plan::EventKind::Message).unwrap().number;
+
+    // With nothing to read, gdb leaves once it has stopped.
+    let reply = desk.run(&format!("replay 1 --build CLEAN --debug-at {event}"));
+    let session = reply.text(0) + &reply.errors();
+    assert!(session.contains(&format!("About to run event {event},")), "{session}");
+    assert!(session.contains("reprise_stop"), "{session}");
+}
