@@ -6,7 +6,8 @@ use crate::show::note;
 use crate::subject::Subject;
 use anyhow::{Context as _, Result, bail, ensure};
 use reprise_explain::{States, list_event};
-use reprise_plan::{NodeId, Span, TraceEvent, TraceOptions, Window};
+use reprise_plan::EventKind::{Connection, JobDone, Message, Synced, Timer};
+use reprise_plan::{Actor, NodeId, Span, TraceEvent, TraceOptions, Window};
 use reprise_runner::{Build, Input, Run, Runner, Source};
 use std::io::Write;
 use std::str::FromStr;
@@ -34,7 +35,7 @@ pub struct View {
     /// Print the nodes' states just after this event, or at this time
     #[arg(long, value_name = "EVENT|TIME")]
     state_at: Option<Point>,
-    /// Run under gdb, and stop as this event's handler is about to start
+    /// Run under gdb, and stop at the start of this event's handler
     #[arg(long, value_name = "EVENT", value_parser = parse_event, conflicts_with = "json")]
     debug_at: Option<u64>,
 }
@@ -125,7 +126,7 @@ impl View {
         plan.write_all(of.plan.to_json().as_bytes())?;
         // Ctrl-C is for gdb, and must not end the driver beneath it.
         signal_hook::flag::register(signal_hook::consts::SIGINT, Arc::default())?;
-        let status = build.debugger(plan.path(), event).status();
+        let status = build.debugger(plan.path(), event, calls_handle(of, run, event)?).status();
         status.context("--debug-at: cannot start gdb; is it installed?")?;
         Ok(())
     }
@@ -136,6 +137,19 @@ fn exists(option: &str, event: u64, run: &Run) -> Result<()> {
     let last = run.events.saturating_sub(1).max(fatal.map_or(0, |handler| handler.number));
     ensure!(event <= last, "{option}: there is no event {event}; this run's last is {last}");
     Ok(())
+}
+
+/// Whether an event is one that a node's `handle` gets, unlike a boot, a job or a client's.
+fn calls_handle(subject: &Subject, run: &Run, number: u64) -> Result<bool> {
+    let fatal = run.failure.as_ref().and_then(|failure| failure.handler.as_ref());
+    let mut found = fatal.filter(|it| it.number == number).map(|it| (it.actor, it.kind));
+    let input = Input::Plan(&subject.plan);
+    Runner::new(&subject.build).trace(&input, &TraceOptions::default(), |event| {
+        if event.number == number {
+            found = Some((event.actor, event.kind));
+        }
+    })?;
+    Ok(matches!(found, Some((Actor::Node(_), Message | Connection | Timer | Synced | JobDone))))
 }
 
 /// The same code with full debug information, if the working tree still makes the same run.

@@ -121,5 +121,5 @@ fn gdb_stops_in_the_chosen_events_handler() {
     let reply = desk.run(&format!("replay 1 --build CLEAN --debug-at {event}"));
     let session = reply.text(0) + &reply.errors();
     assert!(session.contains(&format!("About to run event {event},")), "{session}");
-    assert!(session.contains("reprise_stop"), "{session}");
+    assert!(session.contains("handle () at reprise/testbed/src/"), "{session}");
 }

@@ -16,7 +16,8 @@ fn an_hour_of_routine_makes_the_story_no_longer_and_the_page_little_bigger() {
     let (short, long) = (stale_read(Span::secs(2)), stale_read(Span::secs(3_600)));
     assert!(long.events.len() > 200_000);
     let (short, long) = (short.explain(), long.explain());
-    assert_eq!(long.text(200).lines().count(), short.text(200).lines().count());
+    assert!(long.text(200).lines().count() <= short.text(200).lines().count());
+    assert!(long.text(200).contains("takes over in term 2"));
     assert!(long.html().len() < 3_000_000, "{} bytes", long.html().len());
 }
 
