@@ -115,3 +115,29 @@ fn each_seed_leaves_some_kinds_of_fault_out_and_each_kind_is_in_some_seeds() {
     }
     assert!(plans.iter().any(|plan| plan.workload.mix.len() == 1));
 }
+
+#[test]
+fn profiles_at_the_limits_give_plans_that_run() {
+    let extremes = |lasts: &str| {
+        let mut text = String::from("duration = \"2s\"\ncalm = \"0s\"\nbursts.count = 0\n");
+        for kind in Action::KINDS.into_iter().filter(|&kind| kind != "buggify") {
+            text += &format!("faults.{kind}.every = \"2s\"\n");
+        }
+        for kind in ["crash", "pause", "suspend", "duplicate", "swizzle", "clock_drift"] {
+            text += &format!("faults.{kind}.lasts = \"{lasts}\"\n");
+        }
+        for kind in ["reorder", "rollback", "clock_offset", "clock_break"] {
+            text += &format!("faults.{kind}.by = \"{lasts}\"\n");
+        }
+        text
+    };
+    for text in [extremes("0s"), extremes("864000s"), "duration = \"1ms\"".into()] {
+        let profile = Profile::parse::<Toy>(&text).unwrap();
+        for seed in (0..50).map(Seed) {
+            assert_eq!(
+                run::<Toy>(&expand::<Toy>(&profile, seed), &mut ()).unwrap().violation,
+                None
+            );
+        }
+    }
+}
