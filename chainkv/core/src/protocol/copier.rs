@@ -111,7 +111,7 @@ impl Protocol {
                 Some(Message::Fetch { last: self.store.log.last(), matched })
             }
         };
-        // One request at a time, or every repeat would start a stream of its own.
+        // One request at a time, repeated if it goes unanswered.
         if let Some(request) =
             request.filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= TICK))
         {
@@ -155,17 +155,19 @@ impl Protocol {
         let matched = if log.contains(after) {
             let matched = self.merge(io, after, entries);
             self.store.commit(committed.min(matched));
-            self.copy_advanced(io);
-            matched
+            matched.max(self.copier.source.as_ref().map_or(0, |source| source.matched))
         } else {
             sometimes!(io.host, "copy.chunk_does_not_fit");
             0
         };
-        if let Some(source) = &mut self.copier.source {
-            source.matched = matched;
+        let source = self.copier.source.as_mut().expect("the source has just answered");
+        // A repeated chunk must not lead to a request, or each repeat starts a stream of its own.
+        let is_news = matched > core::mem::replace(&mut source.matched, matched);
+        if is_news {
+            self.copy_advanced(io);
         }
         if self.store.log.last() < rank {
-            self.copier.hungry = matched != 0 && !buggify!(io.host, "copy.slowly");
+            self.copier.hungry |= is_news && !buggify!(io.host, "copy.slowly");
         } else {
             let now = io.host.now();
             if self.copier.level_at.replace(now).is_none_or(|at| now.since(at) >= LEVEL_FOR) {
