@@ -5,7 +5,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
-use reprise_host::{Host, Span, TimerId};
+use reprise_host::{Host, Level, Span, TimerId};
 use std::collections::{BTreeMap, HashSet};
 use std::hint::black_box;
 use std::sync::Mutex;
@@ -31,7 +31,7 @@ const ALL: &[(&str, Mishap)] = by_name! {
     leak_wall_clock leak_monotonic_clock leak_hash_order leak_thread leak_file leak_socket
     leak_variable leak_process_id leak_sleep leak_floating_point
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
-    leak_static_counter leak_first_run leak_previous_run leak_into_panic
+    leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
 };
 
 #[derive(Clone, Copy)]
@@ -202,5 +202,10 @@ fn leak_previous_run(_: &mut dyn Host, ticket: u32) -> u64 {
 /// Panics in some processes and not in others.
 fn leak_into_panic(_: &mut dyn Host, _: u32) -> u64 {
     assert!(std::env::vars_os().count().is_multiple_of(2));
+    0
+}
+
+fn leak_into_log(host: &mut dyn Host, ticket: u32) -> u64 {
+    host.log(Level::Info, format_args!("the ticket is at {:p}", &ticket));
     0
 }

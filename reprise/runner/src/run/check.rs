@@ -5,10 +5,13 @@ use super::runner::{Attempt, FRESH, LASTING};
 use super::{Input, Run, RunError, Runner, death};
 use reprise_plan::FailureKind;
 use reprise_plan::protocol::Tracing;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// One pass in so many is rerun as a failure would be.
 const PASSES_PER_RERUN: u64 = 256;
+/// One run in so many has the very words of its trace compared.
+const RUNS_PER_WORDING: u64 = 512;
 
 impl Runner {
     /// Runs twice and compares the whole outcomes. A failure, and a sample of passes, is also
@@ -42,18 +45,17 @@ struct Cost {
 impl Check<'_> {
     fn run(&mut self, [here, there]: [usize; 2]) -> Result<Run, RunError> {
         let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
-        let mut reruns = Vec::new();
+        let mut reruns = VecDeque::new();
         // A death's second run is the one in a fresh process.
         if first.run.outcome.is_some() {
-            reruns.push((there, Tracing::Off));
+            reruns.push_back((there, Tracing::Off));
         }
         let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
         let is_replayed = first.run.failure.is_some() || is_sampled;
         if is_replayed {
-            reruns.push((FRESH, Tracing::Discard));
+            reruns.push_back((FRESH, Tracing::Discard));
         }
 
-        let mut reruns = std::collections::VecDeque::from(reruns);
         let mut may_repeat = true;
         while let Some((place, tracing)) = reruns.pop_front() {
             let rerun = self.attempt(place, tracing, &mut |_| Ok(()))?;
@@ -64,6 +66,12 @@ impl Check<'_> {
             if place == there && rerun.left_residue && std::mem::take(&mut may_repeat) {
                 reruns.push_front((there, Tracing::Off));
             }
+        }
+        if first.run.outcome.is_some()
+            && first.run.trace_hash.0.is_multiple_of(RUNS_PER_WORDING)
+            && let Some(failure) = self.compare_wording(there)?
+        {
+            return Ok(Run { failure: Some(failure), outcome: None, ..first.run });
         }
         Ok(Run { replayed: is_replayed, ..first.run })
     }

@@ -7,7 +7,9 @@ use super::runner::{Attempt, FRESH};
 use super::{Run, RunError, death};
 use reprise_plan::protocol::Tracing;
 use reprise_plan::recorder::{FIRST_EVENTS, digest};
-use reprise_plan::{Effect, Failure, FailureKind, Span, TraceEvent, TraceOptions, Window};
+use reprise_plan::{
+    Effect, Failure, FailureKind, HandlerInfo, Span, TraceEvent, TraceOptions, Window,
+};
 
 /// How many traced runs may be spent on seeing an intermittent difference again.
 const RERUNS_MAX: usize = 9;
@@ -25,9 +27,6 @@ impl Check<'_> {
             format!("one run {}", ending(&first.run)),
             format!("another {}", ending(&second.run)),
         ];
-        let mismatch = |symptom, summary, handler| {
-            death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, handler)
-        };
 
         if let Some((field, values)) = differing_field(&first.run, &second.run) {
             let summary = format!("Two runs had the same events, but differed in their {field}.");
@@ -48,7 +47,10 @@ impl Check<'_> {
         let next = recordings.map(|recording| recording.step(culprit.handler.number + 1));
 
         let versions = self.versions(&culprit, [first.place, second.place, FRESH])?;
-        evidence.extend(show(&versions, &next));
+        evidence.extend(match &versions[..] {
+            [one, other] => show_both(one, other),
+            _ => show_unrepeated(versions.first(), &next),
+        });
         let handler = culprit.handler;
         let summary = format!("Two runs of one plan first differed in {handler}.");
         Ok(Failure { evidence, ..mismatch(handler.name(), summary, Some(handler)) })
@@ -85,6 +87,10 @@ impl Check<'_> {
     }
 }
 
+pub fn mismatch(symptom: String, summary: String, handler: Option<HandlerInfo>) -> Failure {
+    death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, handler)
+}
+
 fn ending(run: &Run) -> String {
     let how = run.failure.as_ref().map_or("passed".into(), |failure| {
         format!("ended in a {} ({}: {})", failure.kind, failure.property, failure.symptom)
@@ -103,35 +109,42 @@ fn differing_field(first: &Run, second: &Run) -> Option<(String, [String; 2])> {
     Some((field.clone(), [value.to_string(), other[field].to_string()]))
 }
 
-/// `next` is what each of the original runs went on to.
-fn show(versions: &[TraceEvent], next: &[Option<Step>; 2]) -> Vec<String> {
-    let mut lines = Vec::new();
-    if let Some(event) = versions.first().filter(|event| !event.detail.is_empty()) {
-        lines.push(format!("both handled: {}", excerpt(&event.detail, 0)));
+/// One event, as it went in two runs.
+pub fn show_both(one: &TraceEvent, other: &TraceEvent) -> Vec<String> {
+    if one.detail != other.detail {
+        return both_sides([one, other].map(|event| format!("handled {}", event.detail)));
     }
-    if let [one, other] = versions {
-        let same = one.effects.iter().zip(&other.effects).take_while(|(a, b)| a == b).count();
-        if same < one.effects.len().max(other.effects.len()) {
-            let before = one.effects[..same].last().map(|effect| excerpt(&describe(effect), 0));
-            lines.extend(before.map(|effect| format!("both: {effect}")));
-            lines.extend(both_sides([one, other].map(|event| listed(&event.effects[same..]))));
-        } else {
-            lines.push(format!("both: {}", excerpt(&listed(&one.effects), 0)));
-            lines.push("what differed is in bytes that the trace does not spell out".into());
-            lines.extend(both_sides([one, other].map(|event| format!("hash {}", event.hash))));
-        }
-        return lines;
+    let mut lines = Vec::from_iter(handled(one));
+    let same = one.effects.iter().zip(&other.effects).take_while(|(a, b)| a == b).count();
+    if one.effects == other.effects {
+        lines.push(format!("both: {}", excerpt(&listed(&one.effects), 0)));
+        lines.push("what differed is in bytes that the trace does not spell out".into());
+        lines.extend(both_sides([one, other].map(|event| format!("hash {}", event.hash))));
+    } else {
+        let before = one.effects[..same].last().map(|effect| excerpt(&describe(effect), 0));
+        lines.extend(before.map(|effect| format!("both: {effect}")));
+        lines.extend(both_sides([one, other].map(|event| listed(&event.effects[same..]))));
     }
+    lines
+}
 
-    lines.push(format!("the event went only one way in {RERUNS_MAX} traced reruns; at first:"));
+/// `seen` is the one way that the event went in reruns, and `next` is what each of the original
+/// runs went on to.
+fn show_unrepeated(seen: Option<&TraceEvent>, next: &[Option<Step>; 2]) -> Vec<String> {
+    let mut lines = Vec::from_iter(seen.and_then(handled));
+    lines.push(format!("the difference did not recur in {RERUNS_MAX} traced reruns; at first:"));
     lines.extend(both_sides(next.each_ref().map(|next| {
         let Some(Step { handler, digest: after }) = next else { return "ended there".into() };
-        match versions.iter().find(|event| digest(event.hash) == *after) {
+        match seen.filter(|event| digest(event.hash) == *after) {
             Some(event) => format!("{}; then came {handler}", listed(&event.effects)),
             None => format!("did something that left digest {after:08x}; then came {handler}"),
         }
     })));
     lines
+}
+
+fn handled(event: &TraceEvent) -> Option<String> {
+    (!event.detail.is_empty()).then(|| format!("both handled: {}", excerpt(&event.detail, 0)))
 }
 
 fn both_sides([one, other]: [String; 2]) -> Vec<String> {

@@ -6,6 +6,7 @@ mod mismatch;
 mod process;
 mod recording;
 mod runner;
+mod wording;
 
 pub use runner::Runner;
 

@@ -103,3 +103,13 @@ fn a_crash_or_violation_that_does_not_repeat_is_not_blamed_on_the_system() {
     let (_, failure) = leak(&mut runner(&TESTBED), "leak_into_panic");
     assert!(failure.evidence.iter().any(|line| line.contains("panic")), "{failure:#?}");
 }
+
+#[test]
+fn a_leak_that_only_reaches_a_log_line_is_caught_in_a_sample() {
+    let mut runner = runner(&TESTBED);
+    let profile = Some("settings.leak_into_log = 1");
+    let check = |seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap().failure;
+    let failure = (0..20_000).find_map(check).unwrap();
+    assert_eq!(failure.symptom, "node handler of message Copy");
+    assert!(failure.evidence.last().unwrap().contains("the ticket is at 0x"), "{failure:#?}");
+}
