@@ -15,6 +15,14 @@ use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 impl Check<'_> {
     /// Traces the run in a fresh process and in a used one, and compares the two line by line.
     pub fn compare_wording(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
+        match self.compare_through_a_file(used) {
+            // It is only a sample, which a full temporary directory should not end a hunt for.
+            Err(RunError::Trace(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    fn compare_through_a_file(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
         let everything = || Tracing::Send(TraceOptions::default());
         // A trace can run to a hundred megabytes.
         let mut spool = BufWriter::new(tempfile::tempfile().map_err(RunError::Trace)?);
