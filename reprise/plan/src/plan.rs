@@ -19,6 +19,10 @@ pub struct Plan {
     /// Later keys, in order of time. The run is unchanged before each, so it can branch there.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub luck_changes: Vec<LuckChange>,
+    /// When the nodes first boot. Luck goes with the time of day, so a run that starts late meets
+    /// the same luck as the end of a long one, for a fraction of the cost.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub starts_at: Span,
     /// When faults stop.
     pub calm_at: Span,
     /// The length of the fault-free phase, whose end is the liveness deadline.

@@ -42,9 +42,9 @@ impl<'p> Arrivals<'p> {
         let source = |purpose: Purpose, rate: u32, from: Span, until: Span| Source {
             key: purpose.of(rate.into()),
             rate: rate.into(),
-            from: from.as_micros(),
+            from: from.max(plan.starts_at).as_micros(),
             until: until.min(ends_at).as_micros(),
-            next_slot: from.as_micros() * u64::from(rate) / 1_000_000,
+            next_slot: from.max(plan.starts_at).as_micros() * u64::from(rate) / 1_000_000,
             upcoming: None,
         };
         let mut sources = vec![source(Purpose::Background, load.rate, Span::ZERO, ends_at)];

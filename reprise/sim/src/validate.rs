@@ -23,13 +23,15 @@ type Checked = Result<(), PlanError>;
 pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String, u64>, PlanError> {
     span("calm_at", plan.calm_at)?;
     span("calm_for", plan.calm_for)?;
-    let mut earliest = Span::ZERO;
+    within("starts_at", plan.starts_at, Span::ZERO, plan.calm_at)?;
+    let mut earliest = plan.starts_at;
     for (index, change) in plan.luck_changes.iter().enumerate() {
         within(format_args!("luck_changes[{index}].at"), change.at, earliest, MAX_SPAN * 2)?;
         earliest = change.at;
     }
     workload(&plan.workload, plan.calm_at + plan.calm_for, catalog)?;
     for (index, fault) in plan.faults.iter().enumerate() {
+        within(format_args!("faults[{index}].at"), fault.at, plan.starts_at, MAX_SPAN)?;
         FaultCheck { fault, catalog }.all().map_err(|error| {
             PlanError::new(format_args!("faults[{index}].{}", error.field), error.problem)
         })?;
@@ -137,7 +139,6 @@ struct FaultCheck<'a> {
 
 impl FaultCheck<'_> {
     fn all(&self) -> Checked {
-        span("at", self.fault.at)?;
         span("lasts", self.fault.lasts)?;
         if let Some(trigger) = &self.fault.on {
             site("on.probe", &trigger.probe, &self.catalog.probes)?;

@@ -30,12 +30,18 @@ fn remap(plan: &mut Plan, map: impl Fn(Span) -> Span) {
     for change in &mut plan.luck_changes {
         change.at = map(change.at);
     }
-    plan.calm_at = map(plan.calm_at);
+    (plan.starts_at, plan.calm_at) = (map(plan.starts_at), map(plan.calm_at));
 }
 
-/// Takes a stretch of time out. Everything after it comes earlier.
+/// Takes a stretch of time out. All that came before moves up, so that what follows keeps its luck.
 pub(crate) fn cut(plan: &mut Plan, gone: Window) {
-    remap(plan, |moment| moment - (moment.clamp(gone.from, gone.until) - gone.from));
+    remap(plan, |moment| moment + (gone.until - moment.clamp(gone.from, gone.until)));
+}
+
+/// Moves the whole run back to time zero, where it has other luck.
+pub(crate) fn rewind(plan: &mut Plan) {
+    let start = plan.starts_at;
+    remap(plan, |moment| moment.saturating_sub(start));
 }
 
 /// Puts `length` of time in at `at`. Whatever is in progress then lasts that much longer.
@@ -46,6 +52,7 @@ pub(crate) fn insert(plan: &mut Plan, at: Span, length: Span) {
 /// Begins the calm at `calm_at`, and forgets what would have come later. The run is unchanged up
 /// to then. The calm keeps its length, since a correct system may need all of it.
 pub(crate) fn calm_from(plan: &mut Plan, calm_at: Span) {
+    let calm_at = calm_at.max(plan.starts_at);
     plan.calm_at = calm_at;
     plan.faults.retain(|fault| fault.at < calm_at);
     plan.workload.bursts.retain(|burst| burst.at < calm_at);
@@ -54,7 +61,7 @@ pub(crate) fn calm_from(plan: &mut Plan, calm_at: Span) {
 
 /// The windows outside which no operation arrives.
 pub(crate) fn load_windows(plan: &Plan) -> Vec<Window> {
-    let whole = Window { from: Span::ZERO, until: plan.calm_at + plan.calm_for };
+    let whole = Window { from: plan.starts_at, until: plan.calm_at + plan.calm_for };
     plan.workload.only_during.clone().unwrap_or_else(|| vec![whole])
 }
 

@@ -44,7 +44,9 @@ impl Draws {
 /// The same plan with other luck throughout.
 pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
     let luck = Seed(Draws::new(plan.luck, number).roll());
-    Plan { luck, luck_changes: Vec::new(), ..plan.clone() }
+    let mut rerolled = Plan { luck, luck_changes: Vec::new(), ..plan.clone() };
+    timeline::rewind(&mut rerolled);
+    rerolled
 }
 
 /// Variation `number` of a plan. It never has a shorter calm, or faults of another kind.
@@ -73,6 +75,7 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
         } else {
             let from = at.saturating_sub(length).max(at / 2);
             timeline::cut(&mut varied, reprise_plan::Window { from, until: at });
+            timeline::rewind(&mut varied);
         }
     }
     if draws.one_in(4) {

@@ -35,6 +35,7 @@ impl Expansion<'_> {
             note: String::new(),
             luck: self.seed,
             luck_changes: Vec::new(),
+            starts_at: Span::ZERO,
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,
             settings: self.settings(),

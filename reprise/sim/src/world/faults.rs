@@ -88,7 +88,7 @@ impl World<'_> {
             }
             if let Action::Rollback { by } = fault.action {
                 self.schedule(
-                    fault.at.saturating_sub(by).as_micros(),
+                    fault.at.saturating_sub(by).as_micros().max(self.now),
                     Due::Remember { fault: index },
                 );
             }

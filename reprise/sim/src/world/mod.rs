@@ -125,7 +125,7 @@ impl Counts {
 }
 
 impl<'a> World<'a> {
-    /// The world at time zero, with the plan scheduled. The plan must be valid.
+    /// The world at its start, with the plan scheduled. The plan must be valid.
     pub fn new(
         plan: &'a Plan,
         catalog: &Catalog,
@@ -139,7 +139,7 @@ impl<'a> World<'a> {
             vocabulary,
             physics: Physics::new(settings),
             calm_at: plan.calm_at.as_micros(),
-            now: 0,
+            now: plan.starts_at.as_micros(),
             luck: 0,
             queue: queue::Queue::default(),
             recorder: recorder::Recorder::new(watcher),
@@ -165,7 +165,7 @@ impl<'a> World<'a> {
         }
         world.schedule_faults();
         for node in world.nodes() {
-            world.schedule(0, Due::Boot(node));
+            world.schedule(world.now, Due::Boot(node));
         }
         world.schedule(world.calm_at, Due::Calm);
         world.schedule((plan.calm_at + plan.calm_for).as_micros(), Due::End);

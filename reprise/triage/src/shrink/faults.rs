@@ -4,12 +4,14 @@ use super::likeness::Rigour;
 use super::search::{Luck, Search};
 use crate::TriageError;
 use crate::vary::reroll;
-use reprise_plan::{Fault, Plan, Target};
+use reprise_plan::{Fault, Plan, Span, Target};
 use std::ops::Range;
 
 /// How many other lucks are tried when removing a fault uncovers some other failure.
 const RESETTLE_LUCKS: u64 = 24;
 const RESETTLE_ROUNDS: u64 = 4;
+/// How long a trigger is left to wait for the hit that set it off.
+const TRIGGER_LEAD: Span = Span::secs(1);
 
 fn count(plan: &Plan) -> usize {
     plan.faults.len()
@@ -35,6 +37,37 @@ pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
     };
     search.try_each(Luck::Same, vec![keep(false), keep(true)])?;
     Ok(())
+}
+
+/// How a fault names a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Aim {
+    /// By the role that it had, if that is known.
+    Role,
+    /// By number.
+    Node,
+}
+
+/// One of the best plan's faults, made independent of the faults before it: either by role and
+/// trigger, or by node and time.
+pub(super) fn as_it_struck(search: &Search<'_>, index: usize, aim: Aim) -> Fault {
+    let mut fault = search.plan().faults[index].clone();
+    let Some((effect, struck)) = search.effect(index).and_then(|it| Some((it, it.struck?))) else {
+        return fault;
+    };
+    if aim == Aim::Role && fault.on.is_some() {
+        let delay = fault.on.as_ref().map_or(Span::ZERO, |trigger| trigger.delay);
+        fault.at = fault.at.max(struck.saturating_sub(delay + TRIGGER_LEAD));
+        return fault;
+    }
+    (fault.at, fault.on) = (struck, None);
+    fault.target = match (aim, effect.roles.first(), fault.target) {
+        (_, _, Target::All) => Target::All,
+        (Aim::Role, Some(role), Target::Nodes(_)) => Target::Role(role.clone()),
+        (Aim::Role, _, target) => target,
+        (Aim::Node, ..) => Target::Nodes(effect.nodes.clone()),
+    };
+    fault
 }
 
 /// Aims faults at the roles that their nodes had. Which node has which role depends on earlier

@@ -1,10 +1,10 @@
 //! Whether a smaller plan's failure is still the same bug.
 //!
 //! Two bugs can have one symptom, and a shrinker makes hundreds of runs, each a chance for the
-//! commoner bug to show. So a failure also has to pass the same *landmarks*: probes that came
-//! closer to the first failure than coincidence explains. Some of those will be irrelevant. They
-//! are forgotten when the failure is seen at the same instant on the same nodes without them,
-//! unless new landmarks have taken their place, which is how another bug looks.
+//! commoner bug to show. So a failure also has to pass most of the same *landmarks*: probes that
+//! came closer to the first failure than coincidence explains, weighted by how rare they were in
+//! that run. Some will be irrelevant. They are forgiven when the failure is seen at the same instant
+//! on the same nodes without them, unless new ones took their place, which is how another bug looks.
 
 use crate::Class;
 use crate::incident::{Incident, Sighting};
@@ -16,19 +16,23 @@ const LANDMARK_COINCIDENCE: u64 = 100;
 const SAME_INSTANT: Span = Span::millis(100);
 /// Added to the distance within which a landmark must lie.
 const SLACK: Span = Span::secs(3);
+/// The weight of a probe that was hit once.
+const WEIGHT_MAX: u32 = 1_000;
 
-/// How much of the evidence must be there.
+/// How much of the evidence must agree, in percent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Rigour {
-    /// Landmarks may be lost only if the failure is undisturbed.
-    Strict,
-    /// They may be lost, but not replaced. For the runs that decide whether a plan is minimal.
-    Lenient,
+    /// Most of it.
+    Strict = 55,
+    /// Some of it. For the few runs that decide whether a plan is minimal.
+    Lenient = 34,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Likeness {
     landmarks: Vec<Landmark>,
+    /// The probes that the first failing run hit at any time.
+    heard_of: Vec<usize>,
     /// The last failure that was accepted.
     latest: Scene,
 }
@@ -37,6 +41,7 @@ pub(super) struct Likeness {
 struct Landmark {
     probe: usize,
     within: Span,
+    weight: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +71,7 @@ impl Scene {
         self.sightings.iter().filter(close).map(|sighting| Landmark {
             probe: sighting.probe,
             within: self.onset.saturating_sub(sighting.last) * 4 + SLACK,
+            weight: WEIGHT_MAX / sighting.hits.clamp(1, WEIGHT_MAX),
         })
     }
 
@@ -83,7 +89,8 @@ impl Scene {
 impl Likeness {
     /// Accepts any failure of the same class.
     pub fn by_class(plan: &Plan, incident: Incident<'_>) -> Likeness {
-        Likeness { landmarks: Vec::new(), latest: Scene::of(plan, incident) }
+        let heard_of = incident.sightings().map(|sighting| sighting.probe).collect();
+        Likeness { landmarks: Vec::new(), heard_of, latest: Scene::of(plan, incident) }
     }
 
     /// From now on, holds failures to the landmarks of the latest.
@@ -93,15 +100,25 @@ impl Likeness {
 
     pub fn accepts(&self, plan: &Plan, incident: Incident<'_>, rigour: Rigour) -> bool {
         let scene = Scene::of(plan, incident);
-        let lost_none = self.landmarks.iter().all(|landmark| scene.passes(landmark));
-        let gained_none = scene.landmarks().all(|landmark| self.latest.passes(&landmark));
-        let may_lose = rigour == Rigour::Lenient || scene.coincides_with(&self.latest);
-        scene.class == self.latest.class && (lost_none || (may_lose && gained_none))
+        let (mut kept, mut lost) = (0, 0);
+        for landmark in &self.landmarks {
+            *if scene.passes(landmark) { &mut kept } else { &mut lost } += landmark.weight;
+        }
+        // In a short run every probe is rare, so newcomers count only as far as they replace.
+        let unheard_of = |landmark: &Landmark| !self.heard_of.contains(&landmark.probe);
+        let gained: u32 = scene.landmarks().filter(unheard_of).map(|it| it.weight).sum();
+        let replaced = gained.min(lost);
+        let forgiven = replaced == 0 && scene.coincides_with(&self.latest);
+        let against = if forgiven { 0 } else { lost + replaced };
+        scene.class == self.latest.class && 100 * kept >= rigour as u32 * (kept + against)
     }
 
     /// Follows the failure to an accepted plan.
     pub fn follow(&mut self, plan: &Plan, incident: Incident<'_>) {
-        self.latest = Scene::of(plan, incident);
-        self.landmarks.retain(|landmark| self.latest.passes(landmark));
+        let scene = Scene::of(plan, incident);
+        if scene.coincides_with(&self.latest) {
+            self.landmarks.retain(|it| scene.passes(it) || !self.latest.passes(it));
+        }
+        self.latest = scene;
     }
 }

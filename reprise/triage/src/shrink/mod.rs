@@ -78,7 +78,8 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
         faults::remove_singly(search, Luck::Retry)?;
         weaken::simplify_faults(search)?;
         if search.plan().faults == before {
-            return time::close_gaps(search);
+            time::close_gaps(search)?;
+            return time::start_at_zero(search);
         }
     }
 }

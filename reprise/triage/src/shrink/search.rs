@@ -19,7 +19,9 @@ const BUDGET_RUNS: u64 = 150;
 const OVERHEAD_SHARE: u64 = 100;
 /// What a hang costs, in whole runs: it must be waited out.
 const HANG_RUNS: u64 = 10;
-const RETRIES_MAX: u64 = 12;
+/// How much later than the best plan's a candidate's failure may come, and still be noticed.
+const CALM_MARGIN: Span = Span::secs(3);
+const RETRIES_MAX: u64 = 16;
 
 /// Whether a candidate that passes is tried again with other luck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,13 +124,33 @@ impl<'a> Search<'a> {
         for (index, plan) in candidates.into_iter().enumerate() {
             if plan != self.plan {
                 let retries = if luck == Luck::Retry { self.retries(&plan) } else { 0 };
-                let others: Vec<_> = (0..retries).map(|number| reroll(&plan, number)).collect();
+                let others: Vec<_> = (0..retries).map(|number| retry(&plan, number)).collect();
                 attempts.extend([plan].into_iter().chain(others).map(|plan| (index, plan)));
             }
         }
         attempts.retain(|(_, plan)| !self.rejected.contains_key(&fingerprint(plan)));
         let (indexes, plans): (Vec<_>, Vec<_>) = attempts.into_iter().unzip();
-        Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]))
+        let Some(calm_for) = self.enough_calm() else {
+            return Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]));
+        };
+        // Most candidates pass, and most of a short run is its calm. So they are screened with
+        // the calm cut short. That proves nothing, and only a whole run is ever kept.
+        let brief: Vec<_> = plans.iter().map(|plan| Plan { calm_for, ..plan.clone() }).collect();
+        let mut start = 0;
+        while let Some((found, _)) = self.first_alike(&brief[start..], Rigour::Strict)? {
+            start += found + 1;
+            if self.keep_first(vec![plans[start - 1].clone()], Rigour::Strict)?.is_some() {
+                return Ok(Some(indexes[start - 1]));
+            }
+        }
+        self.rejected.extend(plans.iter().map(|plan| (fingerprint(plan), false)));
+        Ok(None)
+    }
+
+    /// The part of the calm in which this failure can be expected, unless that is most of it.
+    fn enough_calm(&self) -> Option<Span> {
+        let enough = self.run.simulated.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
+        (enough * 2 < self.plan.calm_for).then_some(enough)
     }
 
     /// Keeps the first plan that still fails, whatever the budget, and says which it was.
@@ -137,21 +159,30 @@ impl<'a> Search<'a> {
         mut plans: Vec<Plan>,
         rigour: Rigour,
     ) -> Result<Option<usize>, TriageError> {
+        let Some((index, run)) = self.first_alike(&plans, rigour)? else { return Ok(None) };
+        (self.plan, self.run) = (plans.swap_remove(index), run);
+        let incident = Incident::of(&self.run).expect("it was accepted as a failure");
+        self.likeness.follow(&self.plan, incident);
+        Ok(Some(index))
+    }
+
+    fn first_alike(
+        &mut self,
+        plans: &[Plan],
+        rigour: Rigour,
+    ) -> Result<Option<(usize, Run)>, TriageError> {
         let likeness = self.likeness.clone();
         let alike = |index: usize, run: &Run| {
             Incident::of(run).is_some_and(|it| likeness.accepts(&plans[index], it, rigour))
         };
-        let batch = run_until(self.oracle, &plans, alike)?;
+        let batch = run_until(self.oracle, plans, alike)?;
         self.cpu += batch.cpu;
         for (index, run) in batch.runs.into_iter().enumerate() {
             let Some(run) = run else { continue };
             self.runs += 1;
             self.work += self.cost(&run);
             if alike(index, &run) {
-                (self.plan, self.run) = (plans.swap_remove(index), run);
-                let incident = Incident::of(&self.run).expect("it was accepted as a failure");
-                self.likeness.follow(&self.plan, incident);
-                return Ok(Some(index));
+                return Ok(Some((index, run)));
             }
             self.rejected.insert(fingerprint(&plans[index]), run.failure.is_some());
         }
@@ -230,9 +261,20 @@ impl<'a> Search<'a> {
 
     /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
     fn retries(&self, plan: &Plan) -> u64 {
-        let length = |plan: &Plan| u128::from(plan.calm_at.as_micros()) + 1;
+        let length = |plan: &Plan| u128::from((plan.calm_at - plan.starts_at).as_micros()) + 1;
         let events = u128::from(self.run.events) * length(plan) / length(&self.plan);
         (self.whole_run / (events as u64 + self.whole_run / OVERHEAD_SHARE)).min(RETRIES_MAX)
+    }
+}
+
+/// Another try at a plan. Booting a moment earlier keeps the luck of the faults, and changes only
+/// the state in which they find the system, such as which node leads.
+fn retry(plan: &Plan, number: u64) -> Plan {
+    let earlier = Span::millis(7) * (number + 1);
+    if number % 3 == 2 || plan.starts_at < earlier {
+        reroll(plan, number)
+    } else {
+        Plan { starts_at: plan.starts_at - earlier, ..plan.clone() }
     }
 }
 

@@ -1,14 +1,15 @@
 //! Passes that make the run shorter.
 
+use super::faults::{self, Aim};
 use super::search::{Luck, Search};
 use crate::TriageError;
 use crate::timeline::{self, TICK};
-use reprise_plan::{Span, Window};
+use reprise_plan::{Plan, Span, Window};
 
 /// The lengths to which stretches of time are cut, in the order in which they are tried.
-const LENGTHS: [Span; 4] = [Span::secs(2), Span::secs(8), Span::secs(30), Span::secs(100)];
+const LENGTHS: [Span; 4] = [Span::secs(3), Span::secs(10), Span::secs(30), Span::secs(100)];
 /// The time left for a system to start before the first fault.
-const START_UP: Span = Span::secs(5);
+const START_UP: Span = Span::secs(3);
 /// How closely the moment of lasting harm is located.
 const PRECISION: Span = Span::secs(1);
 
@@ -29,7 +30,7 @@ pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
         return Ok(());
     }
     // Only a final check noticed, so the harm may be much older.
-    let mut too_early = Span::ZERO;
+    let mut too_early = search.plan().starts_at;
     while search.plan().calm_at > too_early + PRECISION {
         let middle = round_up((too_early + search.plan().calm_at) / 2);
         let mut candidates = calm_from(search, middle);
@@ -44,31 +45,40 @@ pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
     Ok(())
 }
 
-/// Tries the last seconds before the failure on their own, as the start of a run. Such runs are
-/// so cheap that each can be tried under many lucks.
+/// Tries the last seconds before the failure on their own, in a run that starts just before them.
+/// Such runs are so cheap that each can be tried many times.
 pub(super) fn skip_to_the_end(search: &mut Search<'_>) -> Result<(), TriageError> {
     let onset = search.onset();
-    let last = |length: Span| {
-        let from = onset - length;
-        search.edited(|plan| {
-            let mut index = 0..;
-            plan.faults.retain(|fault| {
-                let effect = index.next().and_then(|index| search.effect(index));
-                effect.and_then(|it| it.struck).unwrap_or(fault.at) + fault.lasts >= from
-            });
-            for fault in &mut plan.faults {
-                let start = fault.at.max(from);
-                if fault.on.is_none() {
-                    fault.lasts = fault.at + fault.lasts - start;
-                }
-                fault.at = start;
-            }
-            timeline::cut(plan, Window { from: Span::ZERO, until: round_up(from - START_UP) });
-        })
-    };
-    let lengths = LENGTHS.into_iter().filter(|&length| (length + START_UP) * 2 < onset);
-    search.try_each(Luck::Retry, lengths.map(last).collect())?;
+    let length = onset.saturating_sub(search.plan().starts_at);
+    let kept = LENGTHS.into_iter().filter(|&kept| (kept + START_UP) * 2 < length);
+    let candidates =
+        kept.flat_map(|kept| [Aim::Role, Aim::Node].map(|aim| ending(search, onset - kept, aim)));
+    search.try_each(Luck::Retry, candidates.collect())?;
     Ok(())
+}
+
+/// The best plan from `from` on. Its faults strike when they did, with no triggers to wait for.
+fn ending(search: &Search<'_>, from: Span, aim: Aim) -> Plan {
+    let clipped = |index: usize| {
+        let mut fault = faults::as_it_struck(search, index, aim);
+        let end = search.effect(index).and_then(|it| it.struck).unwrap_or(fault.at) + fault.lasts;
+        fault.at = fault.at.max(from);
+        if fault.on.is_none() {
+            fault.lasts = end.saturating_sub(fault.at);
+        }
+        (end >= from).then_some(fault)
+    };
+    search.edited(|plan| {
+        plan.faults = (0..plan.faults.len()).filter_map(clipped).collect();
+        plan.starts_at = round_up(from - START_UP);
+        plan.luck_changes.iter_mut().for_each(|change| change.at = change.at.max(plan.starts_at));
+        timeline::drop_load(plan, Window { from: Span::ZERO, until: plan.starts_at });
+    })
+}
+
+/// Moves the run back to time zero, where it is easier to read.
+pub(super) fn start_at_zero(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.try_edit(Luck::Retry, timeline::rewind).map(drop)
 }
 
 /// Shortens the stretches in which no fault starts or ends, the longest first.
@@ -98,7 +108,7 @@ fn gaps(search: &Search<'_>) -> Vec<Window> {
 /// The start of the run, the starts and ends of faults, and the calm, in order.
 pub(super) fn moments(search: &Search<'_>) -> Vec<Span> {
     let plan = search.plan();
-    let mut moments = vec![Span::ZERO, plan.calm_at];
+    let mut moments = vec![plan.starts_at, plan.calm_at];
     for (index, fault) in plan.faults.iter().enumerate() {
         let struck = search.effect(index).and_then(|effect| effect.struck).unwrap_or(fault.at);
         moments.extend([struck, struck + fault.lasts].map(|moment| moment.min(plan.calm_at)));

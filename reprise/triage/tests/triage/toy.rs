@@ -229,6 +229,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         note: String::new(),
         luck: Seed(seed),
         luck_changes: Vec::new(),
+        starts_at: Span::ZERO,
         calm_at: Span::secs(570),
         calm_for: Span::secs(30),
         settings: [("batch", 9), ("cache", 2), ("window", 5)].map(|(k, v)| (k.into(), v)).into(),
