@@ -36,7 +36,7 @@ impl Batch<&[Entry]> {
         buffer.resize(HEADER_BYTES, 0);
         codec::encode(self, buffer);
         let (header, body) = buffer.split_at_mut(HEADER_BYTES);
-        let length = u32::try_from(body.len()).expect("the window bounds a batch");
+        let length = u32::try_from(body.len()).expect("a batch is about a segment at most");
         header[..4].copy_from_slice(&MARKER);
         header[4..8].copy_from_slice(&length.to_le_bytes());
         header[8..].copy_from_slice(&checksum(body, segment, offset).to_le_bytes());

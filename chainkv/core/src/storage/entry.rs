@@ -41,6 +41,20 @@ impl Entry {
         Position { epoch, index: previous.index + 1 }
     }
 
+    /// How many of `entries` it takes to reach `limit` bytes, which the last may overshoot.
+    pub(crate) fn count_within<'a>(
+        entries: impl IntoIterator<Item = &'a Entry>,
+        limit: u64,
+    ) -> usize {
+        let mut weight = 0;
+        let fits = |entry: &&Entry| {
+            let before = weight;
+            weight += entry.weight();
+            before < limit
+        };
+        entries.into_iter().take_while(fits).count()
+    }
+
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> u64 {
         const OVERHEAD: u64 = 16;

@@ -232,10 +232,12 @@ impl Log {
         let after = self.rank();
         let contents = &mut self.contents;
         let waiting = (contents.last.index - after.index) as usize;
-        let count = if waiting > 1 && buggify!(host, "log.short_batch") { 1 } else { waiting };
-        sometimes!(host, count > 1, "log.group_commit");
         let unapplied = contents.unapplied.make_contiguous();
-        let entries = &unapplied[unapplied.len() - waiting..][..count];
+        let waiting = &unapplied[unapplied.len() - waiting..];
+        let short = waiting.len() > 1 && buggify!(host, "log.short_batch");
+        let count = Entry::count_within(waiting, if short { 1 } else { segment_bytes });
+        sometimes!(host, count > 1, "log.group_commit");
+        let entries = &waiting[..count];
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);

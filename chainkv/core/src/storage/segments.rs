@@ -140,6 +140,9 @@ impl Segments {
 
             let wanted = (after - place.after.index) as usize..(end - place.after.index) as usize;
             for entry in &batch.entries[wanted] {
+                if weight >= limit {
+                    break;
+                }
                 weight += entry.weight();
                 entries.push(entry.clone());
             }
