@@ -71,15 +71,16 @@ impl Default for Lease {
 }
 
 impl Lease {
-    /// Begins a round in place of any unfinished one, and gives its number.
+    /// Begins a round, and gives its number.
     pub(super) fn begin_round(&mut self, began: Moment, members: NodeSet) -> u64 {
         self.round = Some(Round { began, waiting_for: members, skew_confirmed: true });
         self.number += 1;
         self.number
     }
 
-    pub(super) fn is_probing(&self) -> bool {
-        self.round.is_some()
+    /// The unfinished round's number, and the members that have yet to answer it.
+    pub(super) fn open_round(&self) -> Option<(u64, NodeSet)> {
+        self.round.as_ref().map(|round| (self.number, round.waiting_for))
     }
 
     /// Counts a member's answer, and says whether that completed the round.
@@ -100,11 +101,8 @@ impl Lease {
         if !round.waiting_for.is_empty() {
             return false;
         }
-        self.granted = if round.skew_confirmed {
-            now.within_lease_of(round.began).map(|()| round.began)
-        } else {
-            Err(Refusal::Skew)
-        };
+        let granted = round.skew_confirmed.then_some(round.began).ok_or(Refusal::Skew);
+        self.granted = now.within_lease_of(round.began).and(granted);
         self.round = None;
         true
     }

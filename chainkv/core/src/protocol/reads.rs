@@ -28,6 +28,15 @@ pub(super) struct WaitingReads {
     next_round: Vec<Read>,
 }
 
+impl WaitingReads {
+    fn add(&mut self, read: Read) {
+        let is_retry = self.this_round.iter().chain(&self.next_round).any(|it| it.id == read.id);
+        if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {
+            self.next_round.push(read);
+        }
+    }
+}
+
 impl Protocol {
     /// The membership, if this node is a tail that has applied all that earlier epochs committed.
     fn serving_tail(&mut self) -> Option<&mut Membership> {
@@ -60,12 +69,11 @@ impl Protocol {
             }
         }
         let tail = self.serving_tail().expect("checked above");
-        if tail.reads.this_round.len() + tail.reads.next_round.len() < WAITING_MAX {
-            tail.reads.next_round.push(read);
-        }
-        sometimes!(io.host, tail.lease.is_probing(), "read.waits_for_next_round");
-        if !tail.lease.is_probing() {
-            self.begin_round(io);
+        tail.reads.add(read);
+        if tail.lease.open_round().is_some() {
+            sometimes!(io.host, "read.waits_for_next_round");
+        } else {
+            self.probe(io);
         }
         Ok(())
     }
@@ -100,16 +108,21 @@ impl Protocol {
 
     pub(super) fn renew_lease(&mut self, io: &mut Io<'_>) {
         if self.serving_tail().is_some() && !buggify!(io.host, "lease.skip_renewal") {
-            self.begin_round(io);
+            self.probe(io);
         }
     }
 
-    fn begin_round(&mut self, io: &mut Io<'_>) {
+    /// Begins a round, or repeats the open one's probes. A round is never given up for a newer
+    /// one, or none would finish on a link that is slower than a tick.
+    fn probe(&mut self, io: &mut Io<'_>) {
         let Some(tail) = self.serving_tail() else { return };
-        tail.reads.this_round.append(&mut tail.reads.next_round);
-        let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
-        let round = tail.lease.begin_round(Moment::now(io.host), others);
-        io.send_to_peers(others.iter(), &Message::Probe { epoch: tail.chain.epoch, round });
+        sometimes!(io.host, tail.lease.open_round().is_some(), "probe.repeated");
+        let (round, members) = tail.lease.open_round().unwrap_or_else(|| {
+            tail.reads.this_round.append(&mut tail.reads.next_round);
+            let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
+            (tail.lease.begin_round(Moment::now(io.host), others), others)
+        });
+        io.send_to_peers(members.iter(), &Message::Probe { epoch: tail.chain.epoch, round });
     }
 
     pub(super) fn on_probe(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
@@ -153,7 +166,7 @@ impl Protocol {
             self.answer_read(io, &read, self.store.read(&read.commands)?, false);
         }
         if more_are_waiting {
-            self.begin_round(io);
+            self.probe(io);
         }
         Ok(())
     }
