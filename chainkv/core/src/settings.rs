@@ -79,6 +79,8 @@ const GIB: u64 = 1 << 30;
 settings! {
     /// Applied log that triggers a checkpoint. Up to twice this much is held in memory.
     checkpoint_bytes = 32 * MIB, KIB, 4 * GIB;
+    /// Changed keys that trigger a checkpoint too. Each costs some 300 bytes, however small it is.
+    checkpoint_keys = 1 << 18, 16, 1 << 26;
     /// The engine's page cache.
     cache_bytes = 128 * MIB, 16 * KIB, 64 * GIB;
     /// The size at which a new log file is begun.

@@ -105,7 +105,7 @@ impl Protocol {
         }
         let source = self.copier.source.as_mut().expect("it was just chosen");
         let request = match &self.copier.snapshot {
-            Some(copy) => copy.request(self.settings.checkpoint_bytes),
+            Some(copy) => copy.request(&self.settings),
             None => {
                 let matched = source.matched.max(self.store.committed());
                 Some(Message::Fetch { last: self.store.log.last(), matched })

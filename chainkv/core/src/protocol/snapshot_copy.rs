@@ -5,7 +5,7 @@ use super::Protocol;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::storage::{Chunk, Incoming};
-use crate::{Message, Position};
+use crate::{Message, Position, Settings};
 use bytes::Bytes;
 use reprise_host::{NodeId, buggify, sometimes};
 
@@ -23,10 +23,10 @@ pub(super) struct SnapshotCopy {
 }
 
 impl SnapshotCopy {
-    /// The request for the next chunk, if one is needed and fits in `room` bytes of memory.
-    pub(super) fn request(&self, room: u64) -> Option<Message> {
+    /// The request for the next chunk, if one is needed and there is room for it.
+    pub(super) fn request(&self, settings: &Settings) -> Option<Message> {
         let (snapshot, first) = (self.position, self.next_key.clone());
-        let is_wanted = !self.has_all && self.gathered.weight() < room;
+        let is_wanted = !self.has_all && !self.gathered.is_full(settings);
         is_wanted.then_some(Message::SnapshotFetch { snapshot, first })
     }
 }

@@ -114,7 +114,9 @@ impl Store {
 
     /// Whether memory is full until a checkpoint ends. No entries should be taken meanwhile.
     pub(crate) fn is_congested(&self) -> bool {
-        self.unsaved_bytes >= self.config.settings.checkpoint_bytes
+        let settings = &self.config.settings;
+        self.unsaved_bytes >= settings.checkpoint_bytes
+            || self.table.changed_keys() >= settings.checkpoint_keys
     }
 
     pub(crate) fn can_apply(&self) -> bool {

@@ -3,7 +3,7 @@
 use super::directory;
 use super::summary::{Owner, Summary};
 use crate::engine::{Change, Engine, StorageError, View};
-use crate::{Config, Position, codec};
+use crate::{Config, Position, Settings, codec};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -48,9 +48,11 @@ impl Chunk {
         self.pairs.is_empty() && self.last.is_none()
     }
 
-    /// The bytes of its keys and values.
-    pub(crate) fn weight(&self) -> u64 {
-        self.pairs.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    /// Whether it holds as much as one checkpoint should.
+    pub(crate) fn is_full(&self, settings: &Settings) -> bool {
+        let bytes: usize = self.pairs.iter().map(|(key, value)| key.len() + value.len()).sum();
+        bytes as u64 >= settings.checkpoint_bytes
+            || self.pairs.len() as u64 >= settings.checkpoint_keys
     }
 
     /// Adds the chunk that follows.

@@ -40,6 +40,11 @@ impl Table {
         self.engine.is_none()
     }
 
+    /// The number of keys changed since the latest checkpoint began.
+    pub(super) fn changed_keys(&self) -> u64 {
+        self.recent.len() as u64
+    }
+
     /// The changes since the last checkpoint, when none is under way.
     pub(super) fn changes(&self) -> Vec<Change> {
         sorted(&self.recent)
