@@ -111,6 +111,7 @@ impl Log {
                 format!("the log begins after {base:?}, the checkpoint ends at {checkpoint:?}");
             return Err(StorageError::Damaged(hole));
         }
+        segments.remove_leftovers(instruments)?;
         let durable = contents.last.index;
         let mut log = Log { segments, contents, durable, dirty: false, syncing: None };
         if !log.contains(checkpoint) {

@@ -42,7 +42,7 @@ impl Segments {
         instruments: &mut dyn Instruments,
         mut replay: impl FnMut(Batch) -> Result<Follows, StorageError>,
     ) -> Result<Segments, StorageError> {
-        let numbers = live_segments(&*disk, instruments)?;
+        let numbers = last_run(segment_numbers(&*disk)?);
         let mut log =
             Segments { disk, segments: VecDeque::new(), places: VecDeque::new(), buffer: vec![] };
         for &number in &numbers {
@@ -75,6 +75,20 @@ impl Segments {
             log.segments.push_back(Segment { number, file, size: end as u64 });
         }
         Ok(log)
+    }
+
+    /// Removes the segments before a gap. Until the rest are known to reach the checkpoint, the gap
+    /// may be damage, and these may be all that an operator can salvage.
+    pub(super) fn remove_leftovers(
+        &self,
+        instruments: &mut dyn Instruments,
+    ) -> Result<(), StorageError> {
+        let first = self.segments.front().map_or(0, |segment| segment.number);
+        for leftover in segment_numbers(&*self.disk)?.into_iter().filter(|&number| number < first) {
+            sometimes!(instruments, "recovery.trimmed_segment_returned");
+            self.disk.remove(&segment_name(leftover))?;
+        }
+        Ok(())
     }
 
     /// Writes a batch and starts its sync. Once that is done, pass the place to [`Self::add`].
@@ -176,21 +190,17 @@ pub(super) enum Follows {
     Snapshot,
 }
 
-/// The last run of consecutive segments. Removals are not synced, so older ones may have returned.
-fn live_segments(
-    disk: &dyn Disk,
-    instruments: &mut dyn Instruments,
-) -> Result<Vec<u64>, StorageError> {
+fn segment_numbers(disk: &dyn Disk) -> Result<Vec<u64>, StorageError> {
     let mut numbers: Vec<u64> =
         disk.list()?.iter().filter_map(|name| segment_number(name)).collect();
     numbers.sort_unstable();
+    Ok(numbers)
+}
+
+/// The last run of consecutive segments. Removals are not synced, so older ones may have returned.
+fn last_run(mut numbers: Vec<u64>) -> Vec<u64> {
     let gap = numbers.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
-    let live = numbers.split_off(gap.map_or(0, |before| before + 1));
-    for leftover in numbers {
-        sometimes!(instruments, "recovery.trimmed_segment_returned");
-        disk.remove(&segment_name(leftover))?;
-    }
-    Ok(live)
+    numbers.split_off(gap.map_or(0, |before| before + 1))
 }
 
 fn damaged(segment: u64, offset: u64) -> StorageError {
