@@ -135,7 +135,8 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
             let boots = ids.iter().map(|id| boot_id(id)).collect::<Option<_>>();
             Local::Recover(boots.ok_or(BadRequest::Syntax("boot IDs in hexadecimal"))?)
         }
-        (b"QUIT", _, []) => Local::Quit,
+        // A web page can make a browser post commands to a local port.
+        (b"QUIT", _, []) | (b"POST" | b"HOST:", ..) => Local::Quit,
         (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::Pleasantry,
         (b"CONFIG", b"GET", [_, b"save"]) => Local::RedisSetting(["save", ""]),
         (b"CONFIG", b"GET", [_, b"appendonly"]) => Local::RedisSetting(["appendonly", "yes"]),
