@@ -69,6 +69,14 @@ fn a_restarted_node_falls_back_into_the_rhythm_that_it_would_have_had() {
 }
 
 #[test]
+fn a_run_that_starts_late_meets_the_luck_of_one_that_started_early() {
+    let early = Plan { calm_at: Span::secs(30), ..plan(json!([])) };
+    let late = tell::<Ticker>(&Plan { starts_at: Span::secs(10), ..early.clone() });
+    assert_eq!(late.events[0].at, Span::secs(10));
+    assert_eq!(fate(&late, 29_000), fate(&tell::<Ticker>(&early), 29_000));
+}
+
+#[test]
 fn narrowing_a_window_keeps_the_decisions_inside_it() {
     let within = |at: &str, lasts: &str| {
         let story = tell::<Ticker>(&plan(json!([
