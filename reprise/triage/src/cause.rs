@@ -3,14 +3,18 @@
 use crate::incident::Incident;
 use crate::parallel::run_all;
 use crate::vary::vary;
-use crate::{Class, Oracle, TriageError, shrink};
+use crate::{Class, Oracle, Shrunk, TriageError, shrink};
 use reprise_plan::{Action, Failure, Plan};
 use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 const VARIATIONS: u64 = 24;
+/// The variations of each lesser plan in which another symptom must not show.
+const CONTROLS: u64 = 24;
+const FAULTS_MAX: usize = 8;
 
 /// A shrunk failure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +36,7 @@ pub struct Sample {
 /// What the failures of one bug have in common. It holds only names, and so outlasts builds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cause {
-    /// The ways in which it was seen to fail.
+    /// The ways in which it fails.
     pub classes: BTreeSet<Class>,
     /// The probes that every failing run hit, and that a run without faults does not.
     pub probes: BTreeSet<String>,
@@ -40,36 +44,101 @@ pub struct Cause {
     pub faults: BTreeSet<String>,
 }
 
-/// Shrinks a failing plan, and works out its cause.
+impl Cause {
+    /// Its probes and kinds of fault.
+    pub(crate) fn needs(&self) -> impl Iterator<Item = &String> {
+        self.probes.iter().chain(&self.faults)
+    }
+}
+
+/// Shrinks a failing plan, and works out its cause. If the oracle is stopped midway, the result
+/// is what is known so far.
 pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> {
     let shrunk = shrink(oracle, plan)?;
-    let catalog = oracle.catalog();
-    let faultless = Plan { faults: Vec::new(), ..shrunk.sturdy.clone() };
-    let mut plans = vec![faultless, shrunk.plan.clone(), shrunk.sturdy.clone()];
-    plans.extend((0..VARIATIONS).map(|number| vary(&shrunk.sturdy, catalog, number)));
-    let batch = run_all(oracle, &plans)?;
-    let hit = |run: &Run| -> BTreeSet<String> {
-        let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
-        let probes = catalog.probes.iter().zip(hits);
-        probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
-    };
-    let incidents: Vec<_> = batch.runs[1..].iter().flatten().filter_map(Incident::of).collect();
-    let class = Class::of(&shrunk.failure);
-    let ordinary = batch.runs[0].as_ref().map(hit).unwrap_or_default();
-    let alike = incidents.iter().filter(|it| it.class() == class).map(|it| hit(it.run));
-    let always = alike.reduce(|all, more| &all & &more).unwrap_or_default();
-    let cause = Cause {
-        classes: incidents.iter().map(Incident::class).chain([class.clone()]).collect(),
-        probes: &always - &ordinary,
+    let mut lab = Lab { oracle, cpu: shrunk.cpu };
+    let mut cause = Cause {
+        classes: [Class::of(&shrunk.failure)].into(),
+        probes: BTreeSet::new(),
         faults: shrunk.plan.faults.iter().map(|fault| kind(&fault.action)).collect(),
     };
+    match lab.experiment(&shrunk, &mut cause) {
+        Ok(()) | Err(TriageError::Stopped) => {}
+        Err(error) => return Err(error),
+    }
     Ok(Sample {
         cause,
         faults_before: plan.faults.len(),
         minimal: shrunk.minimal,
-        cpu: shrunk.cpu + batch.cpu,
+        cpu: lab.cpu,
         plan: shrunk.plan,
         failure: shrunk.failure,
+    })
+}
+
+struct Lab<'a> {
+    oracle: &'a dyn Oracle,
+    cpu: Duration,
+}
+
+impl Lab<'_> {
+    fn experiment(&mut self, shrunk: &Shrunk, cause: &mut Cause) -> Result<(), TriageError> {
+        let (plan, own) = (&shrunk.sturdy, Class::of(&shrunk.failure));
+        let mut runs = self.run(&[
+            Plan { faults: Vec::new(), ..plan.clone() },
+            shrunk.plan.clone(),
+            plan.clone(),
+        ])?;
+        let ordinary = self.probes(&runs.remove(0));
+        // A plan that would not shrink is too costly to vary, and too cluttered to learn from.
+        if plan.faults.len() <= FAULTS_MAX {
+            runs.extend(self.vary(plan, 0..VARIATIONS)?);
+        }
+        let mut by_class = BTreeMap::<Class, Vec<BTreeSet<String>>>::new();
+        for incident in runs.iter().filter_map(Incident::of) {
+            by_class.entry(incident.class()).or_default().push(self.probes(incident.run));
+        }
+        let own_runs = by_class.remove(&own).unwrap_or_default();
+        let recurs = own_runs.len() > 2;
+        let always = own_runs.into_iter().reduce(|all, more| &all & &more).unwrap_or_default();
+        cause.probes = &always - &ordinary;
+
+        // Another symptom is taken for the same bug's if it comes by the same road, and if it too
+        // needs all of the plan. A commoner bug that the plan merely wakes will make do with less.
+        by_class.retain(|_, runs| recurs && runs.iter().any(|hit| hit.is_superset(&cause.probes)));
+        for lesser in lesser_plans(plan) {
+            if !by_class.is_empty() {
+                for incident in self.vary(&lesser, 0..CONTROLS)?.iter().filter_map(Incident::of) {
+                    by_class.remove(&incident.class());
+                }
+            }
+        }
+        cause.classes.extend(by_class.into_keys());
+        Ok(())
+    }
+
+    fn run(&mut self, plans: &[Plan]) -> Result<Vec<Run>, TriageError> {
+        let batch = run_all(self.oracle, plans)?;
+        self.cpu += batch.cpu;
+        Ok(batch.runs.into_iter().flatten().collect())
+    }
+
+    fn vary(&mut self, plan: &Plan, numbers: Range<u64>) -> Result<Vec<Run>, TriageError> {
+        self.run(&numbers.map(|n| vary(plan, self.oracle.catalog(), n)).collect::<Vec<_>>())
+    }
+
+    fn probes(&self, run: &Run) -> BTreeSet<String> {
+        let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
+        let probes = self.oracle.catalog().probes.iter().zip(hits);
+        probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
+    }
+}
+
+/// The plan without each of its faults.
+fn lesser_plans(plan: &Plan) -> impl Iterator<Item = Plan> {
+    (0..plan.faults.len()).map(|index| {
+        let mut lesser = plan.clone();
+        lesser.faults.remove(index);
+        lesser
     })
 }
 

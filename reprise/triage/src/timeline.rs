@@ -53,7 +53,14 @@ pub(crate) fn insert(plan: &mut Plan, at: Span, length: Span) {
 /// to then. The calm keeps its length, since a correct system may need all of it.
 pub(crate) fn calm_from(plan: &mut Plan, calm_at: Span) {
     let calm_at = calm_at.max(plan.starts_at);
+    let (old, end) = (plan.calm_at, calm_at + plan.calm_for);
     plan.calm_at = calm_at;
+    if let Some(windows) = &mut plan.workload.only_during {
+        // Load that stopped with the faults still does.
+        let limit = if windows.iter().all(|window| window.until <= old) { calm_at } else { end };
+        windows.iter_mut().for_each(|window| window.until = window.until.min(limit));
+        windows.retain(|window| window.from < window.until);
+    }
     plan.faults.retain(|fault| fault.at < calm_at);
     plan.workload.bursts.retain(|burst| burst.at < calm_at);
     plan.luck_changes.retain(|change| change.at < calm_at);

@@ -88,12 +88,14 @@ pub(super) fn aim_by_role(search: &mut Search<'_>) -> Result<(), TriageError> {
     Ok(())
 }
 
-pub(super) fn remove(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
-    search.reduce(luck, 1, count, without)
+/// Removes faults in ever smaller groups.
+pub(super) fn remove(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.reduce( 1, count, without)
 }
 
-pub(super) fn remove_singly(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
-    search.sweep(luck, 1, count, without)
+/// Removes faults one by one, with retries.
+pub(super) fn remove_singly(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.sweep(Luck::Retry, 1, count, without)
 }
 
 /// Removes faults until every one that remains is needed, whatever that costs. Returns whether the

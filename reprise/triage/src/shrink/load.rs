@@ -11,6 +11,13 @@ const CLIENT_SHARE_FINEST: usize = 8;
 /// Stretches of load shorter than this are not trimmed further.
 const WINDOW_FINEST: Span = Span::millis(2);
 
+/// Drops the load of the calm.
+pub(super) fn drop_late(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let Plan { calm_at, calm_for, .. } = *search.plan();
+    let calm = Window { from: calm_at, until: calm_at + calm_for };
+    search.try_edit(Luck::Same, |plan| drop_load(plan, calm)).map(drop)
+}
+
 /// Drops the load that comes long before the failure, and bursts that are not needed.
 pub(super) fn drop_early(search: &mut Search<'_>) -> Result<(), TriageError> {
     let onset = search.onset();
@@ -25,7 +32,6 @@ pub(super) fn drop_early(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 fn drop_bursts(search: &mut Search<'_>, finest: usize) -> Result<(), TriageError> {
     search.reduce(
-        Luck::Same,
         finest,
         |plan| plan.workload.bursts.len(),
         |plan, bursts| drop(plan.workload.bursts.drain(bursts)),
@@ -40,7 +46,6 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
         return Ok(());
     }
     search.reduce(
-        Luck::Same,
         1,
         |plan| operations(plan).len(),
         |plan, gone| {
@@ -49,7 +54,6 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
         },
     )?;
     search.reduce(
-        Luck::Same,
         clients(search.plan()).len().div_ceil(CLIENT_SHARE_FINEST),
         |plan| clients(plan).len(),
         |plan, gone| {
@@ -72,7 +76,6 @@ fn drop_stretches(search: &mut Search<'_>) -> Result<(), TriageError> {
             .collect::<Vec<_>>()
     };
     search.reduce(
-        Luck::Same,
         1,
         |plan| stretches(plan).len(),
         |plan, gone| stretches(plan)[gone].iter().for_each(|&gone| drop_load(plan, gone)),

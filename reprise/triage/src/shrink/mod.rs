@@ -17,6 +17,9 @@ use reprise_plan::{Failure, Plan};
 use search::{Luck, Search};
 use std::time::Duration;
 
+/// More faults than this are worth a long search for a shorter run.
+const FEW_FAULTS: usize = 5;
+
 /// What [`shrink`] made of a plan.
 #[derive(Clone, Debug)]
 pub struct Shrunk {
@@ -60,25 +63,33 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
 }
 
 fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
-    faults::drop_idle(search)?;
     time::end_early(search)?;
+    time::end_at_the_harm(search)?;
+    faults::drop_idle(search)?;
     search.take_bearings();
-    time::skip_to_the_end(search)?;
-    load::drop_early(search)
+    time::skip_to_the_end(search, Luck::Retry)?;
+    time::end_early(search)?;
+    load::drop_late(search)
 }
 
 fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
     faults::aim_by_role(search)?;
-    faults::remove(search, Luck::Same)?;
+    faults::remove(search)?;
+    time::end_early(search)?;
+    if search.plan().faults.len() > FEW_FAULTS {
+        time::skip_to_the_end(search, Luck::Persist)?;
+    }
     load::drop_early(search)?;
     time::close_gaps(search)?;
-    weaken::reset_settings(search)?;
     loop {
-        let before = search.plan().faults.clone();
-        faults::remove_singly(search, Luck::Retry)?;
-        weaken::simplify_faults(search)?;
-        if search.plan().faults == before {
-            time::close_gaps(search)?;
+        let before = search.plan().faults.len();
+        faults::remove(search)?;
+        faults::remove_singly(search)?;
+        weaken::reset_settings(search)?;
+        let changed = weaken::simplify_faults(search)?;
+        time::end_early(search)?;
+        time::close_gaps(search)?;
+        if !changed && search.plan().faults.len() == before {
             return time::start_at_zero(search);
         }
     }
@@ -86,7 +97,7 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
-    weaken::reset_settings(search)?;
+    time::end_at_the_harm(search)?;
     weaken::narrow_faults(search)?;
     load::thin(search)
 }

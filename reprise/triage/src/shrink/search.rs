@@ -7,7 +7,7 @@ use crate::vary::reroll;
 use crate::{Oracle, TriageError};
 use reprise_plan::{Catalog, FailureKind, FaultEffect, Plan, Span};
 use reprise_runner::Run;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,9 +26,11 @@ const RETRIES_MAX: u64 = 16;
 /// Whether a candidate that passes is tried again with other luck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Luck {
-    Same,
+    Same = 0,
     /// As often as one whole run pays for.
-    Retry,
+    Retry = 1,
+    /// Five times as often.
+    Persist = 5,
 }
 
 pub(super) struct Search<'a> {
@@ -123,14 +125,18 @@ impl<'a> Search<'a> {
         let mut attempts = Vec::new();
         for (index, plan) in candidates.into_iter().enumerate() {
             if plan != self.plan {
-                let retries = if luck == Luck::Retry { self.retries(&plan) } else { 0 };
+                let retries = luck as u64 * self.retries(&plan);
                 let others: Vec<_> = (0..retries).map(|number| retry(&plan, number)).collect();
                 attempts.extend([plan].into_iter().chain(others).map(|plan| (index, plan)));
             }
         }
-        attempts.retain(|(_, plan)| !self.rejected.contains_key(&fingerprint(plan)));
+        let mut seen = HashSet::new();
+        attempts.retain(|(_, plan)| {
+            let print = fingerprint(plan);
+            !self.rejected.contains_key(&print) && seen.insert(print)
+        });
         let (indexes, plans): (Vec<_>, Vec<_>) = attempts.into_iter().unzip();
-        let Some(calm_for) = self.enough_calm() else {
+        let Some(calm_for) = plans.first().and_then(|plan| self.enough_calm(plan)) else {
             return Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]));
         };
         // Most candidates pass, and most of a short run is its calm. So they are screened with
@@ -147,10 +153,11 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    /// The part of the calm in which this failure can be expected, unless that is most of it.
-    fn enough_calm(&self) -> Option<Span> {
+    /// The part of the calm in which this failure can be expected, if leaving out the rest would
+    /// save much on a plan.
+    fn enough_calm(&self, plan: &Plan) -> Option<Span> {
         let enough = self.run.simulated.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
-        (enough * 2 < self.plan.calm_for).then_some(enough)
+        (plan.calm_at - plan.starts_at + enough * 2 < plan.calm_for * 2).then_some(enough).filter(|&enough| enough < plan.calm_for)
     }
 
     /// Keeps the first plan that still fails, whatever the budget, and says which it was.
@@ -198,14 +205,13 @@ impl<'a> Search<'a> {
     /// quarters and so on, down to `finest` at a time.
     pub fn reduce(
         &mut self,
-        luck: Luck,
         finest: usize,
         count: impl Fn(&Plan) -> usize,
         remove: impl Fn(&mut Plan, Range<usize>),
     ) -> Result<(), TriageError> {
         let mut size = count(&self.plan);
         while size > 0 {
-            self.sweep(luck, size, &count, &remove)?;
+            self.sweep(Luck::Same, size, &count, &remove)?;
             size = if size <= finest { 0 } else { size.div_ceil(2).min(count(&self.plan)) };
         }
         Ok(())

@@ -13,32 +13,24 @@ const START_UP: Span = Span::secs(3);
 /// How closely the moment of lasting harm is located.
 const PRECISION: Span = Span::secs(1);
 
-/// Stops faults and load as soon as the harm is done.
+/// Stops faults and load just after the failure, or else a little later: the calm also ends
+/// whatever faults were still at work.
 pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let calm_from = |search: &Search<'_>, calm_at: Span| {
-        let calm = search.edited(|plan| timeline::calm_from(plan, calm_at));
-        let mut quiet = calm.clone();
-        timeline::drop_load(&mut quiet, Window { from: calm_at, until: calm_at + calm.calm_for });
-        vec![quiet, calm]
-    };
-    let just_after = |moment: Span| round_up(moment + TICK).min(search.plan().calm_at);
-    let incident = search.incident();
-    let mut candidates = calm_from(search, just_after(incident.at()));
-    candidates.extend(calm_from(search, just_after(incident.run.simulated)));
-    search.try_each(Luck::Same, candidates)?;
-    if search.incident().at() < search.plan().calm_at {
-        return Ok(());
-    }
-    // Only a final check noticed, so the harm may be much older.
+    let (at, noticed) = (search.incident().at(), search.incident().run.simulated);
+    let ends = [at + Span::millis(20), noticed + Span::secs(2), noticed + Span::secs(20)];
+    let earlier = ends.into_iter().filter(|&end| end + PRECISION < search.plan().calm_at);
+    let candidates = earlier.map(|end| search.edited(|plan| timeline::calm_from(plan, round_up(end))));
+    search.try_each(Luck::Same, candidates.collect()).map(drop)
+}
+
+/// If the failure shows only in the calm, looks for the much earlier moment of lasting harm.
+pub(super) fn end_at_the_harm(search: &mut Search<'_>) -> Result<(), TriageError> {
     let mut too_early = search.plan().starts_at;
-    while search.plan().calm_at > too_early + PRECISION {
+    while search.incident().at() >= search.plan().calm_at
+        && search.plan().calm_at > too_early + PRECISION
+    {
         let middle = round_up((too_early + search.plan().calm_at) / 2);
-        let mut candidates = calm_from(search, middle);
-        let was_quiet = timeline::load_windows(search.plan())
-            .iter()
-            .all(|window| window.until <= search.plan().calm_at);
-        candidates.remove(usize::from(was_quiet));
-        if search.try_each(Luck::Same, candidates)?.is_none() {
+        if !search.try_edit(Luck::Same, |plan| timeline::calm_from(plan, middle))? {
             too_early = middle;
         }
     }
@@ -47,13 +39,13 @@ pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 /// Tries the last seconds before the failure on their own, in a run that starts just before them.
 /// Such runs are so cheap that each can be tried many times.
-pub(super) fn skip_to_the_end(search: &mut Search<'_>) -> Result<(), TriageError> {
+pub(super) fn skip_to_the_end(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
     let onset = search.onset();
     let length = onset.saturating_sub(search.plan().starts_at);
     let kept = LENGTHS.into_iter().filter(|&kept| (kept + START_UP) * 2 < length);
     let candidates =
         kept.flat_map(|kept| [Aim::Role, Aim::Node].map(|aim| ending(search, onset - kept, aim)));
-    search.try_each(Luck::Retry, candidates.collect())?;
+    search.try_each(luck, candidates.collect())?;
     Ok(())
 }
 

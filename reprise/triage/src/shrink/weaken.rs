@@ -12,19 +12,20 @@ pub(super) fn reset_settings(search: &mut Search<'_>) -> Result<(), TriageError>
         let mut index = 0..;
         plan.settings.retain(|_, _| index.next().is_some_and(|index| !gone.contains(&index)));
     };
-    search.try_edit(Luck::Retry, |plan| plan.settings.clear())?;
-    search.reduce(Luck::Same, 1, |plan| plan.settings.len(), reset)
+    search.reduce( 1, |plan| plan.settings.len(), reset)
 }
 
 /// Gives each fault the plainest action, trigger and target that will do. One bug can be reached
-/// by many kinds of fault, and this brings its plans closer together.
-pub(super) fn simplify_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+/// by many kinds of fault, and this brings its plans closer together. Says whether it
+/// changed any.
+pub(super) fn simplify_faults(search: &mut Search<'_>) -> Result<bool, TriageError> {
+    let before = search.plan().faults.clone();
     for index in 0..search.plan().faults.len() {
         try_versions(search, index, plainer_actions)?;
         try_versions(search, index, plainer_triggers)?;
         while try_versions(search, index, fewer_targets)? {}
     }
-    Ok(())
+    Ok(search.plan().faults != before)
 }
 
 /// Cuts each fault down to the messages, firings, time and strength that are needed.
