@@ -1,39 +1,142 @@
 //! Which shrunk samples share a cause.
+//!
+//! One bug is reached by many roads, and its samples differ widely in the probes and faults that
+//! they need. So mere difference never splits a class; it takes a contradiction of what all the
+//! rest agree on. Classes are merged on the evidence of experiments, which is in each [`Cause`].
 
-use crate::{Cause, Sample};
-
-/// Causes at least this alike are taken for one bug.
-const KIN: f64 = 0.8;
-
-/// How alike two causes are, from 0 to 1, or `None` if they seem to be different bugs.
-pub(super) fn kinship(a: &Cause, b: &Cause) -> Option<f64> {
-    let shared = a.probes.intersection(&b.probes).count();
-    let fewer = a.probes.len().min(b.probes.len());
-    let likeness = (shared + 1) as f64 / (fewer + 1) as f64;
-    (!a.classes.is_disjoint(&b.classes) && likeness >= KIN).then_some(likeness)
-}
-
-/// What some causes have in common, with every way in which they fail.
-pub(super) fn common_cause<'a>(causes: impl Iterator<Item = &'a Cause>) -> Cause {
-    let merge = |all: Cause, more: Cause| Cause {
-        classes: &all.classes | &more.classes,
-        probes: &all.probes & &more.probes,
-        faults: &all.faults & &more.faults,
-    };
-    causes.cloned().reduce(merge).unwrap_or_default()
-}
+use super::flood::Flood;
+use crate::signature::mark;
+use crate::{Cause, Class, Sample};
+use reprise_plan::Seed;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Sets of samples, by their places, in order of their first members.
-pub(super) fn cluster(samples: &[&Sample]) -> Vec<Vec<usize>> {
-    let mut clusters: Vec<Vec<usize>> = Vec::new();
-    for (index, sample) in samples.iter().enumerate() {
-        let is_kin = |members: &&mut Vec<usize>| {
-            members.iter().any(|&other| kinship(&sample.cause, &samples[other].cause).is_some())
-        };
-        match clusters.iter_mut().find(is_kin) {
-            Some(members) => members.push(index),
-            None => clusters.push(vec![index]),
+pub(super) fn cluster(
+    samples: &[(Seed, Sample)],
+    floods: &BTreeMap<Class, Flood>,
+) -> Vec<Vec<usize>> {
+    let mut by_class = BTreeMap::<Class, Vec<usize>>::new();
+    for (index, (_, sample)) in samples.iter().enumerate() {
+        by_class.entry(Class::of(&sample.failure)).or_default().push(index);
+    }
+    let mut strains = Vec::new();
+    for (class, members) in by_class {
+        let (usual, odd) = split_off_dissent(samples, members, floods.get(&class));
+        for members in split_strangers(samples, usual).into_iter().chain(odd) {
+            let cause = common_cause(members.iter().map(|&index| &samples[index].1));
+            strains.push(Strain { class: class.clone(), members, cause });
         }
     }
+    let links: Vec<_> = strains.iter().map(|strain| strain.link(samples, &strains)).collect();
+    let linked = |a: usize, b: usize| links[a] == Some(b) || links[b] == Some(a);
+    let mut clusters: Vec<Vec<usize>> = components((0..strains.len()).collect(), linked)
+        .into_iter()
+        .map(|joined| joined.into_iter().flat_map(|it| strains[it].members.clone()).collect())
+        .collect();
+    clusters.iter_mut().for_each(|members| members.sort_unstable());
+    clusters.sort_unstable();
     clusters
+}
+
+/// Samples of one class that seem to have one cause.
+struct Strain {
+    class: Class,
+    members: Vec<usize>,
+    cause: Cause,
+}
+
+impl Strain {
+    /// The strain of another class that a third or more of this one's samples turned into.
+    fn link(&self, samples: &[(Seed, Sample)], strains: &[Strain]) -> Option<usize> {
+        let votes = |other: &Strain| {
+            let causes = self.members.iter().map(|&index| &samples[index].1.cause);
+            causes.filter(|cause| cause.classes.contains(&other.class)).count()
+        };
+        let others = strains.iter().enumerate().filter(|(_, other)| other.class != self.class);
+        others
+            .filter(|(_, other)| 3 * votes(other) >= self.members.len())
+            .max_by_key(|(_, other)| (votes(other), likeness(&self.cause, &other.cause)))
+            .map(|(index, _)| index)
+    }
+}
+
+/// Sets apart the samples that do without something that the whole flood shows and that its other
+/// samples need. This is how a rare bug stands out from a common one with the same symptom.
+fn split_off_dissent(
+    samples: &[(Seed, Sample)],
+    members: Vec<usize>,
+    flood: Option<&Flood>,
+) -> (Vec<usize>, Option<Vec<usize>>) {
+    let Some(flood) = flood else { return (members, None) };
+    let needs = |index: usize, wanted| samples[index].1.cause.needs().any(|it| mark(it) == wanted);
+    let shows = |index: usize, wanted| flood.shows(samples[index].0, wanted);
+    let is_defining = |&wanted: &_| {
+        let showing: Vec<_> = members.iter().filter(|&&index| shows(index, wanted)).collect();
+        let needing = showing.iter().filter(|&&&index| needs(index, wanted)).count();
+        needing >= 2 && 4 * needing >= 3 * showing.len()
+    };
+    let defining: Vec<_> = flood.all_but_universal().filter(is_defining).collect();
+    let conforms = |&index: &usize| defining.iter().all(|&it| shows(index, it) || needs(index, it));
+    let (usual, odd): (Vec<_>, Vec<_>) = members.iter().copied().partition(conforms);
+    (usual, Some(odd).filter(|odd| !odd.is_empty()))
+}
+
+/// Splits samples into sets that need no probe and no kind of fault in common.
+fn split_strangers(samples: &[(Seed, Sample)], members: Vec<usize>) -> Vec<Vec<usize>> {
+    let cause = |index: usize| &samples[index].1.cause;
+    let mut sets = components(members, |a, b| !are_strangers(cause(a), cause(b)));
+    // One sample alone may only have been shrunk badly.
+    sets.sort_by_key(|set| std::cmp::Reverse(set.len()));
+    while sets.len() > 1
+        && let Some(single) = sets.pop_if(|set| set.len() == 1)
+    {
+        sets[0].extend(single);
+    }
+    sets
+}
+
+fn are_strangers(a: &Cause, b: &Cause) -> bool {
+    !a.probes.is_empty() && !b.probes.is_empty() && likeness(a, b) == 0
+}
+
+/// The share of all that either needs which both do, in thousandths.
+fn likeness(a: &Cause, b: &Cause) -> usize {
+    let (a, b): (BTreeSet<_>, BTreeSet<_>) = (a.needs().collect(), b.needs().collect());
+    1_000 * a.intersection(&b).count() / a.union(&b).count().max(1)
+}
+
+/// How alike the causes of two campaigns' findings are, or `None` if they are different bugs.
+pub(super) fn kinship(a: &Cause, b: &Cause) -> Option<usize> {
+    (!a.classes.is_disjoint(&b.classes) && !are_strangers(a, b)).then(|| likeness(a, b))
+}
+
+/// How some samples fail, and what most of them need.
+pub(super) fn common_cause<'a>(samples: impl Iterator<Item = &'a Sample> + Clone) -> Cause {
+    let most = |names: fn(&Cause) -> &BTreeSet<String>| {
+        let mut counts = BTreeMap::<&String, usize>::new();
+        for name in samples.clone().flat_map(|sample| names(&sample.cause)) {
+            *counts.entry(name).or_default() += 1;
+        }
+        counts.retain(|_, count| 2 * *count > samples.clone().count());
+        counts.into_keys().cloned().collect()
+    };
+    Cause {
+        classes: samples.clone().map(|sample| Class::of(&sample.failure)).collect(),
+        probes: most(|cause| &cause.probes),
+        faults: most(|cause| &cause.faults),
+    }
+}
+
+/// The sets of items that are joined by a chain of links.
+fn components(mut items: Vec<usize>, linked: impl Fn(usize, usize) -> bool) -> Vec<Vec<usize>> {
+    let mut components = Vec::new();
+    while let Some(first) = items.pop() {
+        let (mut component, mut done) = (vec![first], 0);
+        while let Some(&item) = component.get(done) {
+            component.extend(items.extract_if(.., |&mut other| linked(item, other)));
+            done += 1;
+        }
+        components.push(component);
+    }
+    components
 }

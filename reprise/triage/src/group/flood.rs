@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const ATTEMPTS_MAX: usize = 3;
 /// Members less unusual than this are not worth examining.
 const NOVELTY_MIN: f64 = 0.5;
+/// The share of members above which those that lack a mark may be another bug.
+const UNIVERSAL: f64 = 0.95;
 
 #[derive(Debug, Default)]
 pub(super) struct Flood {
@@ -98,6 +100,16 @@ impl Flood {
         self.members.iter().map(|(seed, marks)| (*seed, home(seed, marks))).collect()
     }
 
+    /// Whether a member has a mark.
+    pub fn shows(&self, seed: Seed, mark: Mark) -> bool {
+        self.members.get(&seed).is_some_and(|marks| marks.contains(mark))
+    }
+
+    /// The marks that hardly any member lacks.
+    pub fn all_but_universal(&self) -> impl Iterator<Item = Mark> {
+        self.counts.keys().copied().filter(|&mark| self.share(mark) >= UNIVERSAL)
+    }
+
     /// The share of the members that have a mark, kept clear of 0 and 1.
     fn share(&self, mark: Mark) -> f64 {
         (self.counts[&mark] + 1) as f64 / (self.members.len() + 2) as f64
@@ -117,7 +129,7 @@ struct Portrait {
 
 impl Portrait {
     fn new(flood: &Flood, members: &[&Marks], cause: &Cause) -> Portrait {
-        let needed = cause.probes.iter().chain(&cause.faults).map(|name| mark(name));
+        let needed = cause.needs().map(|name| mark(name));
         let telling = needed.filter(|mark| flood.counts.contains_key(mark)).map(|mark| {
             let having = members.iter().filter(|marks| marks.contains(mark)).count();
             let usual = flood.share(mark);

@@ -98,14 +98,13 @@ impl Groups {
 
     /// The findings as they now stand, the largest first.
     pub fn findings(&self) -> Vec<Finding> {
-        let causes: Vec<_> = self.samples.iter().map(|(_, sample)| sample).collect();
-        let clusters = cluster(&causes);
+        let clusters = cluster(&self.samples, &self.floods);
         let mut homes = BTreeMap::new();
         let mut findings = Vec::new();
         for (home, members) in clusters.into_iter().enumerate() {
             homes.extend(members.iter().map(|&index| (self.samples[index].0, home)));
             let members = members.iter().map(|&index| &self.samples[index]);
-            let cause = cluster::common_cause(members.clone().map(|(_, sample)| &sample.cause));
+            let cause = cluster::common_cause(members.clone().map(|(_, sample)| sample));
             let first = members.clone().next().map(|(_, sample)| Class::of(&sample.failure));
             let (seed, sample) = members
                 .min_by_key(|(_, sample)| (!sample.minimal, sample.plan.faults.len()))
@@ -137,7 +136,7 @@ impl Groups {
                 matches.extend(cluster::kinship(&finding.cause, cause).map(|it| (it, index, id)));
             }
         }
-        matches.sort_by(|a, b| b.0.total_cmp(&a.0));
+        matches.sort_by_key(|&(kinship, ..)| std::cmp::Reverse(kinship));
         let mut taken = BTreeSet::new();
         for (_, index, id) in matches {
             let finding = &mut findings[index].1;

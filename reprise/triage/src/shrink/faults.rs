@@ -90,7 +90,7 @@ pub(super) fn aim_by_role(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 /// Removes faults in ever smaller groups.
 pub(super) fn remove(search: &mut Search<'_>) -> Result<(), TriageError> {
-    search.reduce( 1, count, without)
+    search.reduce(1, count, without)
 }
 
 /// Removes faults one by one, with retries.

@@ -157,7 +157,9 @@ impl<'a> Search<'a> {
     /// save much on a plan.
     fn enough_calm(&self, plan: &Plan) -> Option<Span> {
         let enough = self.run.simulated.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
-        (plan.calm_at - plan.starts_at + enough * 2 < plan.calm_for * 2).then_some(enough).filter(|&enough| enough < plan.calm_for)
+        (plan.calm_at - plan.starts_at + enough * 2 < plan.calm_for * 2)
+            .then_some(enough)
+            .filter(|&enough| enough < plan.calm_for)
     }
 
     /// Keeps the first plan that still fails, whatever the budget, and says which it was.

@@ -3,7 +3,7 @@
 use super::faults::{self, Aim};
 use super::search::{Luck, Search};
 use crate::TriageError;
-use crate::timeline::{self, TICK};
+use crate::timeline;
 use reprise_plan::{Plan, Span, Window};
 
 /// The lengths to which stretches of time are cut, in the order in which they are tried.
@@ -19,7 +19,8 @@ pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
     let (at, noticed) = (search.incident().at(), search.incident().run.simulated);
     let ends = [at + Span::millis(20), noticed + Span::secs(2), noticed + Span::secs(20)];
     let earlier = ends.into_iter().filter(|&end| end + PRECISION < search.plan().calm_at);
-    let candidates = earlier.map(|end| search.edited(|plan| timeline::calm_from(plan, round_up(end))));
+    let candidates =
+        earlier.map(|end| search.edited(|plan| timeline::calm_from(plan, round_up(end))));
     search.try_each(Luck::Same, candidates.collect()).map(drop)
 }
 

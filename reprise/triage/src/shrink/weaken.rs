@@ -12,7 +12,7 @@ pub(super) fn reset_settings(search: &mut Search<'_>) -> Result<(), TriageError>
         let mut index = 0..;
         plan.settings.retain(|_, _| index.next().is_some_and(|index| !gone.contains(&index)));
     };
-    search.reduce( 1, |plan| plan.settings.len(), reset)
+    search.reduce(1, |plan| plan.settings.len(), reset)
 }
 
 /// Gives each fault the plainest action, trigger and target that will do. One bug can be reached
