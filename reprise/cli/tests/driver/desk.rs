@@ -16,10 +16,14 @@ pub static BUGGY: LazyLock<String> =
 
 fn compile(patch: &[&str]) -> String {
     let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
+    text(&in_workspace(&state, "build", patch).json(0)["path"]).into()
+}
+
+/// Runs a command that compiles the testbed, and so needs cargo and the source.
+pub fn in_workspace(state: &Path, name: &str, arguments: &[&str]) -> Reply {
     let mut command = Command::new(REPRISE);
-    command.args(["build", "--package", "reprise-testbed", "--json"]).args(patch);
-    let built = Reply(command.arg("--state").arg(state).output().unwrap()).json(0);
-    text(&built["path"]).into()
+    command.args([name, "--package", "reprise-testbed", "--json"]).args(arguments);
+    Reply(command.arg("--state").arg(state).output().unwrap())
 }
 
 pub struct Desk(tempfile::TempDir);

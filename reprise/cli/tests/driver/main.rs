@@ -7,3 +7,5 @@ mod findings;
 mod hunting;
 mod replaying;
 mod stopping;
+mod triaging;
+mod zoo;

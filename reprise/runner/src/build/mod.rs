@@ -38,6 +38,12 @@ impl Source {
     pub fn new(directory: impl Into<PathBuf>) -> Source {
         Source { directory: directory.into(), ..Source::default() }
     }
+
+    /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.
+    pub fn check_patches(&self) -> Result<Vec<Result<(), BuildError>>, BuildError> {
+        let root = workspace::Workspace::of(self)?.root;
+        Ok(self.patches.iter().map(|patch| patched::apply(patch, &root, &["--check"])).collect())
+    }
 }
 
 /// A verified executable in the cache.

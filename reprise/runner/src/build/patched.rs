@@ -23,7 +23,7 @@ pub fn copy(
     let (scratch, tree) = (slot.join("scratch"), mirror(slot, &workspace.root));
     synchronise(&workspace.root, &sources(workspace), &scratch)?;
     for patch in patches {
-        apply(patch, &scratch)?;
+        apply(patch, &scratch, &[])?;
     }
     synchronise(&scratch, &all_files(&scratch), &tree)?;
     for neighbour in &workspace.neighbours {
@@ -92,11 +92,11 @@ fn update(from: &Path, to: &Path) -> io::Result<()> {
     }
 }
 
-fn apply(patch: &Path, tree: &Path) -> Result<(), BuildError> {
+pub(super) fn apply(patch: &Path, tree: &Path, options: &[&str]) -> Result<(), BuildError> {
     let file = fs::canonicalize(patch).at(patch)?;
     let mut git = Command::new("git");
     // One line of context on each side is enough, so that a patch outlasts nearby edits.
-    git.args(["apply", "-C1", "--whitespace=nowarn"]).arg(file).current_dir(tree);
+    git.args(["apply", "-C1", "--whitespace=nowarn"]).args(options).arg(file).current_dir(tree);
     // If git found the repository around the copy, it would skip every file without a word.
     git.env("GIT_CEILING_DIRECTORIES", tree.with_file_name(""));
     git.env_remove("GIT_DIR").env_remove("GIT_WORK_TREE");

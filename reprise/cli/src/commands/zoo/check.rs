@@ -4,12 +4,11 @@ use super::Args;
 use super::bug::{self, Bug};
 use crate::show::{self, Table, note};
 use crate::{Answer, Context};
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Result, bail};
 use console::style;
+use reprise_runner::Source;
 use reprise_triage::{Oracle, try_lucks};
 use serde_json::json;
-use std::path::Path;
-use std::process::Command;
 
 /// A directed plan has to outlast edits, which deal the luck anew. So it is tried under a round
 /// of lucks at a time, until one round catches the bug.
@@ -25,35 +24,29 @@ struct Proof {
 
 /// Checks that all patches apply, and that the `chosen` bugs' plans prove them.
 pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<Answer> {
+    let leaks = args.dir.join("leaks");
+    let leaks = if leaks.is_dir() { bug::patches(&leaks)? } else { Vec::new() };
+    let patches = bugs.iter().map(|bug| &bug.patch).chain(&leaks).cloned().collect();
+    let source = Source { patches, package: args.package.clone(), ..Source::new(".") };
+    let mut applied = source.check_patches()?.into_iter().map(|result| Ok(result?));
     let clean = match chosen {
         [] => None,
         _ => Some(args.jobs.oracle(&args.build(cx, None)?)?),
     };
     let mut results = Vec::new();
-    for bug in bugs {
+    for (bug, applied) in bugs.iter().zip(&mut applied) {
         let is_chosen = chosen.iter().any(|chosen| chosen.name == bug.name);
         let result = match &clean {
             Some(clean) if is_chosen => prove(cx, args, bug, clean).map(Some),
             _ if !args.only.is_empty() => continue,
-            _ => applies(&bug.patch).and_then(|()| bug.directed_plan()).map(|_| None),
+            _ => applied.and_then(|()| bug.directed_plan()).map(|_| None),
         };
         results.push((bug.name.clone(), result));
     }
-    let leaks = args.dir.join("leaks");
-    if args.only.is_empty() && leaks.is_dir() {
-        for patch in bug::patches(&leaks)? {
-            results.push((format!("leaks/{}", bug::stem(&patch)), applies(&patch).map(|()| None)));
-        }
+    for (leak, applied) in leaks.iter().zip(applied).filter(|_| args.only.is_empty()) {
+        results.push((format!("leaks/{}", bug::stem(leak)), applied.map(|()| None)));
     }
     Ok(answer(&results))
-}
-
-fn applies(patch: &Path) -> Result<()> {
-    let output = Command::new("git").args(["apply", "--check"]).arg(patch).output();
-    let output = output.context("cannot run git")?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "the patch does not apply: {}", complaint.trim());
-    Ok(())
 }
 
 fn prove(cx: &Context, args: &Args, bug: &Bug, clean: &dyn Oracle) -> Result<Proof> {
