@@ -118,15 +118,20 @@ impl View {
     pub fn debug(&self, cx: &Context, from: &BuildChoice, of: &Subject, run: &Run) -> Result<()> {
         let Some(event) = self.debug_at else { return Ok(()) };
         exists("--debug-at", event, run)?;
-        let build = debuggable(cx, from, of, run).unwrap_or_else(|why| {
-            note(format_args!("note: gdb will show lines but no variables, since {why:#}"));
-            of.build.clone()
-        });
+        // Line tables know `handle` by its bare name. Full information knows it only by its path.
+        let (build, into_handle): (_, &[&str]) = match debuggable(cx, from, of, run) {
+            Ok(build) => (build, &["tbreak *node_handle", "continue", "next"]),
+            Err(why) => {
+                note(format_args!("note: gdb will show lines but no variables, since {why:#}"));
+                (of.build.clone(), &["tbreak handle", "continue"])
+            }
+        };
+        let then = if calls_handle(of, run, event)? { into_handle } else { &[] };
         let mut plan = tempfile::NamedTempFile::with_suffix(".json")?;
         plan.write_all(of.plan.to_json().as_bytes())?;
         // Ctrl-C is for gdb, and must not end the driver beneath it.
         signal_hook::flag::register(signal_hook::consts::SIGINT, Arc::default())?;
-        let status = build.debugger(plan.path(), event, calls_handle(of, run, event)?).status();
+        let status = build.debugger(plan.path(), event, then).status();
         status.context("--debug-at: cannot start gdb; is it installed?")?;
         Ok(())
     }

@@ -12,10 +12,11 @@ unsafe extern "C" {
 }
 
 /// Called just before the chosen event of a plan that is run by hand. Break here.
+/// `node_handle` is the address of the node's `handle`, at which a debugger may break next.
 #[unsafe(no_mangle)]
 #[inline(never)]
-pub extern "C" fn reprise_stop() {
-    std::hint::black_box("reprise_stop");
+pub extern "C" fn reprise_stop(node_handle: usize) {
+    std::hint::black_box(("reprise_stop", node_handle));
 }
 
 /// The executable's program headers and load address.

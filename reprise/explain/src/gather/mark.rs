@@ -53,8 +53,9 @@ impl Mark {
                     let (kind, text) = (MarkKind::Fault(*index), fault_name(*index) + ": " + what);
                     match previous {
                         Some(&Effect::Sent { to, ref label, ref detail }) => {
-                            let text = format!("{text} (to {to}: {})", payload(label, detail));
-                            let verb = what.split(' ').next().unwrap_or(what);
+                            let text =
+                                format!("{text} (sending to {to}: {})", payload(label, detail));
+                            let verb = shape(what.split(' ').next().unwrap_or(what));
                             add(kind, format!("{label} {verb}"), text);
                         }
                         _ => add(kind, shape(what), text),

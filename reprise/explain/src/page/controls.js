@@ -18,9 +18,11 @@ function frame(from, until) {
   draw();
 }
 
-/** Shows the story, or as much of its end as stays legible. */
+/** Shows the story from its first fault or evidence on, or as much of its end as stays legible. */
 function frameStory() {
-  const legible = story.moments.slice(-Math.max(8, Math.floor(innerWidth / 28)));
+  const opening = story.moments.findIndex((moment) => ["fault", "evidence"].includes(moment.tone));
+  const rest = story.moments.slice(Math.max(0, Math.min(opening, story.moments.length - 6)));
+  const legible = rest.slice(-Math.max(8, Math.floor(innerWidth / 28)));
   const causes = legible.flatMap((moment) => moment.chain.map((number) => eventsByNumber.get(number)));
   const times = [...legible, ...causes.filter((event) => event && event.kind !== "boot")].map((step) => step.at);
   if (times.length < 2) frame(0, run.end);

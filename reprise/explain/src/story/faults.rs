@@ -44,7 +44,10 @@ fn tell_one(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
     let who = match nodes.len() {
         0 => target(&fault.target),
         all if all > 1 && all == usize::from(case.catalog.nodes) => "every node".into(),
-        _ => join(nodes.iter().map(|node| with_roles(*node, track)), " and "),
+        _ => join(
+            nodes.iter().map(|node| with_roles(*node, track)),
+            if nodes.len() == 2 { " and " } else { ", " },
+        ),
     };
     let start = at.unwrap_or(fault.at);
     let until = track.ended.unwrap_or((start + fault.lasts).min(case.plan.calm_at.max(start)));

@@ -222,7 +222,7 @@ impl<'a> Scales<'a> {
             causes: chains().map(|link| link.number).collect(),
             focus: evidence.map(|link| link.at).chain([survey.crux.1]).collect(),
             strikes: strikes.clone().count(),
-            opening: strikes.chain(survey.evidence.first().copied()).min().unwrap_or(0),
+            opening: strikes.min().or(survey.evidence.first().copied()).unwrap_or(0),
         }
     }
 
@@ -232,6 +232,8 @@ impl<'a> Scales<'a> {
         let each = (total as f64 / self.survey.nodes.len().max(1) as f64).max(1.0);
         let mut weight = match series.kind {
             MarkKind::Fault(fault) if self.begins(fault, sighting) => 100.0,
+            // The list of faults counts what each hit, so one example of each kind is enough.
+            MarkKind::Fault(_) if total > 2 && !self.is_first(series, index) => 0.0,
             MarkKind::Fault(_) => 24.0 / (total as f64).powf(1.2),
             MarkKind::FaultEnded(_) => 30.0,
             MarkKind::Down => 60.0,
@@ -261,6 +263,12 @@ impl<'a> Scales<'a> {
             return 0.0;
         }
         weight * self.nearness(sighting.at)
+    }
+
+    fn is_first(&self, series: &Series, index: usize) -> bool {
+        let alike = |other: &&Series| other.kind == series.kind && other.topic == series.topic;
+        let first = self.survey.series.iter().find(alike);
+        index == 0 && first.is_some_and(|first| std::ptr::eq(first, series))
     }
 
     fn restarts(&self, actor: Actor, at: Span) -> bool {

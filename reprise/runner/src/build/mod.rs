@@ -71,13 +71,11 @@ impl Build {
 
     /// A gdb session that stops just before an event. Run it from the workspace's root, where the
     /// sources are found.
-    /// With `into_handle` it goes on into the node's `handle`, which that event must call.
-    pub fn debugger(&self, plan_file: &Path, event: u64, into_handle: bool) -> Command {
+    /// It then carries out the gdb commands in `then`.
+    pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
         let mut gdb = Command::new("gdb");
         gdb.args(["--quiet", "-ex", "break reprise_stop", "-ex", "run"]);
-        if into_handle {
-            gdb.args(["-ex", "tbreak handle", "-ex", "continue"]);
-        }
+        gdb.args(then.iter().flat_map(|command| ["-ex", command]));
         gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
         gdb
     }
