@@ -55,6 +55,13 @@ fn moment(
         beat.lines.iter().filter(move |line| wanted(line.series.kind)).map(repeated)
     };
     let mut lines: Vec<String> = texts(|kind| !kind.is_detail()).collect();
+    // A fault that ends a process has said so already, in better words.
+    if let [fault, down] = &beat.lines[..]
+        && matches!((fault.series.kind, down.series.kind), (MarkKind::Fault(_), MarkKind::Down))
+        && excerpt.events.get(&beat.event).is_some_and(|seen| seen.event.kind == EventKind::Fault)
+    {
+        lines.pop();
+    }
     let changes = texts(|kind| matches!(kind, MarkKind::Change | MarkKind::Fall));
     let probes = texts(|kind| kind == MarkKind::Probe).map(|probe| format!("[{probe}]"));
     let details = join(changes.chain(probes), "; ");
