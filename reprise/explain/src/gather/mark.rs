@@ -31,8 +31,9 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// The marks of an event, in the order in which they happened.
-    pub fn all(seen: &Seen) -> Vec<Mark> {
+    /// The marks of an event, in the order in which they happened. `strikes_messages` tells the
+    /// faults whose effects are about the message sent just before.
+    pub fn all(seen: &Seen, strikes_messages: impl Fn(usize) -> bool) -> Vec<Mark> {
         let mut marks = Vec::new();
         let mut add = |kind, topic, text| marks.push(Mark { kind, topic, text });
         let event = &seen.event;
@@ -51,7 +52,7 @@ impl Mark {
                 }
                 Effect::Fault { index, what } => {
                     let (kind, text) = (MarkKind::Fault(*index), fault_name(*index) + ": " + what);
-                    match previous {
+                    match previous.filter(|_| strikes_messages(*index)) {
                         Some(&Effect::Sent { to, ref label, ref detail }) => {
                             let text =
                                 format!("{text} (sending to {to}: {})", payload(label, detail));

@@ -2,7 +2,7 @@
 
 use super::{Links, Mark, MarkKind, Seen, field};
 use crate::Case;
-use reprise_plan::{Actor, EventKind, NodeId, Span};
+use reprise_plan::{Action, Actor, EventKind, Fault, NodeId, Span};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -36,6 +36,7 @@ pub struct Series {
 /// What the trace shows of one of the plan's faults.
 #[derive(Default)]
 pub struct FaultTrack {
+    strikes_messages: bool,
     /// Its first event and that event's time.
     pub began: Option<(u64, Span)>,
     pub ended: Option<Span>,
@@ -45,6 +46,23 @@ pub struct FaultTrack {
     pub roles: BTreeMap<NodeId, String>,
     /// How often it made each kind of difference.
     pub effects: BTreeMap<String, usize>,
+}
+
+impl FaultTrack {
+    fn new(fault: &Fault) -> FaultTrack {
+        use Action::{Clog, Corrupt, Duplicate, Loss, Partition, Reorder, Swizzle};
+        let strikes_messages = matches!(
+            fault.action,
+            Partition { .. }
+                | Loss(_)
+                | Duplicate(_)
+                | Reorder { .. }
+                | Corrupt(_)
+                | Clog(_)
+                | Swizzle
+        );
+        FaultTrack { strikes_messages, ..FaultTrack::default() }
+    }
 }
 
 /// The course of one node.
@@ -90,7 +108,7 @@ impl Survey {
             links: Links::default(),
             series: Vec::new(),
             totals: BTreeMap::new(),
-            faults: case.plan.faults.iter().map(|_| FaultTrack::default()).collect(),
+            faults: case.plan.faults.iter().map(FaultTrack::new).collect(),
             nodes: (0..case.catalog.nodes).map(|_| NodeTrack::default()).collect(),
             evidence,
             crux: (0, Span::ZERO),
@@ -102,7 +120,8 @@ impl Survey {
     pub fn add(&mut self, seen: &Seen) {
         let event = &seen.event;
         self.links.add(event);
-        let marks = Mark::all(seen);
+        let marks =
+            Mark::all(seen, |index| self.faults.get(index).is_some_and(|it| it.strikes_messages));
         let mut turning_point = self.evidence.binary_search(&event.number).is_ok();
         for mark in &marks {
             turning_point |= self.track(seen, mark);

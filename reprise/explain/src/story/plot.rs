@@ -287,7 +287,8 @@ impl<'a> Scales<'a> {
         let gaps = self.focus.iter().map(|focus| focus.as_micros().abs_diff(at.as_micros()));
         let seconds = gaps.min().unwrap_or(0) as f64 / 1e6;
         let nearness = 1.0 / (1.0 + (seconds / 10.0).powf(0.75));
-        // Each fault of a shrunk plan matters, however early. Of many, most do not.
-        if self.strikes > FEW_FAULTS { nearness.powi(3) } else { nearness }
+        // Each fault of a shrunk plan matters, however early. Of many, most do not,
+        // and those far from the evidence only fill what room is left.
+        if self.strikes > FEW_FAULTS { nearness.powi(3).max(0.02) } else { nearness }
     }
 }

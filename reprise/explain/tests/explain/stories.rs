@@ -69,6 +69,17 @@ fn a_system_that_is_stuck_shows_what_it_keeps_doing() {
 }
 
 #[test]
+fn many_faults_long_before_the_end_are_still_told() {
+    let pause = json!({"at": "1s", "target": "all", "do": "pause"});
+    let mut script = Script::new(json!(vec![pause; 20]));
+    for index in 0..20 {
+        script.idle_until(Span::secs(1 + index as u64)).event(node(0), EventKind::Fault, "pause");
+        script.effect(reprise_plan::Effect::Fault { index, what: "n0 stops".into() });
+    }
+    assert!(script.idle_until(Span::secs(300)).text().contains("F20: n0 stops"));
+}
+
+#[test]
 fn a_pass_with_no_events_is_explained_too() {
     let mut script = Script::new(json!([]));
     script.events.clear();
