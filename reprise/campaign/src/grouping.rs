@@ -101,7 +101,7 @@ impl Grouping {
         }
         let mut runner = Runner::new(build);
         let mut findings = Vec::new();
-        for group in self.groups.findings() {
+        for group in self.groups.findings(state.totals(campaign.id)?.seeds_checked) {
             findings.push(self.finding(group, &mut runner, &campaign.goal.profile)?);
         }
         findings.sort_by_key(|(finding, _)| !finding.shrunk);

@@ -1,15 +1,15 @@
 //! Measures how local luck is: how often a failure survives the deletion of one irrelevant fault.
 //!
 //! ```text
-//! cargo run --release -p reprise-triage --example survival -- FAILURES PATCH...
+//! cargo run --release -p reprise-triage --example survival -- FAILURES BUILD...
 //! ```
 //!
-//! For each patch it takes the first failing seeds, and from each one's whole plan deletes, one at
+//! Each BUILD is an executable that `reprise build --patch` made. It takes the first failing seeds, and from each one's whole plan deletes, one at
 //! a time, every fault that had an effect but was over half a minute before the failure. Use bugs
 //! that do their harm at once, or some of those faults will not be irrelevant.
 
 use reprise_plan::{Failure, Seed, Span};
-use reprise_runner::{BuildCache, Input, Runner, Source};
+use reprise_runner::{BuildCache, Input, Runner};
 use reprise_triage::Class;
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -46,12 +46,11 @@ impl Survival {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let failures: usize = arguments.next().ok_or("usage: survival FAILURES PATCH...")?.parse()?;
+    let failures: usize = arguments.next().ok_or("usage: survival FAILURES BUILD...")?.parse()?;
     let mut by_kind = BTreeMap::<String, Survival>::new();
     println!("{:44} deletions in place anywhere", "");
-    for patch in arguments {
-        let source = Source { patches: vec![patch.clone().into()], ..Source::new(".") };
-        let mut runner = Runner::new(&BuildCache::new(".reprise").make(&source)?);
+    for path in arguments {
+        let mut runner = Runner::new(&BuildCache::new(".reprise").import(path.as_ref())?);
         let (mut survival, mut found) = (Survival::default(), 0);
         for seed in (0..SEEDS_MAX).map(Seed) {
             let plan = runner.expand(seed, None)?;
@@ -73,7 +72,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 break;
             }
         }
-        survival.print(&patch);
+        survival.print(&path);
     }
     by_kind.iter().for_each(|(kind, survival)| survival.print(&format!("deleting {kind}")));
     Ok(())

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-const VARIATIONS: u64 = 24;
+const VARIATIONS: u64 = 32;
 /// The variations of each lesser plan in which another symptom must not show.
 const CONTROLS: u64 = 24;
 const FAULTS_MAX: usize = 8;
@@ -25,12 +25,24 @@ pub struct Sample {
     pub failure: Failure,
     /// What that failure needs.
     pub cause: Cause,
+    /// How variations of the plan ended.
+    #[serde(default)]
+    pub variations: Variations,
     /// The number of faults before shrinking.
     pub faults_before: usize,
     /// Whether the failure was seen to vanish without any one of the remaining faults.
     pub minimal: bool,
     /// The CPU time that this took.
     pub cpu: Duration,
+}
+
+/// How variations of a shrunk plan ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Variations {
+    /// How many were run.
+    pub tried: usize,
+    /// How many failed in each way.
+    pub failed: Vec<(Class, usize)>,
 }
 
 /// What the failures of one bug have in common. It holds only names, and so outlasts builds.
@@ -55,7 +67,7 @@ impl Cause {
 /// is what is known so far.
 pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> {
     let shrunk = shrink(oracle, plan)?;
-    let mut lab = Lab { oracle, cpu: shrunk.cpu };
+    let mut lab = Lab { oracle, cpu: shrunk.cpu, variations: Variations::default() };
     let mut cause = Cause {
         classes: [Class::of(&shrunk.failure)].into(),
         probes: BTreeSet::new(),
@@ -67,6 +79,7 @@ pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> 
     }
     Ok(Sample {
         cause,
+        variations: lab.variations,
         faults_before: plan.faults.len(),
         minimal: shrunk.minimal,
         cpu: lab.cpu,
@@ -78,6 +91,7 @@ pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> 
 struct Lab<'a> {
     oracle: &'a dyn Oracle,
     cpu: Duration,
+    variations: Variations,
 }
 
 impl Lab<'_> {
@@ -91,7 +105,13 @@ impl Lab<'_> {
         let ordinary = self.probes(&runs.remove(0));
         // A plan that would not shrink is too costly to vary, and too cluttered to learn from.
         if plan.faults.len() <= FAULTS_MAX {
-            runs.extend(self.vary(plan, 0..VARIATIONS)?);
+            let varied = self.vary(plan, 0..VARIATIONS)?;
+            let mut failed = BTreeMap::new();
+            for incident in varied.iter().filter_map(Incident::of) {
+                *failed.entry(incident.class()).or_default() += 1;
+            }
+            self.variations = Variations { tried: varied.len(), failed: Vec::from_iter(failed) };
+            runs.extend(varied);
         }
         let mut by_class = BTreeMap::<Class, Vec<BTreeSet<String>>>::new();
         for incident in runs.iter().filter_map(Incident::of) {

@@ -21,7 +21,7 @@ mod timeline;
 mod vary;
 mod verify;
 
-pub use cause::{Cause, Sample, examine};
+pub use cause::{Cause, Sample, Variations, examine};
 pub use group::{Finding, FindingId, Groups};
 pub use harden::{Hardened, harden, try_lucks};
 pub use incident::Class;

@@ -2,7 +2,7 @@
 //!
 //! One bug is reached by many roads, and its samples differ widely in the probes and faults that
 //! they need. So mere difference never splits a class; it takes a contradiction of what all the
-//! rest agree on. Classes are merged on the evidence of experiments, which is in each [`Cause`].
+//! rest agree on. Classes are merged when variations of one's plans turn into the other.
 
 use super::flood::Flood;
 use crate::signature::mark;
@@ -10,10 +10,14 @@ use crate::{Cause, Class, Sample};
 use reprise_plan::Seed;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The least share of a plan's variations that must fail in another way to link the two.
+const TURNING_MIN: f64 = 0.04;
+
 /// Sets of samples, by their places, in order of their first members.
 pub(super) fn cluster(
     samples: &[(Seed, Sample)],
     floods: &BTreeMap<Class, Flood>,
+    seeds_checked: u64,
 ) -> Vec<Vec<usize>> {
     let mut by_class = BTreeMap::<Class, Vec<usize>>::new();
     for (index, (_, sample)) in samples.iter().enumerate() {
@@ -27,8 +31,21 @@ pub(super) fn cluster(
             strains.push(Strain { class: class.clone(), members, cause });
         }
     }
-    let links: Vec<_> = strains.iter().map(|strain| strain.link(samples, &strains)).collect();
-    let linked = |a: usize, b: usize| links[a] == Some(b) || links[b] == Some(a);
+    let mut links = BTreeSet::new();
+    for (class, flood) in floods {
+        // Another failure may have ended a seed first, and about half of its run with it.
+        let others = floods.values().map(Flood::len).sum::<usize>() - flood.len();
+        let chances = (seeds_checked as f64 - others as f64 / 2.0).max(flood.len() as f64);
+        let hazard = -(1.0 - flood.len() as f64 / (chances + 1.0)).ln();
+        for (from, strain) in strains.iter().enumerate() {
+            if strain.class != *class && strain.turns_into(samples, class, hazard) {
+                let of_class = (0..strains.len()).filter(|&to| strains[to].class == *class);
+                let to = of_class.max_by_key(|&to| likeness(&strain.cause, &strains[to].cause));
+                links.extend(to.into_iter().flat_map(|to| [(from, to), (to, from)]));
+            }
+        }
+    }
+    let linked = |a: usize, b: usize| links.contains(&(a, b));
     let mut clusters: Vec<Vec<usize>> = components((0..strains.len()).collect(), linked)
         .into_iter()
         .map(|joined| joined.into_iter().flat_map(|it| strains[it].members.clone()).collect())
@@ -46,17 +63,17 @@ struct Strain {
 }
 
 impl Strain {
-    /// The strain of another class that a third or more of this one's samples turned into.
-    fn link(&self, samples: &[(Seed, Sample)], strains: &[Strain]) -> Option<usize> {
-        let votes = |other: &Strain| {
-            let causes = self.members.iter().map(|&index| &samples[index].1.cause);
-            causes.filter(|cause| cause.classes.contains(&other.class)).count()
-        };
-        let others = strains.iter().enumerate().filter(|(_, other)| other.class != self.class);
-        others
-            .filter(|(_, other)| 3 * votes(other) >= self.members.len())
-            .max_by_key(|(_, other)| (votes(other), likeness(&self.cause, &other.cause)))
-            .map(|(index, _)| index)
+    /// Whether this strain's plans turn into failures of another class, in a way that a separate
+    /// bug would not. `hazard` is how often a random seed meets that class.
+    fn turns_into(&self, samples: &[(Seed, Sample)], class: &Class, hazard: f64) -> bool {
+        let samples = || self.members.iter().map(|&index| &samples[index].1);
+        let proven = samples().filter(|sample| sample.cause.classes.contains(class)).count();
+        let tried: usize = samples().map(|sample| sample.variations.tried).sum();
+        let failed = samples().flat_map(|sample| &sample.variations.failed);
+        let turned: usize = failed.filter(|(its, _)| its == class).map(|(_, count)| count).sum();
+        // A few seconds of these plans do half as well as a whole seed, so they are made for it.
+        let enriched = turned as f64 >= tried as f64 * (hazard / 2.0).max(TURNING_MIN);
+        turned >= 2 && (enriched || 3 * proven >= self.members.len())
     }
 }
 

@@ -100,6 +100,10 @@ impl Flood {
         self.members.iter().map(|(seed, marks)| (*seed, home(seed, marks))).collect()
     }
 
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
     /// Whether a member has a mark.
     pub fn shows(&self, seed: Seed, mark: Mark) -> bool {
         self.members.get(&seed).is_some_and(|marks| marks.contains(mark))

@@ -96,9 +96,9 @@ impl Groups {
         self.floods.values_mut().for_each(|flood| flood.give_up(seed));
     }
 
-    /// The findings as they now stand, the largest first.
-    pub fn findings(&self) -> Vec<Finding> {
-        let clusters = cluster(&self.samples, &self.floods);
+    /// The findings as they now stand, the largest first. `seeds_checked` includes passes.
+    pub fn findings(&self, seeds_checked: u64) -> Vec<Finding> {
+        let clusters = cluster(&self.samples, &self.floods, seeds_checked);
         let mut homes = BTreeMap::new();
         let mut findings = Vec::new();
         for (home, members) in clusters.into_iter().enumerate() {

@@ -23,7 +23,7 @@ fn hunt(
     while let Some(seed) = groups.next_to_shrink(shrinks.next().is_some()) {
         groups.add_sample(seed, examine(toy, &expand(seed.0)).unwrap());
     }
-    groups.findings()
+    groups.findings(seeds)
 }
 
 #[test]
@@ -61,13 +61,13 @@ fn seeds_form_a_finding_before_any_is_shrunk_and_shrinking_keeps_its_name() {
     let (toy, plan) = (Toy::with(&[Bug::Stuck]), plan(1, [fault(9, 1, Action::DiskFull)]));
     let mut groups = Groups::new(Vec::new());
     groups.add(Seed(1), Signature::of(toy.catalog(), &toy.run(&plan).unwrap()).unwrap());
-    let unshrunk = groups.findings().remove(0);
+    let unshrunk = groups.findings(1).remove(0);
     assert_eq!((&unshrunk.seeds[..], &unshrunk.sample), (&[Seed(1)][..], &None));
 
     assert_eq!(groups.next_to_shrink(false), Some(Seed(1)));
     assert_eq!(groups.next_to_shrink(true), None);
     groups.add_sample(Seed(1), examine(&toy, &plan).unwrap());
-    assert_eq!(groups.findings()[0].id, unshrunk.id);
+    assert_eq!(groups.findings(1)[0].id, unshrunk.id);
 }
 
 #[test]
