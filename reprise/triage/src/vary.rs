@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
 const BURST_FACTOR: u32 = 100;
+/// Variations are bred from variations, so the background load needs a ceiling.
+const ARRIVALS_AMPLE: u64 = 2_000;
 
 /// Numbered draws under one key.
 pub(crate) struct Draws {
@@ -100,7 +102,8 @@ fn restore_load(plan: &mut Plan, draws: &mut Draws) {
     if !draws.one_in(4) {
         workload.only_during = None;
     }
-    if draws.one_in(4) {
+    let arrivals = u64::from(workload.rate) * plan.calm_at.as_micros() / 1_000_000;
+    if draws.one_in(4) && arrivals < ARRIVALS_AMPLE {
         workload.rate = workload.rate.saturating_mul(4);
     }
 }

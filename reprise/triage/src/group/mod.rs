@@ -5,15 +5,15 @@
 
 mod cluster;
 mod flood;
+mod naming;
 
 use crate::{Cause, Class, Sample, Signature};
 use cluster::cluster;
 use flood::Flood;
 use reprise_plan::{FailureKind, Seed};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A finding's name, such as `F-3a9c21`. It stays the same from build to build.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,34 +124,7 @@ impl Groups {
                 findings.push((class.clone(), Finding { seeds: homeless, ..finding }));
             }
         }
-        self.name(findings)
-    }
-
-    /// Gives each finding the name of the known one that it most resembles, or else a name made
-    /// from the class by which it was first seen.
-    fn name(&self, mut findings: Vec<(Class, Finding)>) -> Vec<Finding> {
-        let mut matches = Vec::new();
-        for (index, (_, finding)) in findings.iter().enumerate() {
-            for (id, cause) in &self.known {
-                matches.extend(cluster::kinship(&finding.cause, cause).map(|it| (it, index, id)));
-            }
-        }
-        matches.sort_by_key(|&(kinship, ..)| std::cmp::Reverse(kinship));
-        let mut taken = BTreeSet::new();
-        for (_, index, id) in matches {
-            let finding = &mut findings[index].1;
-            if !finding.known && taken.insert(id.clone()) {
-                (finding.id, finding.known) = (id.clone(), true);
-            }
-        }
-        taken.extend(self.known.iter().map(|(id, _)| id.clone()));
-        for (first, finding) in findings.iter_mut().filter(|(_, finding)| !finding.known) {
-            let text = format!("{} {first}", first.kind);
-            let name = |salt| format!("F-{:06x}", xxh3_64_with_seed(text.as_bytes(), salt) >> 40);
-            let mut names = (0..).map(name).map(FindingId);
-            finding.id = names.find(|id| taken.insert(id.clone())).expect("names do not run out");
-        }
-        let mut findings: Vec<_> = findings.into_iter().map(|(_, finding)| finding).collect();
+        let mut findings = naming::name(findings, &self.known);
         findings.iter_mut().for_each(|finding| finding.seeds.sort_unstable());
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.seeds.len()));
         findings

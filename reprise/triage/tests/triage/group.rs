@@ -2,9 +2,13 @@ use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_plan::{Action, Plan, Seed};
 use reprise_triage::{Cause, Finding, FindingId, Groups, Marks, Oracle, Signature, examine};
 
-/// One seed in 500 has what the rare bug needs.
+/// A few seeds have what the rarer bugs need.
 fn expand(seed: u64) -> Plan {
-    if seed % 500 == 499 { wipe_then_crash(seed) } else { plan(seed, []) }
+    match seed % 500 {
+        499 => wipe_then_crash(seed),
+        1..20 => plan(seed, [fault(30, 1, Action::MisdirectedWrite)]),
+        _ => plan(seed, []),
+    }
 }
 
 fn hunt(
@@ -43,6 +47,26 @@ fn a_rare_bug_gets_its_own_finding_in_a_flood_with_the_same_symptom() {
 #[test]
 fn one_bug_reached_by_crashes_pauses_and_partitions_is_one_finding() {
     assert_eq!(hunt(&Toy::with(&[Bug::OldLease]), 400, 30, Vec::new()).len(), 1);
+}
+
+#[test]
+fn two_symptoms_of_one_bug_are_one_finding_and_another_bug_stays_apart() {
+    let findings = hunt(&Toy::with(&[Bug::OldLease, Bug::TwoFaced]), 400, 0, Vec::new());
+    let symptoms: Vec<_> = findings.iter().map(|finding| finding.cause.classes.len()).collect();
+    assert_eq!(symptoms, [1, 2]);
+}
+
+#[test]
+fn symptoms_once_joined_are_joined_in_later_campaigns_without_shrinking() {
+    let toy = Toy::with(&[Bug::TwoFaced]);
+    let earlier = hunt(&toy, 20, 0, Vec::new()).remove(0);
+    let mut groups = Groups::new(vec![(earlier.id.clone(), earlier.cause)]);
+    for &seed in &earlier.seeds {
+        let run = toy.run(&expand(seed.0)).unwrap();
+        groups.add(seed, Signature::of(toy.catalog(), &run).unwrap());
+    }
+    let later: Vec<_> = groups.findings(20).into_iter().map(|it| (it.id, it.seeds)).collect();
+    assert_eq!(later, [(earlier.id, earlier.seeds)]);
 }
 
 #[test]

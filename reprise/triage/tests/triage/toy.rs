@@ -27,6 +27,8 @@ pub enum Bug {
     Stuck,
     /// Bit rot kills the run.
     Panic,
+    /// A misdirected write breaks one of two properties, as luck has it.
+    TwoFaced,
 }
 
 type Times<T> = Vec<(Span, T)>;
@@ -105,6 +107,7 @@ impl Toy {
                     probes.push((at, "stalled"));
                     failures.push((plan.calm_at + plan.calm_for, Bug::Stuck));
                 }
+                Action::MisdirectedWrite => failures.push((at, Bug::TwoFaced)),
                 Action::BitRot => failures.push((at, Bug::Panic)),
                 _ => {}
             }
@@ -150,6 +153,8 @@ impl Oracle for Toy {
             let (property, symptom) = match bug {
                 Bug::OldLease | Bug::BadSnapshot => ("linearizability", "stale read"),
                 Bug::LostAck => ("linearizability", "repeated write"),
+                Bug::TwoFaced if self.draw(plan, at).is_multiple_of(2) => ("durability", "lost"),
+                Bug::TwoFaced => ("agreement", "logs differ"),
                 Bug::Stuck => ("liveness", "no writes"),
                 Bug::Panic => ("panic", "bad page"),
             };
