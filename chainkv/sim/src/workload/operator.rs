@@ -2,7 +2,9 @@
 //! for an operator to say that they are new.
 //!
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
-//! that, so forcing can lose nothing, and it never forces afterwards.
+//! that, so forcing can lose nothing, and it never forces afterwards. Nor does it force once so
+//! many disks were wiped that none may be intact: a chain may have formed without its knowing, and
+//! forcing would then found a second cluster.
 
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::replies;
@@ -10,7 +12,7 @@ use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
 use reprise_host::{ConnId, NodeId};
 use reprise_plan::Violation;
-use reprise_sim::Clients;
+use reprise_sim::{Clients, Survival};
 
 /// Polls after which connections are opened afresh, and recovery may be forced again.
 const POLLS_PER_ATTEMPT: u32 = 16;
@@ -61,10 +63,11 @@ impl Operator {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
         let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.boot_id.as_deref()).collect();
+        let may_force = !self.forced && clients.survival() == Survival::Everything;
         if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
             self.hang_up(clients);
-        } else if let Some(ids) = ids.filter(|_| !self.forced) {
+        } else if let Some(ids) = ids.filter(|_| may_force) {
             say(clients, conn, &format!("CHAINKV RECOVER {}", ids.join(" ")));
             self.forced = true;
         }
