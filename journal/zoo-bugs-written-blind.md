@@ -24,8 +24,9 @@ Each plan passed on the clean build under 32 lucks. Two hundred seeds show only 
 are rarer than about 1 in 70; their real rates need a long hunt.
 
 **Plans are written by hand**, not shrunk from seeds. A shrunk plan hangs on one message, and the
-deep bugs had no seed to shrink. Four plans name nodes by number, because they need a fixed set
-("the two that missed the writes") and a role picks one node. Their stories hold for any numbering,
+deep bugs had no seed to shrink. Five plans name nodes by number, because they need the same nodes
+throughout ("the two that missed the writes"), and roles move.
+Their stories hold for any numbering,
 except that `only-members-confirm` also leans on ties in the line-up going to the lower number.
 `torn-header-not-mended` counts disk calls from `checkpoint.writing` to reach each header write, so
 it must be counted again if a one-key checkpoint comes to touch more or fewer pages.
