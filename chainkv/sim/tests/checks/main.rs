@@ -4,6 +4,7 @@ mod firing;
 mod hints;
 mod porcupine;
 mod reference;
+mod regressions;
 mod saboteur;
 
 use reprise_plan::{Outcome, Plan};
