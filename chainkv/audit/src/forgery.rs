@@ -1,0 +1,123 @@
+//! Small lies, each told in a copy of a real record. A check that misses its lie proves nothing.
+
+use crate::checks;
+use crate::record::{Family, Operation, Reply};
+
+/// Changes a record, or gives `None` if it lacks the material.
+type Forge = fn(&mut [Operation]) -> Option<()>;
+
+/// Each lie, with the check that must catch it.
+const ALL: [(&str, &str, Forge); 8] = [
+    ("a stale read", "linearizability", stale_read),
+    ("half of an MSET", "linearizability", torn_write),
+    ("a lost write", "durability", lost_write),
+    ("a refused write that took effect", "durability", refused_write),
+    ("an increment applied twice", "counting", repeated_increment),
+    ("increments out of order", "counting", swapped_increments),
+    ("money from nowhere", "conservation", minted_money),
+    ("a read in doubt", "refusals", doubtful_read),
+];
+
+/// How many lies are told.
+pub const COUNT: usize = ALL.len();
+
+/// The lies that went unnoticed, or could not be told.
+pub fn unnoticed(record: &[Operation]) -> Vec<String> {
+    let missed = |&(lie, name, forge): &(&str, &str, Forge)| {
+        let mut forged = record.to_vec();
+        let (_, check) = checks::ALL.iter().find(|(it, _)| *it == name).expect("it is a check");
+        match forge(&mut forged) {
+            None => Some(format!("forgery: the record has nothing from which to make {lie}")),
+            Some(()) => check(&forged).is_ok().then(|| format!("forgery: {name} missed {lie}")),
+        }
+    };
+    ALL.iter().filter_map(missed).collect()
+}
+
+/// The operations of one kind that were carried out.
+fn done<'a>(
+    record: &'a mut [Operation],
+    family: Family,
+    verb: &'a str,
+) -> impl DoubleEndedIterator<Item = &'a mut Operation> {
+    let is_wanted = move |it: &Operation| it.family() == family && it.verb() == verb;
+    record.iter_mut().filter(move |it| is_wanted(it) && it.answer().is_some())
+}
+
+/// A read gets a value that was overwritten before it was sent.
+fn stale_read(record: &mut [Operation]) -> Option<()> {
+    let writes: Vec<_> = done(record, Family::Cell, "MSET").map(|write| write.clone()).collect();
+    done(record, Family::Cell, "GET").find_map(|read| {
+        let last_before =
+            |time| writes.iter().rfind(|it| it.key() == read.key() && it.ended < time);
+        let overwritten = last_before(last_before(read.sent)?.sent)?;
+        read.reply = Some(Reply::Bulk(Some(overwritten.words[2].clone())));
+        Some(())
+    })
+}
+
+/// The write is made to carry another value for `b` than the one that a read saw it leave there.
+fn torn_write(record: &mut [Operation]) -> Option<()> {
+    let seen = done(record, Family::Cell, "MGET").find_map(|read| {
+        let [(_, a), (_, b)] = [read.values().next()?, read.values().nth(1)?];
+        a.filter(|_| a == b).map(String::from)
+    })?;
+    let write = record.iter_mut().find(|it| it.verb() == "MSET" && it.words[2] == seen)?;
+    write.words[4] = "another".into();
+    Some(())
+}
+
+fn lost_write(record: &mut [Operation]) -> Option<()> {
+    let key = done(record, Family::Receipt, "SET").next_back()?.key().to_string();
+    done(record, Family::Receipt, "MGET").find_map(|read| {
+        let place = read.words[1..].iter().position(|word| *word == key)?;
+        parts(read)?[place] = Reply::Bulk(None);
+        Some(())
+    })
+}
+
+fn refused_write(record: &mut [Operation]) -> Option<()> {
+    done(record, Family::Receipt, "SET").next()?.reply = Some(Reply::Error("UNAVAILABLE".into()));
+    Some(())
+}
+
+/// Every later reply agrees with the lie, as it would if the store had done this.
+fn repeated_increment(record: &mut [Operation]) -> Option<()> {
+    let key = done(record, Family::Tally, "INCR").next()?.key().to_string();
+    for operation in record.iter_mut().filter(|operation| operation.key() == key) {
+        match &mut operation.reply {
+            Some(Reply::Integer(count)) => *count += 1,
+            Some(Reply::Bulk(Some(count))) => add_one(count)?,
+            _ => {}
+        }
+    }
+    Some(())
+}
+
+fn swapped_increments(record: &mut [Operation]) -> Option<()> {
+    let mut increments = done(record, Family::Tally, "INCR");
+    let first = increments.next()?;
+    let second = increments.find(|second| second.key() == first.key())?;
+    std::mem::swap(&mut first.reply, &mut second.reply);
+    Some(())
+}
+
+fn minted_money(record: &mut [Operation]) -> Option<()> {
+    let read = done(record, Family::Account, "MGET").next_back()?;
+    let Reply::Bulk(Some(balance)) = parts(read)?.first_mut()? else { return None };
+    add_one(balance)
+}
+
+fn doubtful_read(record: &mut [Operation]) -> Option<()> {
+    done(record, Family::Cell, "GET").next()?.reply = Some(Reply::Error("UNKNOWN".into()));
+    Some(())
+}
+
+fn parts(read: &mut Operation) -> Option<&mut Vec<Reply>> {
+    if let Some(Reply::Array(parts)) = &mut read.reply { Some(parts) } else { None }
+}
+
+fn add_one(number: &mut String) -> Option<()> {
+    *number = (number.parse::<i64>().ok()? + 1).to_string();
+    Some(())
+}
