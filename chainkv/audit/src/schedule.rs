@@ -110,8 +110,9 @@ impl Schedule {
                 rng.shuffle(&mut deck);
             }
             let (fault, target) = deck.remove(0);
-            // A chain needs over 3 s to replace a silent tail, and only then can a read be stale.
-            let is_brief = target == Target::All || fault.harms_disk() || rng.u8(..5) == 0;
+            // It takes about 3 s to replace a silent tail, and only then can a read be stale.
+            let is_blip = matches!(fault, Fault::Kill | Fault::Pause) && rng.u8(..4) == 0;
+            let is_brief = is_blip || target == Target::All || fault.harms_disk();
             let lasts =
                 Duration::from_millis(rng.u64(if is_brief { 50..2000 } else { 4000..5500 }));
             episodes.push(Episode { fault, target, lasts, aftershock: rng.u8(..4) == 0 });
@@ -129,7 +130,9 @@ impl Schedule {
             ("log_retain_bytes", rng.u64(0..512) << 10),
             ("cache_bytes", rng.u64(64..1024) << 10),
             ("chunk_bytes", rng.u64(4..128) << 10),
-            ("request_timeout_ms", rng.u64(1000..5000)),
+            // Writes must queue and time out, or none is ever refused.
+            ("lanes", rng.u64(1..=2)),
+            ("request_timeout_ms", rng.u64(500..3000)),
         ];
         Schedule { seed, fragile: rng.usize(..NODES), settings, episodes }
     }

@@ -1,4 +1,4 @@
-//! The clients. Every node has two that write and read, and a reader for each read mode.
+//! The clients. Every node has three that write and read, and a reader for each read mode.
 
 mod cells;
 mod client;
@@ -17,7 +17,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-const CLIENTS: usize = 5 * NODES;
+const CLIENTS: usize = 6 * NODES;
 /// Longer than a node may take, so that writers hear what it has to say.
 const WRITER_PATIENCE: Duration = Duration::from_secs(12);
 /// Short, so that a paused tail wakes to reads that were sent after it had been replaced.
