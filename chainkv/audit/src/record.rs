@@ -60,7 +60,7 @@ pub(crate) enum Family {
     Tally,
     /// `account:N`: money that is only ever moved.
     Account,
-    /// `receipt:CLIENT:N`: written once, and read back at the end.
+    /// `receipt:CLIENT:N`: written once, and read back now and then and at the end.
     Receipt,
 }
 

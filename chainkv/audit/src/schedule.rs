@@ -125,9 +125,9 @@ impl Schedule {
         let mut rng = Rng::with_seed(seed);
         // Sizes are scaled down until checkpoints, trims and snapshots happen every few seconds.
         let settings = vec![
-            ("checkpoint_bytes", rng.u64(32..256) << 10),
+            ("checkpoint_bytes", rng.u64(32..128) << 10),
             ("segment_bytes", rng.u64(16..128) << 10),
-            ("log_retain_bytes", rng.u64(0..512) << 10),
+            ("log_retain_bytes", rng.u64(0..128) << 10),
             ("cache_bytes", rng.u64(64..1024) << 10),
             ("chunk_bytes", rng.u64(4..128) << 10),
             // Writes must queue and time out, or none is ever refused.

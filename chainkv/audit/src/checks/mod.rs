@@ -30,21 +30,24 @@ fn of(family: Family, record: &[Operation]) -> impl Iterator<Item = &Operation> 
     record.iter().filter(move |operation| operation.family() == family)
 }
 
-/// In the end, an acknowledged receipt is there byte for byte, and a refused one is not.
+/// From then on, an acknowledged receipt is there byte for byte, and a refused one is not.
 fn durability(record: &[Operation]) -> Result<(), String> {
-    let found: BTreeMap<_, _> = of(Family::Receipt, record).flat_map(Operation::values).collect();
-    for write in of(Family::Receipt, record).filter(|operation| !operation.is_read()) {
-        let is_right = match found.get(write.key()) {
-            None => return Err(format!("{write}, and it was never read back")),
-            Some(None) => write.answer().is_none(),
-            Some(Some(value)) => {
-                write.words.get(2).is_some_and(|written| written == value)
-                    && (write.answer().is_some() || write.is_in_doubt())
+    let mut writes = BTreeMap::new();
+    for operation in of(Family::Receipt, record) {
+        if !operation.is_read() {
+            writes.insert(operation.key(), operation);
+        }
+        for (key, found) in operation.values() {
+            let write = writes.get(key).ok_or_else(|| format!("{key} was never written"))?;
+            let is_there = found == write.words.get(2).map(String::as_str);
+            let is_right = match write.answer() {
+                Some(_) => is_there,
+                None => found.is_none() || (is_there && write.is_in_doubt()),
+            };
+            if !is_right {
+                let (found, at) = (found.unwrap_or("nothing"), operation.sent as f64 / 1e6);
+                return Err(format!("{write}, but a read at {at:.6} s found {found:.40}"));
             }
-        };
-        if !is_right {
-            let found = found[write.key()].unwrap_or("nothing");
-            return Err(format!("{write}, but in the end the key holds {found:.40}"));
         }
     }
     Ok(())

@@ -124,7 +124,7 @@ impl Worker {
 
     fn command(&mut self) -> Option<String> {
         let (me, rng) = (self.client.number, &mut self.rng.fork());
-        match rng.u8(if self.reads_only.is_some() { 0..3 } else { 0..20 }) {
+        match rng.u8(if self.reads_only.is_some() { 0..3 } else { 0..22 }) {
             0 => Some(read_accounts()),
             1 | 2 => self.cells().read(rng),
             3..11 => self.cells().write(rng),
@@ -134,6 +134,11 @@ impl Worker {
                 let [from, to] = [(); 2].map(|()| rng.usize(..ACCOUNTS));
                 let amount = rng.i64(1..OPENING_BALANCE);
                 Some(format!("TRANSFER account:{from} account:{to} {amount}"))
+            }
+            // Only the tail is ever read, so old data must be asked for as each node takes its turn.
+            18 | 19 if self.receipts > 0 => {
+                let old = |_| format!(" receipt:{me}:{}", rng.u64(1..=self.receipts));
+                Some(format!("MGET{}", (0..16).map(old).collect::<String>()))
             }
             _ => {
                 self.receipts += 1;
@@ -153,8 +158,8 @@ pub fn read_back(cluster: &mut Cluster, clock: Clock, record: &mut Vec<Operation
                 reads.insert(format!("MGET {}", cells::keys(operation.group()).join(" ")));
             }
             Family::Tally => drop(reads.insert(format!("GET {}", operation.key()))),
-            Family::Receipt => receipts.push(operation.key()),
-            Family::Account => {}
+            Family::Receipt if !operation.is_read() => receipts.push(operation.key()),
+            Family::Receipt | Family::Account => {}
         }
     }
     reads.extend(receipts.chunks(100).map(|keys| format!("MGET {}", keys.join(" "))));
