@@ -83,7 +83,7 @@ fn refused_write(record: &mut [Operation]) -> Option<()> {
 
 /// Every later reply agrees with the lie, as it would if the store had done this.
 fn repeated_increment(record: &mut [Operation]) -> Option<()> {
-    let key = done(record, Family::Tally, "INCR").next()?.key().to_string();
+    let key = certain_tally(record)?;
     for operation in record.iter_mut().filter(|operation| operation.key() == key) {
         match &mut operation.reply {
             Some(Reply::Integer(count)) => *count += 1,
@@ -95,11 +95,20 @@ fn repeated_increment(record: &mut [Operation]) -> Option<()> {
 }
 
 fn swapped_increments(record: &mut [Operation]) -> Option<()> {
-    let mut increments = done(record, Family::Tally, "INCR");
-    let first = increments.next()?;
-    let second = increments.find(|second| second.key() == first.key())?;
-    std::mem::swap(&mut first.reply, &mut second.reply);
+    let key = certain_tally(record)?;
+    let mut increments = done(record, Family::Tally, "INCR").filter(|it| it.key() == key);
+    std::mem::swap(&mut increments.next()?.reply, &mut increments.next()?.reply);
     Some(())
+}
+
+/// A tally whose first two increments were acknowledged, so that no doubt can excuse a lie.
+fn certain_tally(record: &[Operation]) -> Option<String> {
+    let increments = || record.iter().filter(|it| it.family() == Family::Tally && !it.is_read());
+    let is_certain = |key: &&str| {
+        let first_two = increments().filter(|it| it.key() == *key).take(2);
+        first_two.filter_map(Operation::answer).count() == 2
+    };
+    increments().map(Operation::key).find(is_certain).map(String::from)
 }
 
 fn minted_money(record: &mut [Operation]) -> Option<()> {

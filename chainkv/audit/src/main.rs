@@ -1,6 +1,6 @@
 //! The `chainkv-audit` program.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use chainkv_audit::schedule::Schedule;
 use chainkv_audit::{audit, build_store, checks, record};
 use clap::Parser;
@@ -46,6 +46,7 @@ fn main() -> ExitCode {
 
 fn run(arguments: &Arguments) -> Result<bool> {
     let program = arguments.chainkv.clone().map_or_else(|| build_store("release"), Ok)?;
+    ensure!(program.is_file(), "there is no program at {}", program.display());
     let seed = arguments.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let schedule = Schedule::draw(seed, arguments.seconds);
     println!("To repeat this schedule: --seed {seed} --seconds {}\n", arguments.seconds);
