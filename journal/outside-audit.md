@@ -1,0 +1,64 @@
+# Auditing from outside
+
+The store, its simulator and its checks grew up together. Three things were done to catch what they
+might all get wrong: reading the store against its promises, reviewing each change to a check, and
+driving real processes with a checker that shares no code with them (`docs/audit.md`).
+
+## What reading found
+
+No way to lose a write or read a stale value. Six other defects, all since fixed but for a part of the
+last. The simulator had reached none: its values are small, and its calm network is fast.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Every read stopped while a probe round took over 250 ms, as each tick replaced the open round. Writes went on, so nothing healed it. | With one member 300 ms away for 5.4 s, no read for 4.5 s. Afterwards, no gap. | 5dcf3aa |
+| A batch had no bound and was lent whole, and the real host panics on a message over 64 MiB. | By reading only. 200 concurrent writes of 1 MiB left no file over 30 MiB; it seems to need a slow disk. | 502ee27 |
+| Memory was bounded by payload bytes, which tiny keys hardly have. | 1.5 million 3-byte keys: 156 MiB and no checkpoint yet. Afterwards, 95 to 121 MiB. | 50076f1 |
+| Each retry of a waiting read was evaluated again, at up to 32 MiB. | By reading only. | 5dcf3aa |
+| Log files before a gap were deleted before the gap was known not to be damage. | By reading only. | 3baa564 |
+| An HTTP request's body was run as commands. Rot in log that a checkpoint covers blanks the node. | By reading only. | 8ec8578; the second stands |
+
+Also standing: each connection may buffer a megabyte or two of input, with no bound on the total
+but `connections_max`.
+
+## Changes to checks
+
+- **a66bbfb, a log is read afresh after damage: as strict.** The check kept its cursor in files that
+  had been renamed, whose names were then reused. Now it forgets the cursor and the last checkpoint
+  that it saw, so every acknowledged write is looked for again. A store cannot hide behind this, since
+  declaring damage that was not injected is itself a violation.
+- **390732a, following logs cheaply: as strict at an acknowledgement.** If a node's only log file were
+  emptied, that is now noticed at its next batch or the next real recovery, rather than at once.
+- **3ea4373, fingerprints: stricter.** Fields that overlapped in one seed are hashed apart. The lane
+  is left out, and adds nothing: a gateway numbers requests across its lanes.
+- **85b3e4b, the operator does not force after a third wipe: the test was wrong.** All five disks were
+  wiped before the operator had seen first boot end, and it forced again, founding a second cluster
+  with lower epochs. Nothing is promised after forcing with no intact replica. No check changed, and
+  a store that starts by itself on blank disks is still caught. The price: a seed that has three
+  disks wiped before it has any chain now passes without doing any work.
+- **f845d19, load moved into bursts: within the definition of a seed, and somewhat weaker.** Over 120
+  seeds the medians are 32,700 operations, 17,800 writes, 11 crashes, 16 chain changes and 27 bursts
+  (24 at the least). Operations are in flight at 97% of crashes, but at only 54% of chain changes,
+  where half is required. Background load fell to 6 to 13 a second, a third of what it was, and the
+  checkpoint size rose, so a fault that no burst is aimed at meets less. Whether bugs became dearer to
+  find was not measured.
+
+## Choices in the audit
+
+**A relay, not network namespaces.** It needs no root and no packages, and can delay or hold bytes,
+which found use at once. It cannot lose single packets. Namespaces were not tried.
+
+**Bounding Porcupine's search, not timing it out.** A timeout is a verdict that depends on the machine.
+Instead at most nine operations overlap on a group of keys, and a group with three writes in doubt
+takes no more. Judging 117,806 operations takes 1.3 s.
+
+**Staying inside the promise by construction.** Asking a node whether it is in the chain, and then
+wiping the others, is a race. The audit kills all five first, and reads the newest chain from their logs.
+
+## Wrong guesses
+
+The first full run passed, and was weaker than it looked. No write had been refused, because two
+writers never queue on four lanes; now three share one or two. Then a planted bug that drops keys from
+snapshots went unnoticed: the log was kept so long that no snapshot was sent. Old keys were also read
+only at the end, from whichever node was then the tail. With a shorter log, and old keys read
+throughout, the same seed catches it.
