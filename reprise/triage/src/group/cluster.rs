@@ -73,7 +73,8 @@ impl Strain {
         let turned: usize = failed.filter(|(its, _)| its == class).map(|(_, count)| count).sum();
         // A few seconds of these plans do half as well as a whole seed, so they are made for it.
         let enriched = turned as f64 >= tried as f64 * (hazard / 2.0).max(TURNING_MIN);
-        turned >= 2 && (enriched || 3 * proven >= self.members.len())
+        // One sample's proof can be luck: a flood wakes under almost any plan.
+        (turned >= 2 && enriched) || (proven >= 2 && 2 * proven >= self.members.len())
     }
 }
 
