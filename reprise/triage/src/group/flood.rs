@@ -104,6 +104,10 @@ impl Flood {
         self.members.len()
     }
 
+    pub fn has(&self, seed: Seed) -> bool {
+        self.members.contains_key(&seed)
+    }
+
     /// Whether a member has a mark.
     pub fn shows(&self, seed: Seed, mark: Mark) -> bool {
         self.members.get(&seed).is_some_and(|marks| marks.contains(mark))

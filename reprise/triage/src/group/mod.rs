@@ -105,25 +105,31 @@ impl Groups {
             homes.extend(members.iter().map(|&index| (self.samples[index].0, home)));
             let members = members.iter().map(|&index| &self.samples[index]);
             let cause = cluster::common_cause(members.clone().map(|(_, sample)| sample));
-            let first = members.clone().next().map(|(_, sample)| Class::of(&sample.failure));
             let (seed, sample) = members
-                .min_by_key(|(_, sample)| (!sample.minimal, sample.plan.faults.len()))
+                .min_by_key(|(seed, sample)| (!sample.minimal, sample.plan.faults.len(), *seed))
                 .expect("no cluster is empty");
-            let finding = unnamed(Class::of(&sample.failure), cause, *seed, Some(sample.clone()));
-            findings.push((first.expect("no cluster is empty"), finding));
+            findings.push(unnamed(Class::of(&sample.failure), cause, *seed, Some(sample.clone())));
         }
         for (class, flood) in &self.floods {
             let mut homeless = Vec::new();
-            let causes: Vec<_> = findings.iter().map(|(_, finding)| &finding.cause).collect();
+            let causes: Vec<_> = findings.iter().map(|finding| &finding.cause).collect();
             for (seed, home) in flood.assign(&homes, &causes) {
-                home.map_or(&mut homeless, |home| &mut findings[home].1.seeds).push(seed);
+                home.map_or(&mut homeless, |home| &mut findings[home].seeds).push(seed);
             }
             if let Some(&example) = homeless.first() {
                 let cause = Cause { classes: [class.clone()].into(), ..Cause::default() };
                 let finding = unnamed(class.clone(), cause, example, None);
-                findings.push((class.clone(), Finding { seeds: homeless, ..finding }));
+                findings.push(Finding { seeds: homeless, ..finding });
             }
         }
+        // Names come from the lowest seeds, so the order in which samples arrived does not matter.
+        findings.sort_by_cached_key(|finding| finding.seeds.iter().min().copied());
+        let with_first_class = |finding: Finding| {
+            let first = finding.seeds.iter().min();
+            let flood = self.floods.iter().find(|(_, it)| first.is_some_and(|&seed| it.has(seed)));
+            (flood.map_or(&finding.class, |(class, _)| class).clone(), finding)
+        };
+        let findings = findings.into_iter().map(with_first_class).collect();
         let mut findings = naming::name(findings, &self.known);
         findings.iter_mut().for_each(|finding| finding.seeds.sort_unstable());
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.seeds.len()));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Gives each finding the name of the known one that it most resembles, or else a name made from
-/// the class by which it was first seen. Findings are joined if they are different symptoms of one
+/// the class that comes with it, its first seed's. Findings are joined if they are different symptoms of one
 /// known finding, since an earlier campaign has already shown that those belong together.
 pub(super) fn name(findings: Vec<(Class, Finding)>, known: &[(FindingId, Cause)]) -> Vec<Finding> {
     let mut matches = Vec::new();
