@@ -18,6 +18,17 @@ The last two rows also have larger checkpoints (32–384 KiB, from 16–256), wh
 **Choice.** 6–13 a second, close to the last row. The seed does the same number of operations, and
 bursts and spells are aimed at faults, so faults still meet them.
 
+**Result.** Timed alternately on a quiet 32-core machine, three times each, on fresh seeds. The two
+commits (`df39498`, `990a4ff`) also differ in smaller things, such as fewer needless reruns.
+
+| CPU for a checked seed | Before | After | Floor |
+|---|--:|--:|--:|
+| One core busy | 775, 813, 817 ms | 447, 453, 553 ms | 31 ms |
+| All 32 busy | 1,219, 1,281, 1,304 ms | 632, 635, 693 ms | |
+
+That is 14 to 18 times the floor, where the design aims at 6. The floor is a bare event loop that
+passes 455,000 messages among five nodes, with no disk, faults or checks.
+
 **Not measured:** whether the thinner background makes any bug rarer. The zoo did not exist yet.
 
 **Wrong guess.** The plan was 300,000 events at 330 ns. A run executes about 5,500 instructions an

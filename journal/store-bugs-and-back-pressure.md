@@ -5,7 +5,7 @@ it could not use at once: early appends, requests beyond the window, probe answe
 round. Resending would cover it, and the protocol stayed short.
 
 **How we knew.** The first 1,000 seeds found no lost write or stale read, but four failures of
-liveness, and the next 3,000 one more. All were in the calm, with no fault active. The shrinker took
+liveness, and a run of 3,000 one more. All were in the calm, with no fault active. The shrinker took
 one from 40 faults to none: reordering and a burst were enough. `docs/bugs-found.md` lists them.
 
 **Options.**

@@ -21,7 +21,10 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let addresses = arguments.nodes.addresses();
     let statuses = Status::of_each(&addresses);
-    let serving = statuses.iter().flatten().filter(|status| status.is("serving")).count();
+    let answered: Vec<&Status> = statuses.iter().flatten().collect();
+    // A node goes on calling itself serving after its chain has broken.
+    let has_chain = answered.iter().any(|status| is_whole(status.field("chain"), &answered));
+    let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
     if arguments.json {
         let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
             Ok(status) => json!({ "address": address, "status": status.fields }),
@@ -30,7 +33,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         println!("{}", json!({ "serving": serving, "nodes": Value::from_iter(nodes) }));
     } else {
         print!("{}", report::table(&addresses, &statuses));
-        if serving == 0 && statuses.iter().any(Result::is_ok) {
+        if serving == 0 && !answered.is_empty() {
             println!(
                 "\nNo node is serving. Start any that are down, and a chain forms by itself.\n\
                  If the cluster is new, or nodes are lost for good, see `chainkv recover --help`."
@@ -38,4 +41,10 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::from(u8::from(serving < addresses.len())))
+}
+
+/// Whether every member of `chain`, which is written like `n2>n0>n1`, says that it is in it.
+fn is_whole(chain: &str, answered: &[&Status]) -> bool {
+    let members = answered.iter().filter(|status| status.field("chain") == chain).count();
+    chain != "none" && members == chain.split('>').count()
 }
