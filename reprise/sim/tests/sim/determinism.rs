@@ -73,7 +73,13 @@ fn a_run_that_starts_late_meets_the_luck_of_one_that_started_early() {
     let early = Plan { calm_at: Span::secs(30), ..plan(json!([])) };
     let late = tell::<Ticker>(&Plan { starts_at: Span::secs(10), ..early.clone() });
     assert_eq!(late.events[0].at, Span::secs(10));
-    assert_eq!(fate(&late, 29_000), fate(&tell::<Ticker>(&early), 29_000));
+    // A message holds its sender's count of ticks since it booted, so only its time can match.
+    let luck = |story: &Story| -> Vec<_> {
+        let heard = story.said(1, "heard n0").into_iter().map(|(at, _)| (at, String::new()));
+        story.said(1, "random").into_iter().chain(heard).filter(|it| it.0 > ms(29_000)).collect()
+    };
+    assert!(luck(&late).len() > 100);
+    assert_eq!(luck(&late), luck(&tell::<Ticker>(&early)));
 }
 
 #[test]

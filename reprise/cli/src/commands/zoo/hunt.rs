@@ -124,7 +124,7 @@ fn answer(rows: &[Row<'_>]) -> Answer {
         let shrinking = median(found.iter().map(|row| row.shrinking));
         text += &format!(
             "  {mean:.1} core-seconds to a shrunk finding, as a geometric mean\n  \
-             the median shrink left {faults} faults and took {shrinking:.1} core-seconds\n"
+             median shrink: {shrinking:.1} core-seconds; median faults left: {faults}\n"
         );
         json["geometric_mean_cpu_seconds"] = mean.into();
     }
