@@ -17,6 +17,10 @@ and its other samples need, or two sets of samples need nothing at all in common
 *extra* need was rejected without building it, since samples of one flood variously needed
 corruption, a failed sync or a rollback, and each would have become a finding.
 
+At first a missing kind of fault counted as much as a missing probe. That split the testbed's
+late-copy bug in two: 94 seeds reached it by duplication, and 6 by reordering. Kinds of fault now
+count only in a class that no probe defines.
+
 ## Merging
 
 Variations of a shrunk plan often fail with a bug's other symptoms. But with a flood planted beside

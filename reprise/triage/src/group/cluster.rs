@@ -93,7 +93,13 @@ fn split_off_dissent(
         let needing = showing.iter().filter(|&&&index| needs(index, wanted)).count();
         needing >= 2 && 4 * needing >= 3 * showing.len()
     };
-    let defining: Vec<_> = flood.all_but_universal().filter(is_defining).collect();
+    let mut defining: Vec<_> = flood.all_but_universal().filter(is_defining).collect();
+    // Many kinds of fault lead to one place in the code, so they count only if no probe does.
+    let probes = members.iter().flat_map(|&index| &samples[index].1.cause.probes);
+    let probes: BTreeSet<_> = probes.map(|name| mark(name)).collect();
+    if defining.iter().any(|it| probes.contains(it)) {
+        defining.retain(|it| probes.contains(it));
+    }
     let conforms = |&index: &usize| defining.iter().all(|&it| shows(index, it) || needs(index, it));
     let (usual, odd): (Vec<_>, Vec<_>) = members.iter().copied().partition(conforms);
     (usual, Some(odd).filter(|odd| !odd.is_empty()))
