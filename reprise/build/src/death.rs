@@ -30,6 +30,19 @@ pub fn catch_panics() {
     }));
 }
 
+/// Tells the driver where a trial stopped, and exits. The allocator may call it.
+#[cold]
+pub fn end_trial() -> ! {
+    ARMED.set(false);
+    let mut frames = [0; FRAMES_MAX];
+    channel::reply(&Reply::Stopped {
+        allocations: sys::trial_allocations(),
+        frames: sys::walk_stack(&mut frames).into(),
+        cpu_micros: sys::process_cpu_micros(),
+    });
+    sys::exit_now()
+}
+
 /// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
 /// from the allocator, so it neither allocates nor takes a lock.
 #[cold]

@@ -19,6 +19,8 @@ pub struct Observer<'a> {
     recorder: &'a mut Recorder,
     tracing: Tracing,
     events_max: u64,
+    /// The event before which to stop: `events_max`, unless this is a trial.
+    stop_at: u64,
     now: Span,
     /// The first event that ran at `now`.
     first_of_now: u64,
@@ -27,7 +29,13 @@ pub struct Observer<'a> {
 impl<'a> Observer<'a> {
     pub fn new(plan: &Plan, tracing: Tracing, recorder: &'a mut Recorder) -> Observer<'a> {
         let events_max = allowance(plan);
-        Observer { recorder, tracing, events_max, now: Span::ZERO, first_of_now: 0 }
+        let stop_at = events_max;
+        Observer { recorder, tracing, events_max, stop_at, now: Span::ZERO, first_of_now: 0 }
+    }
+
+    /// Makes the run a trial that ends after this event.
+    pub fn stop_after(&mut self, event: u64) {
+        self.stop_at = self.stop_at.min(event.saturating_add(1));
     }
 }
 
@@ -62,7 +70,10 @@ impl Watcher for Observer<'_> {
             let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
             die(Cause::Standstill, detail);
         }
-        if handler.number == self.events_max {
+        if handler.number == self.stop_at {
+            if self.stop_at < self.events_max {
+                death::end_trial();
+            }
             let detail = format_args!("the run had not ended after {} events", self.events_max);
             die(Cause::Storm, detail);
         }

@@ -4,7 +4,7 @@ use crate::observer::Observer;
 use crate::recorder::Recorder;
 use crate::sys::{self, Statics};
 use crate::{Status, channel, death, output, system_calls, watchdog};
-use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, VERSION};
+use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
 use reprise_plan::{Plan, PlanError};
 use reprise_sim::{Profile, System};
 use std::borrow::Cow;
@@ -81,7 +81,18 @@ impl Server {
             Request::Expand(subject) => Ok(Reply::Plan(self.plan::<S>(subject)?)),
             Request::Run(subject, tracing, limits) => {
                 let plan = self.plan::<S>(subject)?;
-                self.run::<S>(&plan, tracing, limits)
+                self.run::<S>(&plan, tracing, limits, None, &[])
+            }
+            Request::Try(subject, tracing, limits, trial) => {
+                let plan = self.plan::<S>(subject)?;
+                self.run::<S>(&plan, tracing, limits, Some(trial), &[])
+            }
+            Request::Residue(variables) => Ok(Reply::Residue(
+                variables.iter().map(|variable| self.statics.has_changed(variable)).collect(),
+            )),
+            Request::RunWithout(subject, limits, variables) => {
+                let plan = self.plan::<S>(subject)?;
+                self.run::<S>(&plan, Tracing::Off, limits, None, &variables)
             }
         }
     }
@@ -108,9 +119,16 @@ impl Server {
         plan: &Plan,
         tracing: Tracing,
         limits: Limits,
+        trial: Option<Trial>,
+        set_back: &[Variable],
     ) -> Result<Reply<'static>, PlanError> {
         let mut observer = Observer::new(plan, tracing, &mut self.recorder);
-        let outcome = supervised(limits, || reprise_sim::run::<S>(plan, &mut observer))?;
+        if let Some(trial) = trial {
+            observer.stop_after(trial.last_event);
+            sys::begin_trial(trial);
+        }
+        let run = || supervised(limits, || reprise_sim::run::<S>(plan, &mut observer));
+        let outcome = self.statics.as_at_first(set_back, run)?;
         let left_residue = self.statics.any_newly_changed();
         Ok(Reply::Finished { outcome, left_residue, cpu_micros: sys::process_cpu_micros() })
     }

@@ -78,6 +78,7 @@ impl View {
         };
         ensure!(window.from < window.until, "--until: it must be later than --from");
         Ok(TraceOptions {
+            bytes: false,
             nodes: Some(self.nodes.clone()).filter(|nodes| !nodes.is_empty()),
             window: self.from.or(self.until).map(|_| window),
             states: self.states,

@@ -88,7 +88,7 @@ pub fn fault_name(index: usize) -> String {
 /// An effect as a short heading and the rest.
 pub fn effect(effect: &Effect) -> (&'static str, String) {
     match effect {
-        Effect::Sent { to, label, detail } => {
+        Effect::Sent { to, label, detail, .. } => {
             ("send", format!("to {to}: {}", payload(label, detail)))
         }
         Effect::Disk(call) => ("disk", call.clone()),

@@ -35,6 +35,37 @@ pub enum Request<'a> {
     Expand(Subject<'a>),
     /// Run the plan.
     Run(Subject<'a>, Tracing, Limits),
+    /// Run the start of the plan on a heap made to order, and exit.
+    Try(Subject<'a>, Tracing, Limits, Trial),
+    /// Say which of these differ from what the process started with.
+    Residue(Vec<Variable>),
+    /// Run the plan with these set back to what the process started with, and then restore them.
+    /// That may break what they point to, so the process is of no other use afterwards.
+    RunWithout(Subject<'a>, Limits, Vec<Variable>),
+}
+
+/// The conditions of an experiment into why two runs differed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Trial {
+    /// Stop after this event.
+    pub last_event: u64,
+    /// Stop at this allocation, counting from zero.
+    pub last_allocation: Option<u64>,
+    /// So many allocations start full of ones, and all later ones full of zeros.
+    pub dirty_allocations: u64,
+    /// Reverse the order of the addresses of all small blocks.
+    pub mirrored: bool,
+}
+
+/// A static or thread-local variable, as the executable's symbol table has it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Variable {
+    /// Whether each thread has its own.
+    pub thread_local: bool,
+    /// Its address in the executable file, or among a thread's variables.
+    pub offset: u64,
+    /// Its size in bytes.
+    pub size: u64,
 }
 
 /// Whether a run is traced.
@@ -90,6 +121,17 @@ pub enum Reply<'a> {
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },
+    /// A [`Trial`] has gone as far as it was meant to, and the process is about to exit.
+    Stopped {
+        /// How many allocations it made.
+        allocations: u64,
+        /// The stack, as in a [`Death`].
+        frames: Cow<'a, [u64]>,
+        /// The process's CPU time since it started.
+        cpu_micros: u64,
+    },
+    /// For each variable asked about, whether it has changed.
+    Residue(Vec<bool>),
     /// The process is about to exit. The recorder says in which handler.
     Died(Death<'a>),
 }

@@ -99,6 +99,9 @@ pub enum Effect {
         label: String,
         /// The decoded payload.
         detail: String,
+        /// The payload itself, if [`TraceOptions::bytes`] asks for it.
+        #[serde(default, skip_serializing_if = "is_default")]
+        bytes: Vec<u8>,
     },
     /// A disk call, in words, with a hash of its bytes.
     Disk(String),
@@ -130,4 +133,7 @@ pub struct TraceOptions {
     pub window: Option<Window>,
     /// Include nodes' states.
     pub states: bool,
+    /// Include the bytes of all that is sent, since a description may leave some out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bytes: bool,
 }

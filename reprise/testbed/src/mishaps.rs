@@ -8,8 +8,8 @@
 use reprise_host::{Host, Level, Span, TimerId};
 use std::collections::{BTreeMap, HashSet};
 use std::hint::black_box;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 const FIRST_TICKET: u32 = 3;
@@ -32,6 +32,7 @@ const ALL: &[(&str, Mishap)] = by_name! {
     leak_variable leak_process_id leak_sleep leak_floating_point
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
+    leak_among_harmless_statics leak_distant_address_order
 };
 
 #[derive(Clone, Copy)]
@@ -173,6 +174,12 @@ fn leak_address_order(_: &mut dyn Host, _: u32) -> u64 {
     boxes.iter().fold(0, |digits, boxed| digits * 10 + boxed[0])
 }
 
+/// Compares just two blocks, which are too far apart to share a chunk of the heap.
+fn leak_distant_address_order(_: &mut dyn Host, _: u32) -> u64 {
+    let boxes: Vec<Box<[u8; 1000]>> = black_box((0..40).map(|_| Box::new([0; 1000])).collect());
+    (boxes[0].as_ptr() < boxes[39].as_ptr()).into()
+}
+
 /// Only bits that address randomisation leaves alone.
 fn leak_stack_address(_: &mut dyn Host, ticket: u32) -> u64 {
     (&raw const ticket).addr() as u64 % 4096
@@ -197,6 +204,17 @@ fn leak_first_run(_: &mut dyn Host, _: u32) -> u64 {
 fn leak_previous_run(_: &mut dyn Host, ticket: u32) -> u64 {
     static LAST: AtomicU64 = AtomicU64::new(0);
     LAST.swap(ticket.into(), Relaxed)
+}
+
+/// Three statics change, and only one of them matters.
+fn leak_among_harmless_statics(_: &mut dyn Host, _: u32) -> u64 {
+    static CALLS: AtomicU64 = AtomicU64::new(0);
+    static HISTORY: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+    static SQUARES: LazyLock<Vec<u64>> = LazyLock::new(|| (0..9).map(|n| n * n).collect());
+    black_box(&CALLS).fetch_add(1, Relaxed);
+    let mut history = HISTORY.lock().unwrap();
+    history.push(SQUARES[3]);
+    history.iter().sum()
 }
 
 /// Panics in some processes and not in others.

@@ -168,7 +168,7 @@ impl System for Testbed {
     fn describe_message(bytes: &[u8]) -> String {
         match Message::decode(bytes) {
             Some(message) => format!("{message:?}"),
-            None => bytes.escape_ascii().to_string(),
+            None => bytes[..bytes.len().min(32)].escape_ascii().to_string(),
         }
     }
 

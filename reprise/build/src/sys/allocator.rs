@@ -3,9 +3,11 @@
 //!
 //! Small blocks come from per-thread free lists, one for each size, and are never given back to
 //! the system. The rest come from the C library.
+//!
+//! In a [`Trial`], the order and the garbage are chosen separately, and allocations are counted.
 
-use crate::death::die;
-use reprise_plan::protocol::Cause;
+use crate::death::{die, end_trial};
+use reprise_plan::protocol::{Cause, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::null_mut;
@@ -16,6 +18,8 @@ const CLASSES: usize = SMALL_MAX / GRAIN + 1;
 const CHUNK_BYTES: usize = 16 << 10;
 /// Enough for a disk page, without touching all of a big reservation.
 const GARBAGE_MAX: usize = 16 << 10;
+/// A trial's chunks come from one reservation, so that their order is ours to choose too.
+const ARENA_CHUNKS: usize = (256 << 20) / CHUNK_BYTES;
 /// Far from both ends of the range, so that counting cannot overflow.
 const UNLIMITED: isize = isize::MAX / 2;
 
@@ -31,6 +35,20 @@ struct Heap {
     /// The limit, less the bytes that have become live since it was set.
     room: Cell<isize>,
     variant: Cell<u8>,
+    fill: Cell<Fill>,
+    trial: Cell<Option<Trial>>,
+    /// How many allocations the trial has made.
+    allocations: Cell<u64>,
+    arena: Cell<*mut u8>,
+    arena_chunks_left: Cell<usize>,
+}
+
+/// What new memory holds.
+#[derive(Clone, Copy, PartialEq)]
+enum Fill {
+    Stale,
+    Garbage(u8),
+    ByTrial,
 }
 
 thread_local! {
@@ -41,6 +59,11 @@ thread_local! {
             limit: Cell::new(UNLIMITED),
             room: Cell::new(UNLIMITED),
             variant: Cell::new(0),
+            fill: Cell::new(Fill::Stale),
+            trial: Cell::new(None),
+            allocations: Cell::new(0),
+            arena: Cell::new(null_mut()),
+            arena_chunks_left: Cell::new(0),
         }
     };
 }
@@ -56,8 +79,30 @@ pub fn allow_memory(bytes: Option<u64>) {
 
 /// Makes this thread's heap unlike that of any other variant.
 pub fn vary_heap(variant: u8) {
-    HEAP.with(|heap| heap.variant.set(variant));
+    HEAP.with(|heap| {
+        heap.variant.set(variant);
+        if variant != 0 {
+            heap.fill.set(Fill::Garbage(variant.wrapping_mul(0x5b)));
+        }
+    });
     std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
+}
+
+/// Abandons this thread's free lists, so that from now on its heap depends on the trial alone.
+pub fn begin_trial(trial: Trial) {
+    HEAP.with(|heap| {
+        heap.free.iter().for_each(|list| list.set(null_mut()));
+        heap.variant.set(trial.mirrored.into());
+        heap.fill.set(Fill::ByTrial);
+        heap.trial.set(Some(trial));
+        heap.arena.set(chunks(ARENA_CHUNKS));
+        heap.arena_chunks_left.set(if heap.arena.get().is_null() { 0 } else { ARENA_CHUNKS });
+    });
+}
+
+/// How many allocations this thread's trial has made.
+pub fn trial_allocations() -> u64 {
+    HEAP.with(|heap| heap.allocations.get())
 }
 
 /// The addresses of this thread's bookkeeping.
@@ -79,6 +124,12 @@ pub fn keep_freed_memory() {
 #[inline]
 fn class_of(size: usize, align: usize) -> Option<usize> {
     (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
+}
+
+fn chunks(count: usize) -> *mut u8 {
+    let layout = Layout::from_size_align(count.max(1) * CHUNK_BYTES, GRAIN);
+    // SAFETY: the size is not zero.
+    layout.map_or(null_mut(), |layout| unsafe { System.alloc(layout) })
 }
 
 impl Heap {
@@ -119,8 +170,7 @@ impl Heap {
     /// Cuts up a new chunk. Code that sorts by address sees another order in each variant.
     #[cold]
     fn refill(&self, class: usize) {
-        // SAFETY: the size is not zero, and the alignment is a power of two.
-        let chunk = unsafe { System.alloc(Layout::from_size_align_unchecked(CHUNK_BYTES, GRAIN)) };
+        let chunk = self.chunk_of_arena().unwrap_or_else(|| chunks(1));
         let size = class * GRAIN;
         let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
         for turn in 0..count {
@@ -133,6 +183,24 @@ impl Heap {
             // SAFETY: each place below `count` comes up once, and lies within the chunk.
             unsafe { self.push(class, chunk.add(place * size)) };
         }
+    }
+
+    fn chunk_of_arena(&self) -> Option<*mut u8> {
+        let left = self.arena_chunks_left.get().checked_sub(1)?;
+        self.arena_chunks_left.set(left);
+        let place = if self.trial.get()?.mirrored { left } else { ARENA_CHUNKS - 1 - left };
+        Some(self.arena.get().wrapping_add(place * CHUNK_BYTES))
+    }
+
+    /// Counts one of a trial's allocations, and gives its garbage.
+    #[cold]
+    fn next_garbage(&self) -> u8 {
+        let trial = self.trial.get().unwrap_or_default();
+        let number = self.allocations.replace(self.allocations.get() + 1);
+        if trial.last_allocation == Some(number) {
+            end_trial();
+        }
+        if number < trial.dirty_allocations { u8::MAX } else { 0 }
     }
 }
 
@@ -149,9 +217,12 @@ unsafe impl GlobalAlloc for Allocator {
                 // SAFETY: the caller's promises are passed on.
                 None => unsafe { System.alloc(layout) },
             };
-            let variant = heap.variant.get();
-            if variant != 0 && !block.is_null() {
-                let garbage = variant.wrapping_mul(0x5b);
+            let garbage = match heap.fill.get() {
+                Fill::Stale => return block,
+                Fill::Garbage(byte) => byte,
+                Fill::ByTrial => heap.next_garbage(),
+            };
+            if !block.is_null() {
                 // SAFETY: the block is ours, and at least this long.
                 unsafe { block.write_bytes(garbage, layout.size().min(GARBAGE_MAX)) };
             }
@@ -176,7 +247,8 @@ unsafe impl GlobalAlloc for Allocator {
         let classes = (class_of(old.size(), old.align()), class_of(size, old.align()));
         // SAFETY: the caller's promises are passed on, and both blocks hold the bytes copied.
         unsafe {
-            if classes.0 == classes.1 {
+            // A trial always moves a block, so that the part which it gains holds garbage too.
+            if classes.0 == classes.1 && HEAP.with(|heap| heap.fill.get()) != Fill::ByTrial {
                 HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
                 return if classes.0.is_some() { block } else { System.realloc(block, old, size) };
             }

@@ -1,6 +1,7 @@
 //! The running executable: its stack frames and its static variables.
 
 use libc::{c_int, c_void};
+use reprise_plan::protocol::Variable;
 use std::ops::Range;
 
 unsafe extern "C" {
@@ -68,6 +69,10 @@ pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
 pub struct Statics {
     /// The addresses of the words that have never changed, with their values.
     unchanged: Vec<(*const u64, u64)>,
+    /// Each writable span's address, with the bytes that it began with.
+    initial: Vec<(u64, Vec<u8>)>,
+    load_address: u64,
+    thread_locals_address: u64,
 }
 
 impl Statics {
@@ -96,7 +101,46 @@ impl Statics {
             .map(|address| (address as *const u64, peek(address as *const u64)))
             // The C library's empty free lists point at themselves.
             .filter(|&(address, value)| value.abs_diff(address as u64) > 32);
-        Statics { unchanged: unchanged.collect() }
+        Statics {
+            unchanged: unchanged.collect(),
+            initial: writable.iter().map(|span| (span.start, peek_bytes(span.clone()))).collect(),
+            load_address: info.dlpi_addr,
+            thread_locals_address: info.dlpi_tls_data as u64,
+        }
+    }
+
+    pub fn has_changed(&self, variable: &Variable) -> bool {
+        self.find(variable).is_some_and(|(span, initial)| peek_bytes(span) != initial)
+    }
+
+    /// Does `work` with these variables as the process began with them.
+    pub fn as_at_first<T>(&self, variables: &[Variable], work: impl FnOnce() -> T) -> T {
+        let swap = |span: Range<u64>, bytes: &[u8]| {
+            let former = peek_bytes(span.clone());
+            // SAFETY: the span lies in writable memory, and gets a value that it has held before.
+            // The driver names only the system's variables, and none of its code is running. What
+            // they pointed to is leaked. If that breaks the system, the process was spent anyway.
+            unsafe { (span.start as *mut u8).copy_from(bytes.as_ptr(), bytes.len()) };
+            (span, former)
+        };
+        let found = variables.iter().filter_map(|variable| self.find(variable));
+        let latest: Vec<_> = found.map(|(span, initial)| swap(span, initial)).collect();
+        let result = work();
+        for (span, bytes) in latest.into_iter().rev() {
+            swap(span, &bytes);
+        }
+        result
+    }
+
+    /// A variable's addresses, and the bytes that it began with.
+    fn find(&self, variable: &Variable) -> Option<(Range<u64>, &[u8])> {
+        let base =
+            if variable.thread_local { self.thread_locals_address } else { self.load_address };
+        let start = base.checked_add(variable.offset)?;
+        let initial = self.initial.iter().find_map(|(address, bytes)| {
+            bytes.get(start.checked_sub(*address)? as usize..)?.get(..variable.size as usize)
+        })?;
+        Some((start..start + variable.size, initial))
     }
 
     pub fn any_newly_changed(&mut self) -> bool {
@@ -104,6 +148,11 @@ impl Statics {
         self.unchanged.retain(|&(address, value)| peek(address) == value);
         self.unchanged.len() < before
     }
+}
+
+fn peek_bytes(span: Range<u64>) -> Vec<u8> {
+    span.map(|address| peek((address & !7) as *const u64).to_le_bytes()[address as usize % 8])
+        .collect()
 }
 
 /// Reads a word that may be padding, or that another thread may be writing. Rust allows neither,

@@ -53,7 +53,7 @@ impl Mark {
                 Effect::Fault { index, what } => {
                     let (kind, text) = (MarkKind::Fault(*index), fault_name(*index) + ": " + what);
                     match previous.filter(|_| strikes_messages(*index)) {
-                        Some(&Effect::Sent { to, ref label, ref detail }) => {
+                        Some(&Effect::Sent { to, ref label, ref detail, .. }) => {
                             let text =
                                 format!("{text} (sending to {to}: {})", payload(label, detail));
                             let verb = shape(what.split(' ').next().unwrap_or(what));

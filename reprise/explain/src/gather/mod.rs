@@ -78,7 +78,7 @@ fn unfinished(handler: &HandlerInfo) -> TraceEvent {
 /// Only its sender knows what the message that a fatal handler got said.
 fn recover_payload(fatal: &mut TraceEvent, cause: &TraceEvent) {
     let candidates = cause.effects.iter().filter_map(|effect| match effect {
-        Effect::Sent { to, label, detail } if *to == fatal.actor && *label == fatal.label => {
+        Effect::Sent { to, label, detail, .. } if *to == fatal.actor && *label == fatal.label => {
             Some(detail)
         }
         _ => None,

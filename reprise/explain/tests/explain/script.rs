@@ -98,7 +98,7 @@ impl Script {
     /// The last event sends a message, and the next handles it unless the first fault loses it.
     pub fn send(&mut self, to: Actor, label: &str, detail: &str) -> &mut Script {
         let (from, cause) = (self.last().actor, self.last().number);
-        self.effect(Effect::Sent { to, label: label.into(), detail: detail.into() });
+        self.effect(Effect::Sent { to, label: label.into(), detail: detail.into(), bytes: vec![] });
         let between_nodes = matches!((from, to), (Actor::Node(_), Actor::Node(_)));
         if between_nodes && [Some(from), Some(to)].contains(&self.cut_off) {
             return self.effect(Effect::Fault { index: 0, what: "lost".into() });

@@ -11,7 +11,7 @@ mod workspace;
 pub use cache::BuildCache;
 pub use error::BuildError;
 pub use id::BuildId;
-pub(crate) use symbols::{Frame, Symbols};
+pub(crate) use symbols::{Frame, Static, Symbols};
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

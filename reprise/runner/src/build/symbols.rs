@@ -1,10 +1,12 @@
-//! From addresses in a build to lines of source.
+//! From addresses in a build to lines of source, and the names of its static variables.
 
 use addr2line::Loader;
+use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
+use reprise_plan::protocol::Variable;
 use std::collections::HashMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 /// A call in a backtrace.
 #[derive(Clone, Debug)]
@@ -21,16 +23,30 @@ impl fmt::Display for Frame {
     }
 }
 
+/// A static or thread-local variable.
+#[derive(Debug)]
+pub struct Static {
+    /// With its path, such as `store::cache::HITS`.
+    pub name: String,
+    pub variable: Variable,
+}
+
 /// Remembers its answers, because a flood of deaths has few distinct addresses.
 #[derive(Debug)]
 pub struct Symbols {
     executable: PathBuf,
     known: Mutex<HashMap<u64, Vec<Frame>>>,
+    statics: OnceLock<Vec<Static>>,
 }
 
 impl Symbols {
     pub fn new(executable: &Path) -> Symbols {
-        Symbols { executable: executable.into(), known: Mutex::default() }
+        Symbols { executable: executable.into(), known: Mutex::default(), statics: OnceLock::new() }
+    }
+
+    /// The writable Rust variables of the system and its dependencies.
+    pub fn statics(&self) -> &[Static] {
+        self.statics.get_or_init(|| read_statics(&self.executable).unwrap_or_default())
     }
 
     /// The calls at these addresses, inlined ones included. Those with no source are left out.
@@ -44,6 +60,30 @@ impl Symbols {
         }
         frames
     }
+}
+
+fn read_statics(executable: &Path) -> Option<Vec<Static>> {
+    /// A process cannot do without their state, even between runs.
+    const RUNTIME: [&str; 5] = ["alloc::", "core::", "std::", "std_detect::", "reprise_build::"];
+    let bytes = std::fs::read(executable).ok()?;
+    let file = object::File::parse(&*bytes).ok()?;
+    let describe = |symbol: object::Symbol<'_, '_>| {
+        let section = file.section_by_index(symbol.section_index()?).ok()?;
+        [".data", ".bss", ".tdata", ".tbss"].contains(&section.name().ok()?).then_some(())?;
+        let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None);
+        let path = name.trim_start_matches('<');
+        // The variables of other C code cannot be told from the C library's.
+        if !path.contains("::") || RUNTIME.iter().any(|prefix| path.starts_with(prefix)) {
+            return None;
+        }
+        let thread_local = symbol.kind() == SymbolKind::Tls;
+        // `thread_local!` hides its variable inside the declared name, and LLVM adds suffixes.
+        let hidden = name.find("::{").filter(|_| thread_local);
+        let name = name[..hidden.or(name.find('.')).unwrap_or(name.len())].into();
+        let variable = Variable { thread_local, offset: symbol.address(), size: symbol.size() };
+        Some(Static { name, variable })
+    };
+    Some(file.symbols().filter_map(describe).collect())
 }
 
 fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {

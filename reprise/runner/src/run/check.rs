@@ -31,7 +31,7 @@ impl Runner {
 /// A checked run in progress.
 pub(super) struct Check<'a> {
     pub runner: &'a mut Runner,
-    input: &'a Input<'a>,
+    pub input: &'a Input<'a>,
     cost: Cost,
 }
 
@@ -99,6 +99,11 @@ impl Check<'_> {
         self.cost.slowest = self.cost.slowest.max(attempt.run.slowest);
         self.cost.peak_memory = self.cost.peak_memory.max(attempt.run.peak_memory);
         Ok(attempt)
+    }
+
+    /// Counts the CPU time of a run that was not an attempt.
+    pub fn spend(&mut self, cpu: Duration) {
+        self.cost.cpu += cpu;
     }
 }
 

@@ -18,7 +18,7 @@ pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) ->
     let frames = backtrace(symbols.frames(&death.frames));
     let site = match cause {
         Cause::StackOverflow => commonest(&frames),
-        _ => frames.iter().find(|frame| is_in_workspace(frame)).or(frames.first()),
+        _ => innermost(&frames),
     };
     // A symptom leaves out the line, so that it outlasts edits.
     let place = site.map_or(name(&handler), |site| format!("{} ({})", site.function, site.file));
@@ -57,7 +57,7 @@ pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) ->
 
     let mut evidence: Vec<String> = detail.lines().skip(1).map(String::from).collect();
     if !matches!(cause, Cause::Standstill | Cause::Storm) {
-        evidence.extend(frames.iter().take(BACKTRACE_LINES_MAX).map(|frame| format!("in {frame}")));
+        evidence.extend(listed(&frames));
     }
     let output = String::from_utf8_lossy(&death.output);
     let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
@@ -132,13 +132,23 @@ fn during(handler: &Option<HandlerInfo>) -> String {
 }
 
 /// Leaves out the standard library, and the build's own frames at both ends.
-fn backtrace(mut frames: Vec<Frame>) -> Vec<Frame> {
+pub fn backtrace(mut frames: Vec<Frame>) -> Vec<Frame> {
     let hidden = ["/rustc/", "/rust/deps/", "library/", "reprise/build/", "/deps/build/"];
     frames.retain(|frame| {
         !hidden.iter().any(|prefix| frame.file.starts_with(prefix))
             && !frame.file.starts_with("/deps/reprise-build-")
     });
     frames
+}
+
+/// The innermost call, preferring the workspace's own to a dependency's.
+pub fn innermost(frames: &[Frame]) -> Option<&Frame> {
+    frames.iter().find(|frame| is_in_workspace(frame)).or(frames.first())
+}
+
+/// A backtrace as lines of evidence.
+pub fn listed(frames: &[Frame]) -> impl Iterator<Item = String> {
+    frames.iter().take(BACKTRACE_LINES_MAX).map(|frame| format!("in {frame}"))
 }
 
 fn is_in_workspace(frame: &Frame) -> bool {

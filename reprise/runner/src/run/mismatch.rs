@@ -1,22 +1,19 @@
-//! Finding where two runs of one plan parted, and showing that event from both sides.
+//! Finding where two runs of one plan parted, how that event went on both sides, and why.
 
 use super::check::Check;
+use super::diagnosis::Diagnosis;
 use super::process::misunderstood;
 use super::recording::Step;
 use super::runner::{Attempt, FRESH};
+use super::sides::{both_sides, show_both, show_unrepeated};
+use super::trials::Verdict;
 use super::{Run, RunError, death};
 use reprise_plan::protocol::Tracing;
-use reprise_plan::recorder::{FIRST_EVENTS, digest};
-use reprise_plan::{
-    Effect, Failure, FailureKind, HandlerInfo, Span, TraceEvent, TraceOptions, Window,
-};
+use reprise_plan::recorder::FIRST_EVENTS;
+use reprise_plan::{Failure, FailureKind, HandlerInfo, Span, TraceEvent, TraceOptions, Window};
 
 /// How many traced runs may be spent on seeing an intermittent difference again.
 const RERUNS_MAX: usize = 9;
-const EFFECTS_SHOWN: usize = 3;
-/// The width of a shown line, and how much of it comes before the first difference.
-const LINE_CHARS: usize = 160;
-const CONTEXT_CHARS: usize = 80;
 
 impl Check<'_> {
     /// The place comes from the notes of the very runs that differed, so it is known even if the
@@ -46,14 +43,41 @@ impl Check<'_> {
         };
         let next = recordings.map(|recording| recording.step(culprit.handler.number + 1));
 
-        let versions = self.versions(&culprit, [first.place, second.place, FRESH])?;
-        evidence.extend(match &versions[..] {
-            [one, other] => show_both(one, other),
-            _ => show_unrepeated(versions.first(), &next),
-        });
-        let handler = culprit.handler;
-        let summary = format!("Two runs of one plan first differed in {handler}.");
-        Ok(Failure { evidence, ..mismatch(handler.name(), summary, Some(handler)) })
+        let places = [first.place, second.place];
+        let verdict = self.vary_conditions(culprit.handler.number, places);
+        let (handler, diagnosis) = match verdict {
+            Some(Verdict::Follows { diagnosis, handler, versions }) => {
+                evidence.extend(show_both(&versions[0], &versions[1]));
+                (handler, Some(diagnosis))
+            }
+            _ => {
+                let versions = self.versions(&culprit, [first.place, second.place, FRESH])?;
+                evidence.extend(match &versions[..] {
+                    [one, other] => show_both(one, other),
+                    _ => show_unrepeated(versions.first(), &next, RERUNS_MAX),
+                });
+                let diagnosis = match verdict {
+                    Some(Verdict::Erratic) => Some(Diagnosis::Chance),
+                    Some(Verdict::Steady(fresh)) => {
+                        self.find_residue(culprit.handler.number, fresh, places)
+                    }
+                    _ => None,
+                };
+                (culprit.handler, diagnosis)
+            }
+        };
+
+        let why = diagnosis.as_ref().map_or(String::new(), |diagnosis| format!(": {diagnosis}"));
+        let summary = format!("Two runs of one plan first differed in {handler}{why}.");
+        // One source may show in many handlers, and should still be one finding.
+        let symptom = diagnosis.as_ref().and_then(Diagnosis::source).unwrap_or(handler.name());
+        if let Some(Diagnosis::Garbage(origin)) = &diagnosis
+            && !origin.is_empty()
+        {
+            evidence.push("the memory was allocated".into());
+            evidence.extend(death::listed(origin));
+        }
+        Ok(Failure { evidence, ..mismatch(symptom, summary, Some(handler)) })
     }
 
     /// Traces the culprit again and again, until it has gone two different ways.
@@ -62,19 +86,11 @@ impl Check<'_> {
         culprit: &Step,
         places: [usize; 3],
     ) -> Result<Vec<TraceEvent>, RunError> {
-        let (number, at) = (culprit.handler.number, culprit.handler.at);
-        let window = Window { from: at, until: at + Span::micros(1) };
-        let options = TraceOptions { window: Some(window), ..TraceOptions::default() };
+        let number = culprit.handler.number;
         let mut versions: Vec<TraceEvent> = Vec::new();
         for place in places.into_iter().cycle().take(RERUNS_MAX) {
             let mut traced = None;
-            self.attempt(place, Tracing::Send(options.clone()), &mut |line| {
-                let event: TraceEvent = serde_json::from_slice(line).map_err(misunderstood)?;
-                if event.number == number {
-                    traced = Some(event);
-                }
-                Ok(())
-            })?;
+            self.attempt(place, close_up(&culprit.handler), &mut keep(number, &mut traced))?;
             // A rerun may have gone its own way even earlier.
             let began_alike = self.runner.recording(place).step(number).as_ref() == Some(culprit);
             versions.extend(traced.filter(|_| began_alike));
@@ -84,6 +100,26 @@ impl Check<'_> {
             }
         }
         Ok(versions)
+    }
+}
+
+/// Traces just the instant of this handler, down to the bytes.
+pub fn close_up(handler: &HandlerInfo) -> Tracing {
+    let window = Window { from: handler.at, until: handler.at + Span::micros(1) };
+    Tracing::Send(TraceOptions { window: Some(window), bytes: true, ..TraceOptions::default() })
+}
+
+/// A sink that keeps only the event with this number.
+pub fn keep(
+    number: u64,
+    kept: &mut Option<TraceEvent>,
+) -> impl FnMut(&[u8]) -> Result<(), RunError> {
+    move |line| {
+        let event: TraceEvent = serde_json::from_slice(line).map_err(misunderstood)?;
+        if event.number == number {
+            *kept = Some(event);
+        }
+        Ok(())
     }
 }
 
@@ -107,80 +143,4 @@ fn differing_field(first: &Run, second: &Run) -> Option<(String, [String; 2])> {
     let [one, other] = outcomes.map(|outcome| serde_json::json!(outcome));
     let (field, value) = one.as_object()?.iter().find(|(field, value)| other[field] != **value)?;
     Some((field.clone(), [value.to_string(), other[field].to_string()]))
-}
-
-/// One event, as it went in two runs.
-pub fn show_both(one: &TraceEvent, other: &TraceEvent) -> Vec<String> {
-    if one.detail != other.detail {
-        return both_sides([one, other].map(|event| format!("handled {}", event.detail)));
-    }
-    let mut lines = Vec::from_iter(handled(one));
-    let same = one.effects.iter().zip(&other.effects).take_while(|(a, b)| a == b).count();
-    if one.effects == other.effects {
-        lines.push(format!("both: {}", excerpt(&listed(&one.effects), 0)));
-        lines.push("what differed is in bytes that the trace does not spell out".into());
-        lines.extend(both_sides([one, other].map(|event| format!("hash {}", event.hash))));
-    } else {
-        let before = one.effects[..same].last().map(|effect| excerpt(&describe(effect), 0));
-        lines.extend(before.map(|effect| format!("both: {effect}")));
-        lines.extend(both_sides([one, other].map(|event| listed(&event.effects[same..]))));
-    }
-    lines
-}
-
-/// `seen` is the one way that the event went in reruns, and `next` is what each of the original
-/// runs went on to.
-fn show_unrepeated(seen: Option<&TraceEvent>, next: &[Option<Step>; 2]) -> Vec<String> {
-    let mut lines = Vec::from_iter(seen.and_then(handled));
-    lines.push(format!("the difference did not recur in {RERUNS_MAX} traced reruns; at first:"));
-    lines.extend(both_sides(next.each_ref().map(|next| {
-        let Some(Step { handler, digest: after }) = next else { return "ended there".into() };
-        match seen.filter(|event| digest(event.hash) == *after) {
-            Some(event) => format!("{}; then came {handler}", listed(&event.effects)),
-            None => format!("did something that left digest {after:08x}; then came {handler}"),
-        }
-    })));
-    lines
-}
-
-fn handled(event: &TraceEvent) -> Option<String> {
-    (!event.detail.is_empty()).then(|| format!("both handled: {}", excerpt(&event.detail, 0)))
-}
-
-fn both_sides([one, other]: [String; 2]) -> Vec<String> {
-    let same = one.chars().zip(other.chars()).take_while(|(a, b)| a == b).count();
-    let skip = same.saturating_sub(CONTEXT_CHARS);
-    vec![
-        format!("one side:   {}", excerpt(&one, skip)),
-        format!("other side: {}", excerpt(&other, skip)),
-    ]
-}
-
-fn excerpt(text: &str, skip: usize) -> String {
-    let mut rest = text.chars().skip(skip);
-    let shown: String = rest.by_ref().take(LINE_CHARS).collect();
-    let dots = |needed| if needed { "…" } else { "" };
-    format!("{}{shown}{}", dots(skip > 0), dots(rest.next().is_some()))
-}
-
-fn listed(effects: &[Effect]) -> String {
-    match effects {
-        [] => "did nothing more".into(),
-        _ => effects.iter().take(EFFECTS_SHOWN).map(describe).collect::<Vec<_>>().join("; "),
-    }
-}
-
-fn describe(effect: &Effect) -> String {
-    match effect {
-        Effect::Sent { to, label, detail } if detail.starts_with(label) => {
-            format!("sent to {to}: {detail}")
-        }
-        Effect::Sent { to, label, detail } => format!("sent to {to}: {label} {detail}"),
-        Effect::Disk(call) | Effect::Call(call) => call.clone(),
-        Effect::Log(line) => format!("logged: {line}"),
-        Effect::Probe(name) => format!("hit probe {name}"),
-        Effect::Fault { what, .. } => what.clone(),
-        Effect::FaultEnded(index) => format!("fault {index} ended"),
-        Effect::Down(reason) => format!("went down: {reason}"),
-    }
 }

@@ -2,10 +2,14 @@
 
 mod check;
 mod death;
+mod diagnosis;
 mod mismatch;
 mod process;
 mod recording;
+mod residue;
 mod runner;
+mod sides;
+mod trials;
 mod wording;
 
 pub use runner::Runner;

@@ -2,7 +2,7 @@
 
 use super::RunError;
 use super::recording::Recording;
-use reprise_plan::protocol::{REPLY_MARK, Reply, Request, VERSION};
+use reprise_plan::protocol::{Death, REPLY_MARK, Reply, Request, VERSION};
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
@@ -85,7 +85,8 @@ impl Process {
         // A failure to send shows as a failure to receive.
         let _ = self.socket.get_mut().write_all(&line);
         let reply = self.receive(sink);
-        self.spent |= matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_))));
+        self.spent |=
+            matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_) | Reply::Stopped { .. })));
         reply
     }
 
@@ -101,6 +102,16 @@ impl Process {
                 [.., b'\n'] => sink(&line)?,
                 _ => return Ok(None),
             }
+        }
+    }
+
+    /// The CPU time of the run that ended in this reply.
+    pub fn charge_for(&mut self, reply: &Reply<'_>) -> Duration {
+        match *reply {
+            Reply::Finished { cpu_micros, .. }
+            | Reply::Stopped { cpu_micros, .. }
+            | Reply::Died(Death { cpu_micros, .. }) => self.charge(cpu_micros),
+            _ => Duration::ZERO,
         }
     }
 

@@ -52,6 +52,11 @@ impl Recording {
         Some(Step { handler, digest: note.digest })
     }
 
+    /// The digest of the run to the end of an event, if another came after it.
+    pub fn digest_after(&self, number: u64) -> Option<u32> {
+        Some(self.step(number + 1)?.digest)
+    }
+
     /// The name of the handler that ran most often towards the end.
     pub fn busiest(&self) -> Option<String> {
         let mut counts = BTreeMap::new();

@@ -28,9 +28,9 @@ const ATTEMPTS_MAX: usize = 8;
 pub struct Runner {
     build: Build,
     /// The executable, after the emulator and its arguments if there is one.
-    program: Vec<OsString>,
-    limits: Limits,
-    processes: [Option<Process>; LASTING + 1],
+    pub(super) program: Vec<OsString>,
+    pub(super) limits: Limits,
+    pub(super) processes: [Option<Process>; LASTING + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) turn: usize,
 }

@@ -5,9 +5,10 @@
 
 use super::RunError;
 use super::check::Check;
-use super::mismatch::{mismatch, show_both};
+use super::mismatch::mismatch;
 use super::process::misunderstood;
 use super::runner::FRESH;
+use super::sides::show_both;
 use reprise_plan::protocol::Tracing;
 use reprise_plan::{Failure, HandlerInfo, TraceEvent, TraceOptions};
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};

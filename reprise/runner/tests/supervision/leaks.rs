@@ -49,30 +49,75 @@ fn the_kernel_traps_what_bypasses_the_c_library() {
 }
 
 /// Asserts that a lone check finds the mismatch, and shows the message that differed.
-fn shows_both_sides(build: &Build, mishap: &str) {
-    let (run, failure) = leak(&mut runner(build), mishap);
+fn shows_both_sides(runner: &mut Runner, mishap: &str) -> Failure {
+    let (run, failure) = leak(runner, mishap);
     assert_eq!(failure.property, "mismatch", "{failure:#?}");
-    assert_eq!(failure.symptom, "node handler of message Copy");
     assert!(!run.replayed);
     let side = |name| failure.evidence.iter().find_map(|line| line.strip_prefix(name)).unwrap();
     let sides = [side("one side:   "), side("other side: ")];
     assert!(sides[0] != sides[1] && sides.iter().all(|it| it.contains("sent")), "{failure:#?}");
+    failure
 }
 
 #[test]
 fn what_depends_on_memory_layout_or_surroundings_is_caught_by_comparison() {
-    for mishap in ["leak_heap_address", "leak_address_order", "leak_stack_address"] {
-        shows_both_sides(&TESTBED, mishap);
+    for (build, mishap, reason) in [
+        (&TESTBED, "leak_heap_address", "a randomised address"),
+        (&TESTBED, "leak_address_order", "follows the order of heap addresses"),
+        (&TESTBED, "leak_stack_address", "where its stack"),
+        (&TESTBED, "leak_environment_list", "follows the process's environment"),
+        (&UNSAFE, "leak_processor_randomness", "the processor's randomness"),
+    ] {
+        let failure = shows_both_sides(&mut runner(build), mishap);
+        assert_eq!(failure.symptom, "node handler of message Copy");
+        assert!(failure.summary.contains(reason), "{mishap}: {failure:#?}");
     }
-    shows_both_sides(&TESTBED, "leak_environment_list");
-    shows_both_sides(&UNSAFE, "leak_fresh_memory");
-    shows_both_sides(&UNSAFE, "leak_processor_randomness");
 }
 
 #[test]
-fn what_depends_on_earlier_runs_is_caught_by_comparison() {
-    for mishap in ["leak_static_counter", "leak_first_run", "leak_previous_run"] {
-        shows_both_sides(&TESTBED, mishap);
+fn an_order_of_addresses_that_differed_only_by_history_is_shown_from_both_sides() {
+    let mut runner = runner(&TESTBED);
+    let profile = Some("settings.leak_distant_address_order = 1");
+    let runs = (0..200).map(|seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap());
+    let failures: Vec<Failure> = runs.filter_map(|run| run.failure).take(5).collect();
+    assert_eq!(failures.len(), 5);
+    for failure in failures {
+        assert!(failure.summary.contains("the order of heap addresses"), "{failure:#?}");
+        assert!(failure.evidence.last().unwrap().starts_with("other side: sent"), "{failure:#?}");
+    }
+}
+
+#[test]
+fn uninitialised_memory_is_traced_to_its_allocation() {
+    for mishap in ["leak_fresh_memory", "leak_padding"] {
+        let failure = shows_both_sides(&mut runner(&UNSAFE), mishap);
+        let source = format!("uninitialised memory from {mishap} (reprise/testbed/src/mishaps.rs)");
+        assert_eq!(failure.symptom, source, "{failure:#?}");
+    }
+}
+
+#[test]
+fn bytes_that_no_description_mentions_are_shown() {
+    let Failure { evidence, .. } = shows_both_sides(&mut runner(&UNSAFE), "leak_padding");
+    for bytes in ["00 00 00", "ff ff ff"] {
+        let side = format!("sent that in 93 bytes; from offset 90: {bytes}");
+        assert!(evidence.iter().any(|line| line.ends_with(&side)), "{evidence:#?}");
+    }
+}
+
+#[test]
+fn what_an_earlier_run_left_is_traced_to_its_static() {
+    for (mishap, name) in [
+        ("leak_static_counter", "leak_static_counter::NEXT"),
+        ("leak_first_run", "IS_WARM"),
+        ("leak_previous_run", "leak_previous_run::LAST"),
+        ("leak_among_harmless_statics", "leak_among_harmless_statics::HISTORY"),
+    ] {
+        let mut runner = runner(&TESTBED);
+        let failure = shows_both_sides(&mut runner, mishap);
+        assert_eq!(failure.symptom, format!("state left in reprise_testbed::mishaps::{name}"));
+        assert!(failure.summary.contains("an earlier run"), "{failure:#?}");
+        assert_eq!(check_seed(&mut runner, 1).failure, None);
     }
 }
 

@@ -58,10 +58,6 @@ impl World<'_> {
     pub(super) fn note_stream(&mut self, to: Actor, conn: ConnId, digest: u64, bytes: &[u8]) {
         self.recorder.digest.add(digest ^ conn.0);
         let describe = self.vocabulary.describe_stream;
-        self.recorder.note(|| Effect::Sent {
-            to,
-            label: Flow::Bytes.label().into(),
-            detail: describe(bytes),
-        });
+        self.recorder.sent(to, bytes, || (Flow::Bytes.label(), describe(bytes)));
     }
 }

@@ -188,10 +188,8 @@ impl Host for Context<'_, '_> {
         assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
         let (digest, kind) = (hash_bytes(bytes), world.vocabulary.kind_of(bytes));
         world.recorder.digest.add(digest ^ u64::from(to.0));
-        world.recorder.note(|| Effect::Sent {
-            to: Actor::Node(to),
-            label: world.vocabulary.label(kind).into(),
-            detail: (world.vocabulary.describe_message)(bytes),
+        world.recorder.sent(Actor::Node(to), bytes, || {
+            (world.vocabulary.label(kind), (world.vocabulary.describe_message)(bytes))
         });
         self.observe(Observation::Sent { from, to, bytes });
         if !self.postpone(Outgoing::Message(to), digest, bytes) {

@@ -104,6 +104,22 @@ impl<'a> Recorder<'a> {
         self.describe(|event| event.effects.push(effect()));
     }
 
+    /// Traces a send. `describe` gives its label and its decoded payload.
+    #[inline]
+    pub fn sent(
+        &mut self,
+        to: Actor,
+        bytes: &[u8],
+        describe: impl FnOnce() -> (&'static str, String),
+    ) {
+        if let Some(event) = &mut self.traced {
+            let wanted = self.options.as_ref().is_some_and(|options| options.bytes);
+            let bytes = if wanted { bytes.to_vec() } else { Vec::new() };
+            let (label, detail) = describe();
+            event.effects.push(Effect::Sent { to, label: label.into(), detail, bytes });
+        }
+    }
+
     /// Hashes a host call, and traces it.
     #[inline]
     pub fn call(&mut self, tag: u8, word: u64, describe: impl FnOnce() -> String) {

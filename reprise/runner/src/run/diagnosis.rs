@@ -1,0 +1,61 @@
+//! What a mismatch was found to depend on.
+
+use super::death::innermost;
+use crate::build::Frame;
+use std::fmt;
+
+pub enum Diagnosis {
+    /// Memory that was never written, with the backtrace of its allocation if that was found.
+    Garbage(Vec<Frame>),
+    /// The order of heap addresses.
+    AddressOrder,
+    /// What a process is started with.
+    Surroundings,
+    /// Something that an earlier run left, with the variable's name if that was found.
+    Residue(Option<String>),
+    /// Nothing that can be held still.
+    Chance,
+}
+
+impl Diagnosis {
+    /// The place in the code, in words that are the same for every seed and handler.
+    pub fn source(&self) -> Option<String> {
+        match self {
+            Diagnosis::Garbage(origin) => {
+                let Frame { function, file, .. } = innermost(origin)?;
+                Some(format!("uninitialised memory from {function} ({file})"))
+            }
+            Diagnosis::Residue(name) => Some(format!("state left in {}", name.as_ref()?)),
+            Diagnosis::AddressOrder | Diagnosis::Surroundings | Diagnosis::Chance => None,
+        }
+    }
+}
+
+impl fmt::Display for Diagnosis {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Diagnosis::Garbage(origin) => {
+                f.write_str("it follows the garbage in uninitialised memory")?;
+                innermost(origin).map_or(Ok(()), |Frame { file, line, .. }| {
+                    write!(f, ", allocated at {file}:{line}")
+                })
+            }
+            Diagnosis::AddressOrder => f.write_str("it follows the order of heap addresses"),
+            Diagnosis::Surroundings => f.write_str(
+                "it follows the process's environment, its arguments, or where its stack and \
+                 large blocks lie",
+            ),
+            Diagnosis::Residue(Some(name)) => {
+                write!(f, "it follows state that an earlier run left in the static {name}")
+            }
+            Diagnosis::Residue(None) => f.write_str(
+                "fresh processes agree, so it follows what an earlier run left, in a static or in \
+                 the layout of the heap",
+            ),
+            Diagnosis::Chance => f.write_str(
+                "even processes that start alike differ, as they do by a randomised address, a \
+                 hasher seeded from one, or the processor's randomness",
+            ),
+        }
+    }
+}
