@@ -151,7 +151,7 @@ pub fn listed(frames: &[Frame]) -> impl Iterator<Item = String> {
     frames.iter().take(BACKTRACE_LINES_MAX).map(|frame| format!("in {frame}"))
 }
 
-fn is_in_workspace(frame: &Frame) -> bool {
+pub fn is_in_workspace(frame: &Frame) -> bool {
     !frame.file.starts_with('/')
 }
 

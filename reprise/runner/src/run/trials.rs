@@ -101,7 +101,9 @@ impl Check<'_> {
         }
         let at_origin = clean.with(|it| it.last_allocation = Some(harmless));
         let (_, Reply::Stopped { frames, .. }) = self.try_quietly(at_origin)? else { return None };
-        Some(death::backtrace(self.runner.build().symbols.frames(&frames)))
+        let frames = death::backtrace(self.runner.build().symbols.frames(&frames));
+        // A buffer often grows deep inside a library, whose calls would crowd out its owner's.
+        Some(frames.into_iter().filter(death::is_in_workspace).collect())
     }
 
     /// The inner `None` is a run that did not get beyond the last event.
