@@ -26,6 +26,40 @@ We guessed that this would go quiet after a few seeds. On chainkv it fired on mo
 first 40, because malloc's free lists came into use one at a time. With those left out, it repeated
 only the first seed or two of the 30 that we tried.
 
+## From the handler to the cause
+
+Fourteen leaks written without sight of the detector were all caught, but three reports were little
+use. A static counter showed two request numbers and no name. Four unwritten bytes showed two hashes,
+since a message's description leaves them out. A sort by address showed two digests: it went only
+one way in nine reruns. A checked run changes everything at once, which is right for noticing and
+says nothing of why. So a mismatch now starts experiments that change one thing each, in fresh
+processes that stop at the event in question. Each side must repeat three more times to be believed.
+
+**Address order.** The reruns did vary the heap, but only within a 16 KiB chunk; the order of chunks
+was left to history, which no rerun repeats. Rerunning more often would still be luck, and was not
+built. A trial takes its chunks from one reservation, upwards or downwards, so every pair of small
+blocks changes places. It may part sooner than the checked runs did, and we report that earlier event.
+
+**Uninitialised bytes.** A hash on each send would say which one differed, but would change every
+trace file. The bytes are sent only when the locator asks. They still do not say where the memory
+came from, so a trial fills the first *n* allocations with ones and the rest with zeros, and bisects
+on *n*. A trial's `realloc` always moves the block, because growth in place gains no garbage: that
+is our explanation for checked runs missing the zoo leak's first bad send, at event 38, until event
+43. Checked runs keep the cheaper way. The first backtrace was half serialiser, and nearly pushed out
+the line that mattered, so it now keeps only the workspace's own calls.
+
+**Statics.** Listing those that changed was the cheap option, but it would accuse every lazily built
+table. Copying a used process's values into a fresh one would copy dangling pointers. Going the other
+way only leaks: the used process sets variables back to their first bytes, runs, and restores them,
+and bisection finds the one that makes it act fresh. That process is then thrown away.
+
+A hasher seeded from randomised addresses still gives one finding for each handler. We could group
+by the line that sends, but unrelated leaks share a send helper, so that would hide one behind another.
+
+Trace files and hashes of seeds 1 to 3 are the same before and after. Under Cachegrind, seed 1 in
+a new process went from 1,210.4 to 1,213.5 million instructions. Two million of that is a copy of the
+statics, once for each process. The rest, 0.09%, is mostly the allocator asking whether it is in a trial.
+
 ## Traps
 
 Overriding a C function by defining it leaves no way to reach the real one in a static program, so

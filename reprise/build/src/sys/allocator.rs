@@ -35,20 +35,13 @@ struct Heap {
     /// The limit, less the bytes that have become live since it was set.
     room: Cell<isize>,
     variant: Cell<u8>,
-    fill: Cell<Fill>,
+    /// What new memory is filled with. Zero leaves it as it is, or to the trial.
+    garbage: Cell<u8>,
     trial: Cell<Option<Trial>>,
     /// How many allocations the trial has made.
     allocations: Cell<u64>,
     arena: Cell<*mut u8>,
     arena_chunks_left: Cell<usize>,
-}
-
-/// What new memory holds.
-#[derive(Clone, Copy, PartialEq)]
-enum Fill {
-    Stale,
-    Garbage(u8),
-    ByTrial,
 }
 
 thread_local! {
@@ -59,7 +52,7 @@ thread_local! {
             limit: Cell::new(UNLIMITED),
             room: Cell::new(UNLIMITED),
             variant: Cell::new(0),
-            fill: Cell::new(Fill::Stale),
+            garbage: Cell::new(0),
             trial: Cell::new(None),
             allocations: Cell::new(0),
             arena: Cell::new(null_mut()),
@@ -81,9 +74,7 @@ pub fn allow_memory(bytes: Option<u64>) {
 pub fn vary_heap(variant: u8) {
     HEAP.with(|heap| {
         heap.variant.set(variant);
-        if variant != 0 {
-            heap.fill.set(Fill::Garbage(variant.wrapping_mul(0x5b)));
-        }
+        heap.garbage.set(variant.wrapping_mul(0x5b));
     });
     std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
 }
@@ -93,7 +84,7 @@ pub fn begin_trial(trial: Trial) {
     HEAP.with(|heap| {
         heap.free.iter().for_each(|list| list.set(null_mut()));
         heap.variant.set(trial.mirrored.into());
-        heap.fill.set(Fill::ByTrial);
+        heap.garbage.set(0);
         heap.trial.set(Some(trial));
         heap.arena.set(chunks(ARENA_CHUNKS));
         heap.arena_chunks_left.set(if heap.arena.get().is_null() { 0 } else { ARENA_CHUNKS });
@@ -124,6 +115,16 @@ pub fn keep_freed_memory() {
 #[inline]
 fn class_of(size: usize, align: usize) -> Option<usize> {
     (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
+}
+
+/// # Safety
+/// `block` is null, or is new and has this layout.
+#[inline]
+unsafe fn fill(block: *mut u8, layout: Layout, garbage: u8) {
+    if !block.is_null() {
+        // SAFETY: the block is at least this long.
+        unsafe { block.write_bytes(garbage, layout.size().min(GARBAGE_MAX)) };
+    }
 }
 
 fn chunks(count: usize) -> *mut u8 {
@@ -192,15 +193,20 @@ impl Heap {
         Some(self.arena.get().wrapping_add(place * CHUNK_BYTES))
     }
 
-    /// Counts one of a trial's allocations, and gives its garbage.
+    /// Counts one of a trial's allocations, and gives it its garbage.
+    ///
+    /// # Safety
+    /// As for [`fill`].
     #[cold]
-    fn next_garbage(&self) -> u8 {
+    #[inline(never)]
+    unsafe fn fill_by_trial(&self, block: *mut u8, layout: Layout) {
         let trial = self.trial.get().unwrap_or_default();
         let number = self.allocations.replace(self.allocations.get() + 1);
         if trial.last_allocation == Some(number) {
             end_trial();
         }
-        if number < trial.dirty_allocations { u8::MAX } else { 0 }
+        // SAFETY: the caller's promise is passed on.
+        unsafe { fill(block, layout, if number < trial.dirty_allocations { u8::MAX } else { 0 }) };
     }
 }
 
@@ -217,14 +223,12 @@ unsafe impl GlobalAlloc for Allocator {
                 // SAFETY: the caller's promises are passed on.
                 None => unsafe { System.alloc(layout) },
             };
-            let garbage = match heap.fill.get() {
-                Fill::Stale => return block,
-                Fill::Garbage(byte) => byte,
-                Fill::ByTrial => heap.next_garbage(),
-            };
-            if !block.is_null() {
-                // SAFETY: the block is ours, and at least this long.
-                unsafe { block.write_bytes(garbage, layout.size().min(GARBAGE_MAX)) };
+            match heap.garbage.get() {
+                // SAFETY: the block is ours, and this long.
+                0 if heap.trial.get().is_some() => unsafe { heap.fill_by_trial(block, layout) },
+                0 => {}
+                // SAFETY: likewise.
+                garbage => unsafe { fill(block, layout, garbage) },
             }
             block
         })
@@ -248,7 +252,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller's promises are passed on, and both blocks hold the bytes copied.
         unsafe {
             // A trial always moves a block, so that the part which it gains holds garbage too.
-            if classes.0 == classes.1 && HEAP.with(|heap| heap.fill.get()) != Fill::ByTrial {
+            if classes.0 == classes.1 && HEAP.with(|heap| heap.trial.get().is_none()) {
                 HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
                 return if classes.0.is_some() { block } else { System.realloc(block, old, size) };
             }
