@@ -51,7 +51,8 @@ the line that mattered, so it now keeps only the workspace's own calls.
 **Statics.** Listing those that changed was the cheap option, but it would accuse every lazily built
 table. Copying a used process's values into a fresh one would copy dangling pointers. Going the other
 way only leaks: the used process sets variables back to their first bytes, runs, and restores them,
-and bisection finds the one that makes it act fresh. That process is then thrown away.
+and bisection finds the one that makes it act fresh. That process is then thrown away,
+and its history with it, which is probably why the zoo's cached setting now flags 3 seeds of 8, not 6.
 
 A hasher seeded from randomised addresses still gives one finding for each handler. We could group
 by the line that sends, but unrelated leaks share a send helper, so that would hide one behind another.

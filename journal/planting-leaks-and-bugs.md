@@ -21,7 +21,7 @@ in a seed (20 seeds, from 2 to 14); it was not measured by a hunt.
 
 Each `Source` pattern was written before its leak was run, apart from `hash-map-order`'s. Traps named
 the line for all eight leaks that they can see. Comparison caught the other six and named a true
-handler each time, but:
+handler each time, but at first:
 
 - Nothing says that a difference comes from what an earlier run left in a static.
 - For uninitialised bytes, the two sides are hashes of the whole event, so the message is not named.
@@ -30,7 +30,8 @@ handler each time, but:
 - A leak in a shared helper makes one finding for each handler that calls it.
 
 The patterns are uneven: `static-cache`'s accepts the handler, and `static-counter`'s does not. They
-were left as written, so `scripts/leaks` fails on two leaks until the reports improve.
+were left as written, so `scripts/leaks` failed on two leaks until the reports improved. It passes now;
+[locating-leaks.md](locating-leaks.md) says how.
 
 ## Bugs
 
