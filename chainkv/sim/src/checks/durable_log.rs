@@ -40,7 +40,7 @@ struct Log {
     segments: VecDeque<Segment>,
     /// The files after those, newest first.
     unread: Vec<Segment>,
-    /// By index. Those of removed files are kept, but lie before [`Log::base`].
+    /// By index. Those of removed files are kept, but the files do not reach back to them.
     entries: Vec<Option<Fingerprint>>,
     /// The lowest index that has been replaced or removed since this was last taken.
     rewritten_from: Option<u64>,
@@ -58,7 +58,7 @@ struct Segment {
 impl DurableLogs {
     /// The request at an index of a node's log, as of the last [`DurableLogs::follow`].
     pub fn entry(&self, node: NodeId, index: u64) -> Option<Fingerprint> {
-        self.ever_at(node, index).filter(|_| index > self.logs[node.index()].base())
+        self.ever_at(node, index).filter(|_| self.logs[node.index()].reaches_back_to(index))
     }
 
     /// The same, even if its file has since been removed.
@@ -173,9 +173,9 @@ impl DurableLogs {
 }
 
 impl Log {
-    /// The index after which the files hold entries.
-    fn base(&self) -> u64 {
-        self.segments.front().map_or(u64::MAX, |first| first.after)
+    /// Any file may be the one that reaches furthest back, since a batch can cut the log short.
+    fn reaches_back_to(&self, index: u64) -> bool {
+        self.segments.iter().any(|segment| segment.after < index)
     }
 }
 
