@@ -42,6 +42,24 @@ but `connections_max`.
   where half is required. Background load fell to 6 to 13 a second, a third of what it was, and the
   checkpoint size rose, so a fault that no burst is aimed at meets less. Whether bugs became dearer to
   find was not measured.
+- **609cec7, a log cut back below its first file: the check was wrong, and is as strict.** It took
+  the oldest file for the one that reaches furthest back, which a later cut and a trim make untrue.
+  It still accepts only entries in synced files that stand. The store does recover such a log: replay
+  starts afresh at a batch that follows nothing it holds, and a trim keeps a live batch at or below
+  the checkpoint. Tried as well: the plan fails on the old check and passes on the new. Ended 1 ms
+  after the disputed acknowledgement, real recovery finds every write. With power lost on all five
+  nodes 15 µs after it, the run passes.
+- **1380290, the late start: the test was wrong.** It compared messages that hold the sender's ticks
+  since boot, so it could never have passed. Random draws and arrival times, which are the luck, are
+  still compared exactly, and it now fails if there is nothing to compare.
+- **c401c50, the testbed describes only 32 bytes of a stray message: no weaker.** The new test is of
+  bytes that no description mentions, and a full description kept it from reaching that code. No other
+  test's stray message is that long. The tests of statics and uninitialised memory now require the
+  source's exact name, but no longer assert the handler.
+
+A second reading found two gaps in the `lease` check, both standing. It takes the lease's length and
+the skew bound from the store's own constants, so it follows a mistaken edit to either. And, like the
+store, it measures skew only from the tail.
 
 ## Choices in the audit
 
