@@ -54,7 +54,8 @@ forbid! {
     Process -> usize: getpid getppid fork posix_spawnp;
     Sleep -> usize: nanosleep clock_nanosleep sleep usleep;
     FloatingPoint -> f64: exp exp2 expm1 log log2 log10 log1p pow sin cos tan asin acos atan atan2
-        sinh cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf;
+        sinh cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf
+        expm1f log1pf asinf acosf atanf atan2f sinhf coshf tanhf sincos sincosf;
 }
 
 /// The standard library reads these on its way to something else, such as a new thread, which is
