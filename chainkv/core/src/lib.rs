@@ -31,7 +31,7 @@ pub use command::{Command, Condition, Reply};
 pub use fact::Fact;
 pub use io::Timer;
 pub use message::{Message, ReadId, ReadMode, Refusal, Status};
-pub use protocol::{LEASE, Role, SKEW_BOUND};
+pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{Batch, Entry, Recovered, RequestId, recover, segment_number};

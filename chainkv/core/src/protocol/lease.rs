@@ -9,10 +9,10 @@ use crate::chain::NodeSet;
 use reprise_host::{Host, Instant, NodeId, Span, WallTime};
 
 /// How long a lease lasts, from the sending of its probes.
-pub const LEASE: Span = Span::secs(1);
+const LEASE: Span = Span::secs(1);
 
 /// How far apart two wall clocks may be.
-pub const SKEW_BOUND: Span = Span::millis(500);
+const SKEW_BOUND: Span = Span::millis(500);
 
 /// With drift ρ = 1% and a margin for a tail whose clock freezes briefly:
 /// (1 + ρ)(LEASE / (1 − ρ) + 0.5 s) = 1.53 s.
@@ -53,6 +53,8 @@ impl Moment {
 struct Round {
     began: Moment,
     waiting_for: NodeSet,
+    /// The least and greatest offset that any clock seen so far may have from ours, in microseconds.
+    offsets: (i64, i64),
     skew_confirmed: bool,
 }
 
@@ -73,7 +75,8 @@ impl Default for Lease {
 impl Lease {
     /// Begins a round, and gives its number.
     pub(super) fn begin_round(&mut self, began: Moment, members: NodeSet) -> u64 {
-        self.round = Some(Round { began, waiting_for: members, skew_confirmed: true });
+        self.round =
+            Some(Round { began, waiting_for: members, offsets: (0, 0), skew_confirmed: true });
         self.number += 1;
         self.number
     }
@@ -91,12 +94,15 @@ impl Lease {
         wall: WallTime,
         now: Moment,
     ) -> bool {
-        let Some(round) = self.round.as_mut().filter(|_| number == self.number) else {
-            return false;
-        };
+        let is_awaited =
+            |round: &&mut Round| number == self.number && round.waiting_for.contains(from);
+        let Some(round) = self.round.as_mut().filter(is_awaited) else { return false };
         // The member read its clock at some point between our two readings.
-        let is_near = |ours| wall.micros_since(ours).unsigned_abs() <= SKEW_BOUND.as_micros();
-        round.skew_confirmed &= is_near(round.began.wall) && is_near(now.wall);
+        let (early, late) = (wall.micros_since(round.began.wall), wall.micros_since(now.wall));
+        let (least, greatest) = (early.min(late), early.max(late));
+        let skew = greatest.abs_diff(round.offsets.0).max(least.abs_diff(round.offsets.1));
+        round.skew_confirmed &= skew <= SKEW_BOUND.as_micros();
+        round.offsets = (least.min(round.offsets.0), greatest.max(round.offsets.1));
         round.waiting_for.remove(from);
         if !round.waiting_for.is_empty() {
             return false;
@@ -148,6 +154,15 @@ mod tests {
         assert_eq!(lease_with_member_at(501).refusal(), Some(Refusal::Skew));
         assert_eq!(lease_with_member_at(-400).refusal(), None);
         assert_eq!(lease_with_member_at(-401).refusal(), Some(Refusal::Skew));
+    }
+
+    #[test]
+    fn two_members_must_be_near_each_other_as_well_as_the_tail() {
+        let mut lease = Lease::default();
+        let round = lease.begin_round(at(0, 0), [NodeId(1), NodeId(2)].into_iter().collect());
+        lease.answered(NodeId(1), round, WallTime(300_000), at(1, 1));
+        assert!(lease.answered(NodeId(2), round, WallTime(-300_000), at(1, 1)));
+        assert_eq!(lease.refusal(), Some(Refusal::Skew));
     }
 
     #[test]

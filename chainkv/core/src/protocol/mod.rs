@@ -19,7 +19,6 @@ mod report;
 mod snapshot_copy;
 mod trigger;
 
-pub use lease::{LEASE, SKEW_BOUND};
 pub use report::Role;
 
 use crate::chain::all_nodes;

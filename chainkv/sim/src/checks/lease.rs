@@ -2,14 +2,14 @@
 //! probe rounds are taken from the wire, and the times and skews from the true clocks.
 //!
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
-//! - A lease read needs such a round from less than a lease before it arrived, during which each
-//!   member's clock was within the bound at some moment; and no later chain may have started.
+//! - A lease read needs such a round from less than a lease before it arrived, during which any two
+//!   members' clocks were within the bound at some moment; and no later chain may have started.
 //!
 //! It leaves alone the value that was read, and reads that are refused.
 
 use super::Chains;
 use crate::record::{Hint, Moment, Record};
-use chainkv_core::{Epoch, LEASE, NODES, ReadId, ReadMode, SKEW_BOUND};
+use chainkv_core::{Epoch, NODES, ReadId, ReadMode};
 use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
@@ -21,6 +21,10 @@ pub const PROPERTY: (&str, &str) = (
     "lease",
     "No read is served without a fresh probe round, or a lease and a confirmed skew bound.",
 );
+
+/// What is promised. The store has its own copies, so that a mistake there does not move the check.
+const LEASE: Span = Span::secs(1);
+const SKEW_BOUND: Span = Span::millis(500);
 
 /// The true length of a lease that is timed by a clock 1% slow, rounded up.
 const LEASE_MAX: Span = Span::micros(LEASE.as_micros() * 100 / 99 + 1_000);
@@ -62,8 +66,8 @@ struct Round {
     /// A bit for each node that has answered.
     answered: u8,
     complete: bool,
-    /// A member whose clock was out of bounds throughout, and by how much at least.
-    skewed: Option<(NodeId, Span)>,
+    /// Two members whose clocks were out of bounds throughout, and by how much at least.
+    skewed: Option<(NodeId, NodeId, Span)>,
 }
 
 impl Leases {
@@ -104,14 +108,17 @@ impl Leases {
         let round = tail.rounds.iter_mut().find(|r| (r.epoch, r.number) == (epoch, number));
         let (Some(round), Some(chain)) = (round, chains.of_epoch(epoch)) else { return };
         round.answered |= 1 << from.0;
-        let mut members = chain.members.iter().map(|member| member.node);
+        let members = chain.members.iter().map(|member| member.node);
         if round.complete || members.clone().any(|member| round.answered & 1 << member.0 == 0) {
             return;
         }
         round.complete = true;
-        round.skewed = members.find_map(|member| {
-            let skew = world.least_skew(node, member, round.began.at);
-            (skew > SKEW_BOUND).then_some((member, skew))
+        let mut pairs = members
+            .clone()
+            .flat_map(|a| members.clone().filter(move |&b| a < b).map(move |b| (a, b)));
+        round.skewed = pairs.find_map(|(a, b)| {
+            let skew = world.least_skew(a, b, round.began.at);
+            (skew > SKEW_BOUND).then_some((a, b, skew))
         });
         let is_later = |known: &Option<Round>| known.is_none_or(|old| old.ordinal < round.ordinal);
         if is_later(&tail.complete) {
@@ -126,9 +133,9 @@ impl Leases {
     pub fn granted(&self, node: NodeId, number: u64) -> Result<(), Violation> {
         let round = self.tails[node.index()].rounds.iter().find(|round| round.number == number);
         let (symptom, why) = match round {
-            Some(Round { skewed: Some((member, skew)), .. }) => (
+            Some(Round { skewed: Some((a, b, skew)), .. }) => (
                 "lease granted despite skew",
-                format!("throughout which {member}'s clock was at least {skew} from its own"),
+                format!("throughout which the clocks of {a} and {b} were at least {skew} apart"),
             ),
             Some(Round { complete: true, .. }) => return Ok(()),
             _ => {
