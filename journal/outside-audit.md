@@ -57,9 +57,17 @@ but `connections_max`.
   test's stray message is that long. The tests of statics and uninitialised memory now require the
   source's exact name, but no longer assert the handler.
 
-A second reading found two gaps in the `lease` check, both standing. It takes the lease's length and
-the skew bound from the store's own constants, so it follows a mistaken edit to either. And, like the
-store, it measures skew only from the tail.
+A second reading found two gaps in the `lease` check. It took the lease's length and
+the skew bound from the store's own constants, so it followed a mistaken edit to either. And, like the
+store, it measured skew only from the tail.
+
+**e77a46a closes both, and the check is stricter:** its pairs include all the old ones, and its limits
+are the same. The store compares each answer's interval with the extremes of all earlier ones, its own
+clock included, which covers every pair in any order. One gap remains, found by reading and not
+reproduced. The intervals assume that no clock steps during the round. If a member's steps after it has
+answered, or the tail's steps back between two answers by less than the 50 ms tolerance, a lease may be
+granted though two members were never within the bound, and the check would report it. No read is stale
+for that, since safety rests on the monotonic clocks.
 
 ## Choices in the audit
 
