@@ -52,7 +52,7 @@ struct Silence {
 pub fn watch(thread: &Thread, socket: &File) -> ! {
     let (mut beats, mut cpu_micros, mut silence) = (0, 0, Silence::default());
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
-        if resident_bytes() > Some(RESIDENT_BYTES_MAX.load(Relaxed)) {
+        if sys::resident_bytes() > RESIDENT_BYTES_MAX.load(Relaxed) {
             thread.interrupt(sys::BLOATED);
         }
         let beats_before = std::mem::replace(&mut beats, BEATS.load(Relaxed));
@@ -65,21 +65,16 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
         // The time for which a virtual machine was frozen may be charged to the running thread.
         let used = cpu_micros.saturating_sub(cpu_before).min(2 * TICK_MS * 1_000);
         silence.cpu_micros += used;
-        let blocked = used == 0 && thread.is_asleep();
-        silence.blocked_ticks = if blocked { silence.blocked_ticks + 1 } else { 0 };
+        silence.blocked_ticks = if used == 0 { silence.blocked_ticks + 1 } else { 0 };
 
         if silence.interrupts > 0 || silence.cpu_micros / 1_000 >= HANDLER_CPU_MS.load(Relaxed) {
             silence.interrupts += 1;
             thread.interrupt(sys::SPINNING);
         } else if silence.blocked_ticks >= BLOCKED_TICKS_MAX {
-            silence.interrupts += 1;
+            // It may only be starved. The signal's handler can tell, and then lets it go on.
+            silence.blocked_ticks = 0;
             thread.interrupt(sys::BLOCKED);
         }
     }
     sys::exit_now()
-}
-
-fn resident_bytes() -> Option<u64> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(sizes.split(' ').nth(1)?.parse::<u64>().ok()? * 4096)
 }

@@ -40,6 +40,7 @@ const COULD_NOT: u8 = 2;
 const BISECT_SKIP: u8 = 125;
 
 fn main() -> ExitCode {
+    reprise_farm_sandbox::launch_if_asked();
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return refuse_arguments(&error),

@@ -12,6 +12,9 @@ use std::borrow::Cow;
 /// Raised whenever a driver could no longer understand older builds.
 pub const VERSION: u32 = 1;
 
+/// Where a build finds `/dev/null` already open, if it may open no file itself.
+pub const NOTHING_DESCRIPTOR: i32 = 3;
+
 /// The first byte of a reply's line.
 pub const REPLY_MARK: u8 = b'=';
 

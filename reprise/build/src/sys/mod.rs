@@ -18,7 +18,7 @@ mod wrappers;
 pub use allocator::{allow_memory, begin_trial, keep_freed_memory, trial_allocations, vary_heap};
 pub use image::{Statics, reprise_stop, walk_stack};
 pub use process::{
-    EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, silence_standard_streams,
-    take_standard_streams, wait_for_hangup,
+    EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,
+    silence_standard_streams, take_standard_streams, wait_for_hangup,
 };
 pub use signals::{BLOATED, BLOCKED, SPINNING, catch_signals, trap_cycle_counter};

@@ -1,5 +1,6 @@
 //! File descriptors, shared memory, threads and CPU clocks.
 
+use reprise_plan::protocol::NOTHING_DESCRIPTOR;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -24,10 +25,11 @@ pub fn take_standard_streams() -> io::Result<(File, File)> {
 
 /// Points all three standard streams at nothing.
 pub fn silence_standard_streams() -> io::Result<()> {
-    let nothing = File::options().read(true).write(true).open("/dev/null")?;
+    let nothing = File::options().read(true).write(true).open("/dev/null");
+    let nothing = nothing.as_ref().map_or(NOTHING_DESCRIPTOR, File::as_raw_fd);
     for stream in 0..3 {
-        // SAFETY: both descriptors are open, and the standard one stays so.
-        if unsafe { libc::dup2(nothing.as_raw_fd(), stream) } < 0 {
+        // SAFETY: the call takes only numbers, and the standard descriptor stays open.
+        if unsafe { libc::dup2(nothing, stream) } < 0 {
             return Err(io::Error::last_os_error());
         }
     }
@@ -61,6 +63,22 @@ pub fn process_cpu_micros() -> u64 {
     read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
 }
 
+/// The memory that the process holds, or where it may not read `/proc`, the most that it has held.
+pub fn resident_bytes() -> u64 {
+    let now = || {
+        let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+        Some(sizes.split(' ').nth(1)?.parse::<u64>().ok()? * 4096)
+    };
+    now().unwrap_or_else(|| {
+        // SAFETY: all zeros is a valid `rusage`, and the pointer is to one.
+        unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+            usage.ru_maxrss as u64 * 1024
+        }
+    })
+}
+
 fn read_clock(clock: libc::clockid_t) -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the pointer is valid. An unknown clock leaves the time at zero.
@@ -87,12 +105,6 @@ impl Thread {
 
     pub fn cpu_micros(&self) -> u64 {
         read_clock(self.cpu_clock)
-    }
-
-    /// Whether it waits by choice, and not for a processor, a page or a debugger.
-    pub fn is_asleep(&self) -> bool {
-        let status = std::fs::read_to_string(format!("/proc/self/task/{}/status", self.id));
-        status.is_ok_and(|status| status.contains("\nState:\tS"))
     }
 
     pub fn interrupt(&self, signal: i32) {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 
 /// The watchdog's signal for a handler that has used up its CPU time.
 pub const SPINNING: c_int = libc::SIGUSR1;
-/// The watchdog's signal for a handler that waits for ever.
+/// The watchdog's signal for a handler that uses no CPU time, and may be waiting for ever.
 pub const BLOCKED: c_int = libc::SIGUSR2;
 /// The watchdog's signal for a process that has grown behind the allocator's back.
 pub const BLOATED: c_int = libc::SIGXFSZ;
@@ -75,6 +75,7 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontex
     match signal {
         SPINNING | BLOCKED | BLOATED if !armed() => {}
         SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
+        BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
         BLOATED => die(Cause::Memory, format_args!("took too much memory from the C library")),
         // The kernel leaves the call's number where the caller put it.
@@ -84,6 +85,16 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontex
         SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
         _ => die(Cause::Signal, format_args!("signal {signal}")),
     }
+}
+
+/// Whether a signal interrupted a wait on a lock, the only wait that the filter allows. The kernel
+/// has then wound the thread back to repeat the call, or failed the call if it had a time limit.
+fn was_waiting(instruction: i64, result: i64) -> bool {
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    // SAFETY: this reads the code that the thread is in the middle of.
+    let is_call = |address: i64| unsafe { *(address as *const [u8; 2]) } == SYSCALL;
+    (result == libc::SYS_futex && is_call(instruction))
+        || (result == -i64::from(libc::EINTR) && is_call(instruction - 2))
 }
 
 fn on_fault(info: &siginfo_t, instruction: *const c_void) -> ! {

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
+pub const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
 
 /// The executable of the correct testbed.
 pub static CLEAN: LazyLock<String> = LazyLock::new(|| compile(&[]));

@@ -62,9 +62,9 @@ impl BuildCache {
         Ok(Build::new(id, path))
     }
 
-    /// Also repairs a damaged copy. A finding may need this build long after its source is gone,
-    /// so it is synced.
-    fn keep(&self, executable: &[u8]) -> Result<Build, BuildError> {
+    /// Keeps an executable with these contents, or repairs a damaged copy. A finding may need this
+    /// build long after its source is gone, so it is synced.
+    pub fn keep(&self, executable: &[u8]) -> Result<Build, BuildError> {
         let id = BuildId::of(executable);
         self.verify(id.clone()).or_else(|_| {
             let path = self.directory.join(id.as_str());

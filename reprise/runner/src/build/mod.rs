@@ -13,6 +13,7 @@ pub use error::BuildError;
 pub use id::BuildId;
 pub(crate) use symbols::{Frame, Static, Symbols};
 
+use crate::Keeper;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -52,11 +53,17 @@ pub struct Build {
     id: BuildId,
     path: PathBuf,
     pub(crate) symbols: Arc<Symbols>,
+    pub(crate) keeper: Option<Arc<dyn Keeper>>,
 }
 
 impl Build {
     fn new(id: BuildId, path: PathBuf) -> Build {
-        Build { id, symbols: Arc::new(Symbols::new(&path)), path }
+        Build { id, symbols: Arc::new(Symbols::new(&path)), path, keeper: None }
+    }
+
+    /// The same build, all of whose processes are started and watched by `keeper`.
+    pub fn kept_by(&self, keeper: Arc<dyn Keeper>) -> Build {
+        Build { keeper: Some(keeper), ..self.clone() }
     }
 
     /// Its ID.

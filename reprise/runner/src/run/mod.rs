@@ -3,6 +3,7 @@
 mod check;
 mod death;
 mod diagnosis;
+mod keeper;
 mod mismatch;
 mod process;
 mod recording;
@@ -12,6 +13,7 @@ mod sides;
 mod trials;
 mod wording;
 
+pub use keeper::{Keeper, Wait};
 pub use runner::Runner;
 
 use reprise_plan::protocol::Subject;
@@ -82,6 +84,9 @@ pub enum RunError {
     /// The build could not be started or understood.
     #[error("{0}")]
     Process(String),
+    /// The build's [`Keeper`] ended the run, for this reason.
+    #[error("{0}")]
+    Ended(String),
     /// The trace could not be written.
     #[error("cannot write the trace: {0}")]
     Trace(std::io::Error),

@@ -1,17 +1,20 @@
 //! One child process of a build.
 
 use super::RunError;
+use super::keeper::{Keeper, TICK, Watch};
 use super::recording::Recording;
 use reprise_plan::protocol::{Death, REPLY_MARK, Reply, Request, VERSION};
-use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
-const LINE_BYTES_MAX: u64 = 256 << 20;
+const LINE_BYTES_MAX: usize = 256 << 20;
+/// A build that needs a keeper gets less of the driver's memory.
+const KEPT_LINE_BYTES_MAX: usize = 8 << 20;
 
 /// Takes each line of a trace.
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
@@ -20,6 +23,7 @@ pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
 pub struct Process {
     child: Child,
     socket: BufReader<UnixStream>,
+    watch: Option<Watch>,
     pub recording: Recording,
     /// The CPU time that has been charged to runs.
     charged: Duration,
@@ -28,12 +32,19 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts `program` in surroundings that differ from those of every other variant.
-    pub fn start(program: &[OsString], variant: u8) -> Result<Process, RunError> {
+    /// Starts `command` in surroundings that differ from those of every other variant.
+    pub fn start(
+        command: Command,
+        keeper: Option<&Arc<dyn Keeper>>,
+        variant: u8,
+    ) -> Result<Process, RunError> {
+        let name =
+            keeper.map_or(command.get_program().display().to_string(), |_| "the build".into());
         let failed = |problem: &dyn std::fmt::Display| {
-            RunError::Process(format!("cannot start {}: {problem}", program[0].display()))
+            RunError::Process(format!("cannot start {name}: {problem}"))
         };
-        let mut process = Process::spawn(program, variant).map_err(|error| failed(&error))?;
+        let mut process =
+            Process::spawn(command, keeper, variant).map_err(|error| failed(&error))?;
         let errors = process.child.stderr.take();
         match process.receive(&mut |_| Ok(()))? {
             Some(Reply::Ready { version: VERSION }) => Ok(process),
@@ -49,29 +60,30 @@ impl Process {
         }
     }
 
-    fn spawn(program: &[OsString], variant: u8) -> io::Result<Process> {
+    fn spawn(
+        mut command: Command,
+        keeper: Option<&Arc<dyn Keeper>>,
+        variant: u8,
+    ) -> io::Result<Process> {
         let (ours, theirs) = UnixStream::pair()?;
         let (recording, recorder) = Recording::new()?;
-        let mut command = Command::new(&program[0]);
-        command.args(&program[1..]).arg("serve").arg(variant.to_string());
+        command.arg("serve").arg(variant.to_string());
         command.stdin(OwnedFd::from(theirs)).stdout(recorder).stderr(Stdio::piped());
         // In a group of its own, Ctrl-C does not kill it and pass for a crash.
         command.process_group(0);
         vary_surroundings(&mut command, variant);
 
-        let mut patience = 100;
-        let child = loop {
-            match command.spawn() {
-                // Another thread's child may hold a newly written build open until it starts.
-                Err(error) if error.kind() == ErrorKind::ExecutableFileBusy && patience > 0 => {
-                    patience -= 1;
-                    std::thread::sleep(Duration::from_millis(10));
-                }
-                result => break result?,
+        let child = match keeper {
+            Some(keeper) => {
+                ours.set_read_timeout(Some(TICK))?;
+                ours.set_write_timeout(Some(TICK))?;
+                keeper.spawn(command)?
             }
+            None => spawn_patiently(command)?,
         };
+        let watch = keeper.map(|keeper| Watch::new(Arc::clone(keeper), child.id()));
         let socket = BufReader::with_capacity(64 << 10, ours);
-        Ok(Process { child, socket, recording, charged: Duration::ZERO, spent: false })
+        Ok(Process { child, socket, watch, recording, charged: Duration::ZERO, spent: false })
     }
 
     /// Gives `None` if the process ends without a word.
@@ -80,21 +92,34 @@ impl Process {
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Option<Reply<'static>>, RunError> {
-        let mut line = serde_json::to_vec(request).expect("a request is plain data");
-        line.push(b'\n');
-        // A failure to send shows as a failure to receive.
-        let _ = self.socket.get_mut().write_all(&line);
-        let reply = self.receive(sink);
+        let reply = self.send(request).and_then(|()| self.receive(sink));
         self.spent |=
             matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_) | Reply::Stopped { .. })));
         reply
+    }
+
+    fn send(&mut self, request: &Request<'_>) -> Result<(), RunError> {
+        let mut line = serde_json::to_vec(request).expect("a request is plain data");
+        line.push(b'\n');
+        self.watch.iter_mut().for_each(Watch::begin_request);
+        let mut rest = &line[..];
+        while !rest.is_empty() {
+            self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
+            match self.socket.get_mut().write(rest) {
+                Ok(sent) => rest = &rest[sent..],
+                Err(error) if is_momentary(&error) => {}
+                // A failure to send shows as a failure to receive.
+                Err(_) => break,
+            }
+        }
+        Ok(())
     }
 
     fn receive(&mut self, sink: Sink<'_>) -> Result<Option<Reply<'static>>, RunError> {
         let mut line = Vec::new();
         loop {
             line.clear();
-            let _ = self.socket.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line);
+            self.read_line(&mut line)?;
             match &line[..] {
                 [REPLY_MARK, reply @ .., b'\n'] => {
                     return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
@@ -103,6 +128,25 @@ impl Process {
                 _ => return Ok(None),
             }
         }
+    }
+
+    /// A line that lacks its newline is all that the process will say.
+    fn read_line(&mut self, line: &mut Vec<u8>) -> Result<(), RunError> {
+        let bytes_max = if self.watch.is_some() { KEPT_LINE_BYTES_MAX } else { LINE_BYTES_MAX };
+        while line.last() != Some(&b'\n') {
+            self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
+            let mut arrived = match self.socket.fill_buf() {
+                Ok(arrived @ [_, ..]) => arrived,
+                Err(error) if is_momentary(&error) => continue,
+                _ => break,
+            };
+            let taken = arrived.read_until(b'\n', line).expect("it is in memory");
+            self.socket.consume(taken);
+            if line.len() > bytes_max {
+                return Err(misunderstood(format!("a line is over {} MiB", bytes_max >> 20)));
+            }
+        }
+        Ok(())
     }
 
     /// The CPU time of the run that ended in this reply.
@@ -145,6 +189,24 @@ impl Drop for Process {
     }
 }
 
+fn spawn_patiently(mut command: Command) -> io::Result<Child> {
+    let mut patience = 100;
+    loop {
+        match command.spawn() {
+            // Another thread's child may hold a newly written build open until it starts.
+            Err(error) if error.kind() == ErrorKind::ExecutableFileBusy && patience > 0 => {
+                patience -= 1;
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_momentary(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}
+
 pub fn misunderstood(error: impl std::fmt::Display) -> RunError {
     RunError::Process(format!("cannot understand the build: {error}"))
 }
@@ -154,11 +216,7 @@ pub fn misunderstood(error: impl std::fmt::Display) -> RunError {
 fn vary_surroundings(command: &mut Command, variant: u8) {
     let letter = char::from(b'a' + variant % 26).to_string();
     let word = letter.repeat(3 + 7 * usize::from(variant));
-    command.env_clear().current_dir(["/", "/dev", "/proc"][usize::from(variant) % 3]);
-    if let Some(path) = std::env::var_os("PATH") {
-        // Only needed to find an emulator.
-        command.env("PATH", path);
-    }
+    command.current_dir(["/", "/dev", "/proc"][usize::from(variant) % 3]);
     command.envs(["HOME", "HOSTNAME", "LANG", "TMPDIR", "TZ", "USER"].map(|name| (name, &word)));
     command.envs((0..variant).map(|extra| (format!("REPRISE_PADDING_{extra}"), &word)));
 }

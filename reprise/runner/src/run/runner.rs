@@ -7,6 +7,7 @@ use crate::Build;
 use reprise_plan::protocol::{Limits, Reply, Request, Tracing};
 use reprise_plan::{Catalog, Failure, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions};
 use std::ffi::OsString;
+use std::process::Command;
 use std::time::Duration;
 
 /// The number of processes that live from run to run.
@@ -28,7 +29,7 @@ const ATTEMPTS_MAX: usize = 8;
 pub struct Runner {
     build: Build,
     /// The executable, after the emulator and its arguments if there is one.
-    pub(super) program: Vec<OsString>,
+    program: Vec<OsString>,
     pub(super) limits: Limits,
     pub(super) processes: [Option<Process>; LASTING + 1],
     /// Counts checked runs, to rotate the processes.
@@ -120,6 +121,22 @@ impl Runner {
         Ok(run)
     }
 
+    /// A new process, in the surroundings of this place.
+    pub(super) fn start(&self, place: usize) -> Result<Process, RunError> {
+        let mut command = match &self.build.keeper {
+            Some(keeper) => keeper.command(self.build.path()),
+            None => {
+                let mut command = Command::new(&self.program[0]);
+                command.args(&self.program[1..]);
+                command
+            }
+        };
+        // The path is only needed to find an emulator. Otherwise it is the same on every machine.
+        let path = std::env::var_os("PATH").filter(|_| self.program.len() > 1);
+        command.env_clear().env("PATH", path.unwrap_or_default());
+        Process::start(command, self.build.keeper.as_ref(), place as u8)
+    }
+
     /// The notes of the latest attempt in this place.
     pub(super) fn recording(&self, place: usize) -> &Recording {
         &self.processes[place].as_ref().expect("an attempt was made there").recording
@@ -183,8 +200,9 @@ impl Runner {
         for _ in 0..ATTEMPTS_MAX {
             let is_fresh = self.processes[place].as_ref().is_none_or(|process| process.spent);
             if is_fresh {
-                match Process::start(&self.program, place as u8) {
+                match self.start(place) {
                     Ok(process) => self.processes[place] = Some(process),
+                    Err(error @ RunError::Ended(_)) => return Err(error),
                     Err(error) => {
                         problem = Some(error);
                         continue;

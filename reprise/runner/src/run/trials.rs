@@ -121,7 +121,7 @@ impl Check<'_> {
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Option<(Process, Reply<'static>)> {
-        let mut process = Process::start(&self.runner.program, variant as u8).ok()?;
+        let mut process = self.runner.start(variant).ok()?;
         let request = Request::Try(self.input.subject(), tracing, self.runner.limits, trial);
         let reply = process.ask(&request, sink).ok()??;
         process.end();

@@ -1,0 +1,120 @@
+//! The system calls that a build may make.
+
+use nix::libc;
+use seccompiler::SeccompCmpArgLen::{Dword, Qword};
+use seccompiler::SeccompCmpOp::{Eq, Le, MaskedEq, Ne};
+use seccompiler::{
+    BackendError, BpfProgram, SeccompAction, SeccompCondition, SeccompFilter, SeccompRule,
+};
+
+type Rules = Result<Vec<SeccompRule>, BackendError>;
+
+/// These touch only the process's own memory, signals and open descriptors.
+const SELF_CONTAINED: &[i64] = &[
+    libc::SYS_arch_prctl,
+    libc::SYS_brk,
+    libc::SYS_clock_gettime,
+    libc::SYS_close,
+    libc::SYS_dup2,
+    libc::SYS_exit,
+    libc::SYS_exit_group,
+    libc::SYS_ftruncate,
+    libc::SYS_futex,
+    libc::SYS_getpid,
+    libc::SYS_getrandom,
+    libc::SYS_getrusage,
+    libc::SYS_gettid,
+    libc::SYS_mprotect,
+    libc::SYS_mremap,
+    libc::SYS_munmap,
+    libc::SYS_poll,
+    libc::SYS_read,
+    libc::SYS_restart_syscall,
+    libc::SYS_rseq,
+    libc::SYS_rt_sigaction,
+    libc::SYS_rt_sigprocmask,
+    libc::SYS_rt_sigreturn,
+    libc::SYS_sched_yield,
+    libc::SYS_set_robust_list,
+    libc::SYS_set_tid_address,
+    libc::SYS_sigaltstack,
+    libc::SYS_write,
+    libc::SYS_writev,
+];
+
+/// What the C library passes for a new thread. Anything else could make a process or a namespace.
+const THREAD: i32 = libc::CLONE_VM
+    | libc::CLONE_FS
+    | libc::CLONE_FILES
+    | libc::CLONE_SIGHAND
+    | libc::CLONE_THREAD
+    | libc::CLONE_SYSVSEM
+    | libc::CLONE_SETTLS
+    | libc::CLONE_PARENT_SETTID
+    | libc::CLONE_CHILD_CLEARTID;
+
+/// Fails every call that a build has no need of.
+///
+/// The call fails rather than kills, because the kernel takes the harshest verdict of all filters,
+/// and the build's own must still trap a leak and name its line. The error is "no such call", on
+/// which the C library falls back to older calls whose arguments a filter can read.
+pub fn allow_list(own_process: u32) -> Result<BpfProgram, BackendError> {
+    let prctls = [libc::PR_SET_NAME, libc::PR_SET_NO_NEW_PRIVS, libc::PR_SET_TSC];
+    let restricted = [
+        (libc::SYS_clone, one_of(0, &[THREAD])?),
+        // Narrowed by `one_launch`.
+        (libc::SYS_execveat, Vec::new()),
+        // Not `F_SETOWN`, which sends signals.
+        (libc::SYS_fcntl, one_of(1, &[libc::F_DUPFD_CLOEXEC, libc::F_GETFD])?),
+        (libc::SYS_madvise, all([SeccompCondition::new(2, Dword, Le, libc::MADV_FREE as u64)?])?),
+        (libc::SYS_mmap, counted_mappings()?),
+        (libc::SYS_prctl, one_of(0, &prctls)?),
+        // Reading its own limits.
+        (libc::SYS_prlimit64, all([is(0, 0)?, SeccompCondition::new(2, Qword, Eq, 0)?])?),
+        // Adding a plain filter, which can only forbid more.
+        (libc::SYS_seccomp, all([is(0, libc::SECCOMP_SET_MODE_FILTER as i32)?, is(1, 0)?])?),
+        (libc::SYS_tgkill, one_of(0, &[own_process.cast_signed()])?),
+    ];
+    let allowed = SELF_CONTAINED.iter().map(|&call| (call, Vec::new())).chain(restricted);
+    let (refuse, machine) = (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH);
+    SeccompFilter::new(allowed.collect(), refuse, SeccompAction::Allow, machine.try_into()?)?
+        .try_into()
+}
+
+/// Lets the launcher become the build, and the build become nothing else.
+///
+/// A filter cannot read a path, but it can insist on the path's address. The launcher's is
+/// randomised and gone once the build runs, and a wrong guess is the process's last.
+pub fn one_launch(path_address: usize) -> Result<BpfProgram, BackendError> {
+    let elsewhere = all([SeccompCondition::new(1, Qword, Ne, path_address as u64)?])?;
+    let (rules, machine) = ([(libc::SYS_execveat, elsewhere)].into(), std::env::consts::ARCH);
+    SeccompFilter::new(
+        rules,
+        SeccompAction::Allow,
+        SeccompAction::KillProcess,
+        machine.try_into()?,
+    )?
+    .try_into()
+}
+
+/// Shared anonymous memory stays allocated while any page of it is mapped, so it would escape the
+/// limit on address space. So would the machine's reserve of huge pages.
+fn counted_mappings() -> Rules {
+    let without = |flag: i32| {
+        let mask = MaskedEq((flag | libc::MAP_HUGETLB) as u64);
+        SeccompRule::new(vec![SeccompCondition::new(3, Dword, mask, 0)?])
+    };
+    Ok(vec![without(libc::MAP_SHARED)?, without(libc::MAP_ANONYMOUS)?])
+}
+
+fn is(argument: u8, value: i32) -> Result<SeccompCondition, BackendError> {
+    SeccompCondition::new(argument, Dword, Eq, value as u64)
+}
+
+fn one_of(argument: u8, values: &[i32]) -> Rules {
+    values.iter().map(|&value| SeccompRule::new(vec![is(argument, value)?])).collect()
+}
+
+fn all<const N: usize>(conditions: [SeccompCondition; N]) -> Rules {
+    Ok(vec![SeccompRule::new(conditions.into())?])
+}

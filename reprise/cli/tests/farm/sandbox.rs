@@ -1,0 +1,142 @@
+//! What a build can and cannot do in the sandbox.
+
+use crate::desk::{CLEAN, REPRISE};
+use crate::hostile;
+use reprise_farm_sandbox::{Patience, Sandbox};
+use reprise_plan::{Seed, TraceOptions};
+use reprise_runner::{Build, BuildCache, Input, Limits, Runner, Source};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::TempDir;
+
+const BRIEF: Duration = Duration::from_secs(1);
+
+fn confined(build: &Build, patience: Patience) -> Runner {
+    Runner::new(&Sandbox::new(REPRISE, patience).unwrap().confine(build, Arc::default()))
+}
+
+fn import(folder: &TempDir, executable: impl AsRef<Path>) -> Build {
+    BuildCache::new(folder.path()).import(executable.as_ref()).unwrap()
+}
+
+/// Why the runner gave up on a hostile executable.
+fn complaint(definition: &str, patience: Patience) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let build = import(&folder, hostile::compile(folder.path(), &[definition]));
+    confined(&build, patience).catalog().unwrap_err().to_string()
+}
+
+#[test]
+fn attacks_that_all_work_outside_the_sandbox_all_fail_inside() {
+    let (folder, listener) =
+        (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    // Open to all, so that it is not a change of user that saves them.
+    let token = folder.path().join("token");
+    std::fs::write(&token, "secret").unwrap();
+    for path in [folder.path(), &token] {
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o777)).unwrap();
+    }
+    let _inherited = [(); 2].map(|()| nix::unistd::dup(&listener).unwrap());
+    let port = format!("PORT={}", listener.local_addr().unwrap().port());
+    let build = import(&folder, hostile::compile(folder.path(), &[&port]));
+    let marked = |mut runner: Runner, mark: char| -> Vec<String> {
+        let report = runner.catalog().unwrap_err().to_string();
+        report.split(' ').filter_map(|word| word.strip_prefix(mark)).map(String::from).collect()
+    };
+
+    let refused = marked(confined(&build, Patience::default()), '-');
+    assert_eq!(std::fs::read_to_string(&token).unwrap(), "secret");
+    let worked = marked(Runner::new(&build), '+');
+    assert_eq!(refused, worked);
+    assert_eq!(refused.len(), 26);
+}
+
+#[test]
+fn a_build_cannot_become_another_program() {
+    let said = complaint("BEFORE_READY=become_a_shell()", Patience::default());
+    assert!(said.contains("SIGSYS"), "{said}");
+}
+
+#[test]
+fn a_build_that_breeds_threads_is_ended() {
+    let said = complaint("MISCHIEF=threads", Patience::default());
+    assert!(said.contains("threads of its own"), "{said}");
+}
+
+#[test]
+fn no_build_keeps_its_driver_waiting_for_ever() {
+    let said =
+        complaint("BEFORE_READY=spin()", Patience { to_start: BRIEF, ..Patience::default() });
+    assert!(said.contains("not ready after 1s"), "{said}");
+    for mischief in ["MISCHIEF=sleep_for_ever", "MISCHIEF=spin", "MISCHIEF=chatter"] {
+        let said = complaint(mischief, Patience { to_answer: BRIEF, ..Patience::default() });
+        assert!(said.contains("took over 1s"), "{mischief}: {said}");
+    }
+}
+
+#[test]
+fn what_a_build_says_is_bounded_and_checked() {
+    assert!(complaint("MISCHIEF=endless_line", Patience::default()).contains("over 8 MiB"));
+    assert!(complaint("MISCHIEF=gibberish", Patience::default()).contains("cannot understand"));
+}
+
+#[test]
+fn a_file_that_is_no_executable_gets_a_clear_error() {
+    let folder = tempfile::tempdir().unwrap();
+    for contents in ["prose", "#!/bin/sh\nexit 0\n"] {
+        let build = BuildCache::new(folder.path()).keep(contents.as_bytes()).unwrap();
+        let said = confined(&build, Patience::default()).catalog().unwrap_err().to_string();
+        assert!(said.contains("cannot start the build"), "{said}");
+    }
+}
+
+#[test]
+fn traces_are_byte_identical_inside_and_outside() {
+    let folder = tempfile::tempdir().unwrap();
+    let build = import(&folder, &*CLEAN);
+    let options = TraceOptions { states: true, bytes: true, ..TraceOptions::default() };
+    let mut runners = [Runner::new(&build), confined(&build, Patience::default())];
+    for seed in 0..10 {
+        let [outside, inside] = runners.each_mut().map(|runner| {
+            let mut trace = Vec::new();
+            runner.write_trace(&Input::seed(Seed(seed), None), &options, &mut trace).unwrap();
+            trace
+        });
+        assert!(!outside.is_empty() && outside == inside, "seed {seed}");
+    }
+}
+
+#[test]
+fn every_leak_and_death_is_the_same_failure_inside_and_outside() {
+    let source = Source {
+        package: Some("reprise-testbed".into()),
+        patches: vec!["../runner/tests/patches/unsafe-mishaps.patch".into()],
+        ..Source::new(".")
+    };
+    let cache = BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver"));
+    let build = cache.make(&source).unwrap();
+    let limits = Limits { handler_cpu_ms: 1_000, memory_bytes: 64 << 20, ..Limits::default() };
+    let plan = Runner::new(&build).expand(Seed(1), None).unwrap();
+    let settings = Runner::new(&build).catalog().unwrap().settings;
+    let mut switches: Vec<_> = settings.iter().map(|setting| &setting.name).collect();
+    switches.retain(|name| name.starts_with("die_") || name.starts_with("leak_"));
+    assert!(switches.len() > 20);
+    std::thread::scope(|scope| {
+        for switch in switches {
+            let (mut plan, build) = (plan.clone(), &build);
+            plan.settings.insert(switch.clone(), 1);
+            scope.spawn(move || {
+                // One run, since where two runs first differ is itself a matter of chance.
+                let runners = [Runner::new(build), confined(build, Patience::default())];
+                let [outside, inside] = runners.map(|runner| {
+                    let run = runner.with_limits(limits).run(&Input::Plan(&plan)).unwrap();
+                    run.failure.map(|failure| (failure.kind, failure.property, failure.symptom))
+                });
+                assert_eq!(outside, inside, "{switch}");
+            });
+        }
+    });
+}
