@@ -10,13 +10,16 @@ use std::collections::BTreeMap;
 
 /// Results that are recorded together or not at all, so that the statistics always describe
 /// exactly the seeds on record.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
     /// The seeds that have a result. Those that are not among `failures` passed.
-    pub(crate) checked: RangeSet<u64>,
-    pub(crate) failures: Vec<(Seed, Signature)>,
+    #[serde(with = "crate::range::as_list")]
+    pub checked: RangeSet<u64>,
+    /// The seeds that failed, and how.
+    pub failures: Vec<(Seed, Signature)>,
     /// The first of those in each class.
-    pub(crate) examples: BTreeMap<Class, Example>,
+    #[serde(with = "as_pairs")]
+    pub examples: BTreeMap<Class, Example>,
     /// What came of shrinking seeds of this batch or of earlier ones.
     pub examinations: Vec<Examination>,
     /// What became of other builds' findings.
@@ -47,6 +50,19 @@ pub struct Examination {
     pub replayed: bool,
 }
 
+impl Examination {
+    /// A shrunk seed. `replay` is a check of the shrunk plan.
+    pub fn shrunk(seed: Seed, sample: Sample, replay: &Run) -> Examination {
+        let same = replay.failure.as_ref().map(Class::of) == Some(Class::of(&sample.failure));
+        Examination { seed, sample: Ok(sample), replayed: same && replay.replayed }
+    }
+
+    /// A seed that could not be shrunk.
+    pub fn given_up(seed: Seed, why: impl ToString) -> Examination {
+        Examination { seed, sample: Err(why.to_string()), replayed: false }
+    }
+}
+
 impl Batch {
     /// Adds a checked seed, which must be less than `u64::MAX` as every seed of a range is.
     pub fn add(&mut self, catalog: &Catalog, seed: Seed, run: Run) {
@@ -58,5 +74,21 @@ impl Batch {
             self.examples.entry(signature.class.clone()).or_insert(example);
             self.failures.push((seed, signature));
         }
+    }
+}
+
+/// JSON's keys can only be strings, and a class is not one.
+mod as_pairs {
+    use super::{BTreeMap, Class, Deserialize, Example};
+    use serde::{Deserializer, Serializer};
+
+    type Examples = BTreeMap<Class, Example>;
+
+    pub fn serialize<S: Serializer>(examples: &Examples, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(examples)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Examples, D::Error> {
+        Ok(Vec::<(Class, Example)>::deserialize(from)?.into_iter().collect())
     }
 }

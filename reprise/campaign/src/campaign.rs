@@ -1,8 +1,8 @@
 //! What a campaign sets out to do.
 
 use crate::SeedRange;
-use reprise_plan::Catalog;
-use reprise_runner::BuildId;
+use reprise_plan::{Catalog, Plan, Seed};
+use reprise_runner::{BuildId, Input, Run, RunError, Runner};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -87,6 +87,24 @@ impl Goal {
             shrink: true,
             recheck: false,
         }
+    }
+
+    /// Checks one of its seeds. A local hunt and a farm's worker both come through here.
+    pub fn check(&self, runner: &mut Runner, seed: Seed) -> Result<Run, RunError> {
+        runner.check(&Input::seed(seed, Profile::text(&self.profile)))
+    }
+
+    /// The plan whose result [`Goal::check`] gives for a seed.
+    pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
+        runner.expand(seed, Profile::text(&self.profile))
+    }
+
+    /// How near the nearest limit is, from 0 to 1.
+    pub fn done(&self, seeds_checked: u64, cpu: Duration, elapsed: Duration) -> f64 {
+        let of =
+            |used: Duration, limit: Option<_>| limit.map_or(0.0, |it| used.div_duration_f64(it));
+        let seeds = seeds_checked as f64 / self.seeds.count() as f64;
+        seeds.max(of(cpu, self.budget)).max(of(elapsed, self.time_limit)).min(1.0)
     }
 }
 

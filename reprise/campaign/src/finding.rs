@@ -2,11 +2,12 @@
 
 use crate::{CampaignId, Profile};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::BuildId;
-use reprise_triage::{Cause, FindingId};
+use reprise_runner::{BuildId, Input, RunError, Runner};
+use reprise_triage::{Cause, Class, FindingId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// The seeds of one campaign that fail for one cause.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,22 @@ pub struct Finding {
     pub shrunk: bool,
     /// What later campaigns know it by.
     pub cause: Cause,
+}
+
+impl Finding {
+    /// Runs its plan on another build. Gives what that showed, if anything, and its CPU time.
+    pub fn recheck(&self, runner: &mut Runner) -> Result<(Option<Recheck>, Duration), RunError> {
+        let run = match runner.check(&Input::Plan(&self.plan)) {
+            // The plan names something that this build no longer has, so it can show nothing.
+            Err(RunError::Invalid(_)) => return Ok((None, Duration::ZERO)),
+            run => run?,
+        };
+        // Another kind of failure may have cut the run short, which says nothing either way.
+        let tells =
+            run.failure.as_ref().is_none_or(|it| self.cause.classes.contains(&Class::of(it)));
+        let recheck = Recheck { id: self.id.clone(), still_fails: run.failure.is_some() };
+        Ok((tells.then_some(recheck), run.cpu))
+    }
 }
 
 /// How a finding stands in relation to earlier campaigns.
@@ -71,10 +88,15 @@ pub struct Sighting {
 }
 
 /// The result of running another build's finding on a campaign's build.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recheck {
     /// The finding.
     pub id: FindingId,
     /// Whether its plan still fails.
     pub still_fails: bool,
+}
+
+impl Recheck {
+    /// The most that one campaign makes, so that a long history cannot crowd out a short hunt.
+    pub const MAX: usize = 32;
 }

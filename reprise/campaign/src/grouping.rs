@@ -1,11 +1,14 @@
 //! Keeps a campaign's findings in step with its results.
 
-use crate::{Batch, Campaign, Error, Example, Finding, Label, Profile, State};
+use crate::{Batch, Example, Finding, Label};
 use reprise_plan::{Plan, Seed};
-use reprise_runner::{Build, Runner};
-use reprise_triage::{Class, Groups};
+use reprise_triage::{Cause, Class, FindingId, Groups};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The share of CPU time up to which unusual seeds are shrunk, beyond the first of each class.
+const SPARE_SHARE: f64 = 0.15;
 
 /// Something worth telling at once.
 #[derive(Clone, Debug)]
@@ -16,8 +19,9 @@ pub enum News {
     CannotShrink(Seed, String),
 }
 
-/// Triage's groups, with what it takes to write them to the record.
-pub(crate) struct Grouping {
+/// Triage's groups, with what it takes to make [`Finding`]s of them. It touches neither a record
+/// nor a build, and so serves a local hunt and a farm alike.
+pub struct Grouping {
     groups: Groups,
     examples: BTreeMap<Class, Example>,
     /// The plans of examples, kept so that the build is asked for each only once.
@@ -25,24 +29,20 @@ pub(crate) struct Grouping {
     /// The seeds whose shrunk plans have replayed.
     replayed: BTreeSet<Seed>,
     samples: u32,
-    findings: usize,
     changed: bool,
 }
 
 impl Grouping {
-    /// Picks up from whatever is on record.
-    pub fn load(state: &State, campaign: &Campaign) -> Result<Grouping, Error> {
-        let mut grouping = Grouping {
-            groups: Groups::new(state.known(campaign.id)?),
+    /// No seeds yet. `known` are the findings of earlier campaigns, which keep their names.
+    pub fn new(known: Vec<(FindingId, Cause)>) -> Grouping {
+        Grouping {
+            groups: Groups::new(known),
             examples: BTreeMap::new(),
             plans: BTreeMap::new(),
             replayed: BTreeSet::new(),
             samples: 0,
-            findings: 0,
             changed: false,
-        };
-        grouping.add(state.failures(campaign.id)?);
-        Ok(grouping)
+        }
     }
 
     /// Takes in a batch that has been recorded.
@@ -66,6 +66,7 @@ impl Grouping {
                     self.groups.add_sample(seed, sample);
                 }
                 Err(why) => {
+                    self.groups.take(seed);
                     self.groups.give_up(seed);
                     news.push(News::CannotShrink(seed, why));
                 }
@@ -84,37 +85,44 @@ impl Grouping {
         self.samples
     }
 
-    /// How many findings were last published.
-    pub fn findings(&self) -> usize {
-        self.findings
+    /// Notes that a seed is being shrunk already.
+    pub fn take(&mut self, seed: Seed) {
+        self.groups.take(seed);
     }
 
-    /// Writes the findings as they now stand to the record, unless nothing has changed.
-    pub fn publish(
+    /// Whether a campaign that has spent `cpu`, and `shrink_cpu` of that on shrinking, can afford
+    /// another unusual seed beside those `under_way`.
+    pub fn can_spare(&self, cpu: Duration, shrink_cpu: Duration, under_way: usize) -> bool {
+        (shrink_cpu.checked_div(self.samples))
+            .is_some_and(|each| shrink_cpu + each * (under_way as u32) < cpu.mul_f64(SPARE_SHARE))
+    }
+
+    /// Whether anything that bears on the findings has come since they were last asked for.
+    pub fn has_changed(&self) -> bool {
+        self.changed
+    }
+
+    /// The findings as they now stand, each with its seeds, the most important first. `plan_of`
+    /// is asked for the plans of examples.
+    pub fn findings<E>(
         &mut self,
-        state: &State,
-        campaign: &Campaign,
-        build: &Build,
-    ) -> Result<(), Error> {
-        if !std::mem::take(&mut self.changed) {
-            return Ok(());
-        }
-        let mut runner = Runner::new(build);
+        seeds_checked: u64,
+        mut plan_of: impl FnMut(Seed) -> Result<Plan, E>,
+    ) -> Result<Vec<(Finding, Vec<Seed>)>, E> {
+        self.changed = false;
         let mut findings = Vec::new();
-        for group in self.groups.findings(state.totals(campaign.id)?.seeds_checked) {
-            findings.push(self.finding(group, &mut runner, &campaign.goal.profile)?);
+        for group in self.groups.findings(seeds_checked) {
+            findings.push(self.finding(group, &mut plan_of)?);
         }
         findings.sort_by_key(|(finding, _)| !finding.shrunk);
-        self.findings = findings.len();
-        state.replace_findings(campaign.id, &findings)
+        Ok(findings)
     }
 
-    fn finding(
+    fn finding<E>(
         &mut self,
         group: reprise_triage::Finding,
-        runner: &mut Runner,
-        profile: &Option<Profile>,
-    ) -> Result<(Finding, Vec<Seed>), Error> {
+        plan_of: impl FnOnce(Seed) -> Result<Plan, E>,
+    ) -> Result<(Finding, Vec<Seed>), E> {
         let shrunk = group.sample.is_some();
         let (example, faults_before, plan) = match group.sample {
             Some(sample) => {
@@ -127,9 +135,7 @@ impl Grouping {
                 let example = self.examples[&group.class].clone();
                 let plan = match self.plans.entry(example.seed) {
                     Entry::Occupied(kept) => kept.into_mut(),
-                    Entry::Vacant(vacant) => {
-                        vacant.insert(runner.expand(example.seed, Profile::text(profile))?)
-                    }
+                    Entry::Vacant(vacant) => vacant.insert(plan_of(example.seed)?),
                 };
                 (example, plan.faults.len(), plan.clone())
             }

@@ -76,6 +76,21 @@ impl From<SeedRange> for String {
     }
 }
 
+/// Writes a set of seeds as a list of [`SeedRange`]s.
+pub(crate) mod as_list {
+    use super::SeedRange;
+    use rangemap::RangeSet;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(seeds: &RangeSet<u64>, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(seeds.iter().map(|range| SeedRange { start: range.start, end: range.end }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<RangeSet<u64>, D::Error> {
+        Ok(Vec::<SeedRange>::deserialize(from)?.iter().map(SeedRange::numbers).collect())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

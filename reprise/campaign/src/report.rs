@@ -110,7 +110,8 @@ fn share(seeds: u64, totals: &Totals) -> f64 {
 }
 
 impl Coverage {
-    fn of(catalog: &Catalog, totals: &Totals) -> Coverage {
+    /// What the seeds that made `totals` exercised.
+    pub fn of(catalog: &Catalog, totals: &Totals) -> Coverage {
         let firings = |name: &str, location: Option<&String>, count: Option<&Count>| {
             let Count { seeds, total } = count.copied().unwrap_or_default();
             let (location, share) = (location.cloned(), share(seeds, totals));

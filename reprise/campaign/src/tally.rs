@@ -97,6 +97,17 @@ impl Tally {
         totals.add_probes(outcome.probe_hits.iter().map(|&hits| Count::of_one_seed(hits.into())));
     }
 
+    /// Adds the tally of other seeds.
+    pub fn add(&mut self, other: &Tally) {
+        self.totals.add(&other.totals);
+        for (stat, spread) in &other.spreads {
+            let sum = slot(&mut self.spreads, stat);
+            for (&value, &seeds) in spread {
+                *sum.entry(three_digits(value.max(1))).or_default() += seeds;
+            }
+        }
+    }
+
     /// A stat's lower median over the measured seeds. It is never overstated.
     pub fn median(&self, stat: &str) -> u64 {
         let Some(spread) = self.spreads.get(stat) else { return 0 };

@@ -2,10 +2,10 @@
 
 use super::cores::Cores;
 use super::search::Search;
-use crate::{Batch, Campaign, Error, Examination, Profile, Recheck, Sighting};
+use crate::{Batch, Campaign, Error, Examination, Sighting};
 use reprise_plan::{Catalog, Plan, Seed};
-use reprise_runner::{Build, Input, Run, RunError, Runner};
-use reprise_triage::{BuildOracle, Class, Oracle, Sample, TriageError, examine};
+use reprise_runner::{Build, Input, Run, Runner};
+use reprise_triage::{BuildOracle, Oracle, TriageError, examine};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
@@ -83,16 +83,14 @@ impl Crew {
         self.ledger().shrinkers += 1;
         self.spawn(move |crew| {
             let examination = match crew.examine(seed, jobs) {
-                Ok((sample, replayed)) => Some((Ok(sample), replayed)),
+                Ok(examination) => Some(examination),
                 // A resumed hunt starts on it again.
                 Err(TriageError::Stopped) => None,
-                Err(error) => Some((Err(error.to_string()), false)),
+                Err(error) => Some(Examination::given_up(seed, error)),
             };
             let mut ledger = crew.ledger();
             ledger.shrinkers -= 1;
-            if let Some((sample, replayed)) = examination {
-                ledger.batch.examinations.push(Examination { seed, sample, replayed });
-            }
+            ledger.batch.examinations.extend(examination);
         });
     }
 
@@ -120,7 +118,6 @@ impl Crew {
 
     fn search(&self) -> Result<(), Error> {
         let mut runner = Runner::new(&self.build);
-        let profile = Profile::text(&self.campaign.goal.profile);
         loop {
             let _core = self.cores.take_to_search();
             if self.is_stopped() {
@@ -132,7 +129,7 @@ impl Crew {
                 continue;
             }
             let Some(seed) = self.ledger().search.next() else { return Ok(()) };
-            let run = runner.check(&Input::seed(seed, profile));
+            let run = self.campaign.goal.check(&mut runner, seed);
             let run = run.map_err(|error| Error::Seed(seed, error))?;
             let mut ledger = self.ledger();
             ledger.search.checked(run.failure.is_some(), run.cpu);
@@ -141,31 +138,21 @@ impl Crew {
     }
 
     fn recheck(&self, runner: &mut Runner, sighting: Sighting) -> Result<(), Error> {
-        let finding = sighting.finding;
-        let run = match runner.check(&Input::Plan(&finding.plan)) {
-            // The plan names something that this build no longer has, so it can show nothing.
-            Err(RunError::Invalid(_)) => return Ok(()),
-            run => run?,
-        };
+        let (recheck, cpu) = sighting.finding.recheck(runner)?;
         let mut ledger = self.ledger();
-        ledger.charge(run.cpu);
-        // Another kind of failure may have cut the run short, which says nothing either way.
-        if run.failure.as_ref().is_none_or(|it| finding.cause.classes.contains(&Class::of(it))) {
-            let still_fails = run.failure.is_some();
-            ledger.batch.rechecks.push(Recheck { id: finding.id, still_fails });
-        }
+        ledger.charge(cpu);
+        ledger.batch.rechecks.extend(recheck);
         Ok(())
     }
 
     /// Shrinks a seed, and then sees whether the result replays.
-    fn examine(&self, seed: Seed, jobs: usize) -> Result<(Sample, bool), TriageError> {
+    fn examine(&self, seed: Seed, jobs: usize) -> Result<Examination, TriageError> {
         let mut runner = Runner::new(&self.build);
-        let plan = runner.expand(seed, Profile::text(&self.campaign.goal.profile))?;
+        let plan = self.campaign.goal.plan(&mut runner, seed)?;
         let oracle = SharingOracle { crew: self, runs: BuildOracle::new(&self.build, jobs)? };
         let sample = examine(&oracle, &plan)?;
         let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&sample.plan))?))?;
-        let same = run.failure.as_ref().map(Class::of) == Some(Class::of(&sample.failure));
-        Ok((sample, same && run.replayed))
+        Ok(Examination::shrunk(seed, sample, &run))
     }
 }
 

@@ -43,22 +43,3 @@ fn cpu(whose: UsageWho) -> Duration {
     let micros = (usage.user_time() + usage.system_time()).num_microseconds();
     Duration::from_micros(micros.unsigned_abs())
 }
-
-/// Keeps a chore whose cost grows with the number of failures to a hundredth of one core.
-pub(super) struct Pace(Instant);
-
-impl Pace {
-    pub fn new() -> Pace {
-        Pace(Instant::now())
-    }
-
-    /// Does the chore if it is `urgent`, or has rested for long enough.
-    pub fn run<T>(&mut self, urgent: bool, chore: impl FnOnce() -> T) -> Option<T> {
-        let start = Instant::now();
-        (urgent || start >= self.0).then(|| {
-            let result = chore();
-            self.0 = start + (start.elapsed() * 100).min(Duration::from_secs(30));
-            result
-        })
-    }
-}

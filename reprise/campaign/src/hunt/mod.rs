@@ -8,11 +8,10 @@ mod crew;
 mod meter;
 mod search;
 
-use crate::grouping::Grouping;
-use crate::{Campaign, CampaignId, Error, News, Sighting, State};
+use crate::{Campaign, CampaignId, Error, Grouping, News, Pace, Recheck, Sighting, State};
 use crew::Crew;
-use meter::{Meter, Pace};
-use reprise_runner::Build;
+use meter::Meter;
+use reprise_runner::{Build, Runner};
 use search::Search;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,10 +23,6 @@ const TICK: Duration = Duration::from_millis(200);
 const GRACE: Duration = Duration::from_secs(3);
 /// A shrinker guesses ahead to use several cores, and wastes more with each.
 const JOBS_PER_SHRINKER: usize = 8;
-/// The share of CPU time up to which unusual seeds are shrunk, beyond the first of each class.
-const SPARE_SHARE: f64 = 0.15;
-/// So that a long history cannot crowd out a short hunt.
-const RECHECKS_MAX: usize = 32;
 
 /// How a hunt stands. The counts are for the whole campaign.
 #[derive(Clone, Copy, Debug)]
@@ -72,16 +67,19 @@ pub fn hunt(
     let meter = Meter::start();
     let totals = state.totals(campaign.id)?;
     let search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
-    let (grouping, to_recheck) = (Grouping::load(state, &campaign)?, to_recheck(state, &campaign)?);
+    let mut grouping = Grouping::new(state.known(campaign.id)?);
+    grouping.add(state.failures(campaign.id)?);
+    let to_recheck = to_recheck(state, &campaign)?;
     let mut hunt = Hunt {
         state,
         crew: Crew::start(campaign, build.clone(), search, to_recheck, jobs),
         jobs,
         grouping,
+        findings: 0,
         meter,
         cpu_before: totals.cpu,
-        choosing: Pace::new(),
-        publishing: Pace::new(),
+        choosing: Pace::default(),
+        publishing: Pace::default(),
     };
     let hunted = hunt.run(interrupted, watch);
     hunt.crew.stop();
@@ -92,7 +90,7 @@ pub fn hunt(
 fn to_recheck(state: &State, campaign: &Campaign) -> Result<Vec<Sighting>, Error> {
     let mut sightings = Vec::new();
     for sighting in if campaign.goal.recheck { state.latest_sightings()? } else { Vec::new() } {
-        if sightings.len() < RECHECKS_MAX
+        if sightings.len() < Recheck::MAX
             && sighting.campaign < campaign.id
             && sighting.build_id != campaign.build_id
             && !state.is_gone(&sighting)?
@@ -109,6 +107,8 @@ struct Hunt<'a> {
     crew: Arc<Crew>,
     jobs: usize,
     grouping: Grouping,
+    /// How many findings were last published.
+    findings: usize,
     meter: Meter,
     /// What the campaign had cost before it was resumed.
     cpu_before: Duration,
@@ -138,9 +138,9 @@ impl Hunt<'_> {
                 watch(&self.progress(&news));
                 return self.finish();
             }
-            let (crew, grouping) = (&self.crew, &mut self.grouping);
-            let publish = || grouping.publish(self.state, &crew.campaign, &crew.build);
-            self.publishing.run(!news.is_empty(), publish).transpose()?;
+            let mut publishing = self.publishing;
+            publishing.run(!news.is_empty(), || self.publish()).transpose()?;
+            self.publishing = publishing;
             watch(&self.progress(&news));
             std::thread::park_timeout(TICK);
         }
@@ -161,6 +161,19 @@ impl Hunt<'_> {
         drop(ledger);
         self.state.record(self.crew.campaign.id, &batch)?;
         Ok(self.grouping.add(batch))
+    }
+
+    /// Writes the findings as they now stand to the record, unless nothing has changed.
+    fn publish(&mut self) -> Result<(), Error> {
+        if !self.grouping.has_changed() {
+            return Ok(());
+        }
+        let (campaign, mut runner) = (&self.crew.campaign, Runner::new(&self.crew.build));
+        let checked = self.state.totals(campaign.id)?.seeds_checked;
+        let plan_of = |seed| campaign.goal.plan(&mut runner, seed);
+        let findings = self.grouping.findings(checked, plan_of)?;
+        self.findings = findings.len();
+        self.state.replace_findings(campaign.id, &findings)
     }
 
     /// Says whether it started any.
@@ -194,10 +207,8 @@ impl Hunt<'_> {
     fn has_spare_cpu(&self) -> bool {
         let ledger = self.crew.ledger();
         let search = &ledger.search;
-        search.shrink_cpu.checked_div(self.grouping.samples()).is_some_and(|each| {
-            let committed = search.shrink_cpu + each * ledger.shrinkers as u32;
-            !search.at_limit() && committed < search.cpu.mul_f64(SPARE_SHARE)
-        })
+        !search.at_limit()
+            && self.grouping.can_spare(search.cpu, search.shrink_cpu, ledger.shrinkers)
     }
 
     fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {
@@ -205,7 +216,7 @@ impl Hunt<'_> {
         Progress {
             seeds_checked: ledger.search.seeds_checked,
             seeds_failed: ledger.search.seeds_failed,
-            findings: self.grouping.findings(),
+            findings: self.findings,
             elapsed: ledger.search.elapsed,
             done: ledger.search.done(),
             searching: ledger.searchers > 0,
@@ -225,8 +236,8 @@ impl Hunt<'_> {
         drop(ledger);
         self.record()?;
 
+        let published = self.publish();
         let crew = &self.crew;
-        let published = self.grouping.publish(self.state, &crew.campaign, &crew.build);
         error.map_or(published, Err)?;
         if crew.is_stopped() { Ok(()) } else { self.state.finish(crew.campaign.id) }
     }

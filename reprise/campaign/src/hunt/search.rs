@@ -69,13 +69,7 @@ impl Search {
 
     /// How near the nearest limit is, from 0 to 1.
     pub fn done(&self) -> f64 {
-        let of =
-            |used: Duration, limit: Option<_>| limit.map_or(0.0, |it| used.div_duration_f64(it));
-        let seeds = self.seeds_checked as f64 / self.goal.seeds.count() as f64;
-        seeds
-            .max(of(self.cpu, self.goal.budget))
-            .max(of(self.elapsed, self.goal.time_limit))
-            .min(1.0)
+        self.goal.done(self.seeds_checked, self.cpu, self.elapsed)
     }
 }
 

@@ -6,7 +6,10 @@
 mod campaigns;
 mod column;
 mod findings;
+mod import;
 mod results;
+
+pub use import::Import;
 
 use crate::{CampaignId, Error};
 use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior};

@@ -21,6 +21,12 @@ impl BuildId {
         BuildId(blake3::hash(executable).to_hex()[..DIGITS].into())
     }
 
+    /// The same, for an executable that is not all in memory.
+    pub fn of_stream(executable: impl std::io::Read) -> std::io::Result<BuildId> {
+        let hash = blake3::Hasher::new().update_reader(executable)?.finalize();
+        Ok(BuildId(hash.to_hex()[..DIGITS].into()))
+    }
+
     /// All the digits.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -85,9 +85,14 @@ impl Groups {
         Some(seed)
     }
 
+    /// Notes that a seed is being examined, so that it is not offered.
+    pub fn take(&mut self, seed: Seed) {
+        self.floods.values_mut().for_each(|flood| flood.take(seed));
+    }
+
     /// Records what examining a seed found. The seed must have been added.
     pub fn add_sample(&mut self, seed: Seed, sample: Sample) {
-        self.floods.values_mut().for_each(|flood| flood.take(seed));
+        self.take(seed);
         self.samples.push((seed, sample));
     }
 
