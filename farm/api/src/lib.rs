@@ -1,0 +1,44 @@
+//! What a farm's coordinators, workers and users say to each other, and a [`Client`] that says it.
+//!
+//! Messages are JSON over HTTP, under `/v1`, with a bearer token. Every request may be repeated,
+//! at any coordinator, without harm.
+//!
+//! | Request | Token | Body | Answer |
+//! |---|---|---|---|
+//! | `GET /v1/builds/ID/size` | user | | bytes stored, or null |
+//! | `PUT /v1/builds/ID` | user | the executable, in zstd | |
+//! | `GET /v1/builds/ID` | any | | the executable, in zstd |
+//! | `POST /v1/campaigns` | user | [`Submission`] | [`Status`] |
+//! | `GET /v1/campaigns` | user | | [`Status`]es |
+//! | `GET /v1/campaigns/ID` | user | | [`Status`] |
+//! | `POST /v1/campaigns/ID/cancel` | its owner's | | [`Status`] |
+//! | `GET /v1/campaigns/ID/results` | user | | [`Results`] |
+//! | `GET /v1/campaigns/ID/export` | user | | [`Import`](reprise_campaign::Import) |
+//! | `GET /v1/campaigns/ID/failing` | user | | seeds |
+//! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
+//! | `GET /v1/overview` | user | | [`Overview`] |
+//! | `POST /v1/exchange` | worker | [`Exchange`] | [`Orders`] |
+//! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
+//! | `POST /v1/tokens/N/revoke` | admin | | |
+//!
+//! A refusal has a [`Problem`] for its body. Status 503 means "try again, here or elsewhere".
+
+mod bounds;
+mod campaign;
+mod client;
+mod names;
+mod overview;
+mod token;
+mod transport;
+mod work;
+
+pub use bounds::{BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, PIECES_MAX, REQUEST_BYTES_MAX};
+pub use campaign::{
+    Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
+};
+pub use client::Client;
+pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
+pub use overview::{Canary, Interval, Overview, Standing, WorkerView};
+pub use token::{NewToken, Role, TokenInfo};
+pub use transport::{Error, Problem, cryptography};
+pub use work::{Assignment, End, Exchange, Orders, Piece, Repetition, Task, Witness};

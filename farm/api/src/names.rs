@@ -1,0 +1,75 @@
+//! The names of things on a farm.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+
+/// A campaign's name on a farm, such as `farm-12`. Later ones are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct FarmId(pub u32);
+
+/// Text that is not a [`FarmId`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` does not name a campaign on a farm, as farm-12 would")]
+pub struct ParseFarmIdError(String);
+
+impl FromStr for FarmId {
+    type Err = ParseFarmIdError;
+
+    fn from_str(text: &str) -> Result<FarmId, ParseFarmIdError> {
+        let number = text.strip_prefix("farm-").unwrap_or(text).parse::<i32>().ok();
+        let number = number.and_then(|number| number.try_into().ok());
+        number.map(FarmId).ok_or_else(|| ParseFarmIdError(text.into()))
+    }
+}
+
+impl fmt::Display for FarmId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("farm-{}", self.0))
+    }
+}
+
+impl TryFrom<String> for FarmId {
+    type Error = ParseFarmIdError;
+
+    fn try_from(text: String) -> Result<FarmId, ParseFarmIdError> {
+        text.parse()
+    }
+}
+
+impl From<FarmId> for String {
+    fn from(id: FarmId) -> String {
+        id.to_string()
+    }
+}
+
+/// A lease's number. Work that is issued again gets a new one, which fences off the old holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LeaseId(pub u64);
+
+impl fmt::Display for LeaseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Text that nobody else can guess: a token, a worker's identity or a submission's. It is left
+/// out of debugging output.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key(pub String);
+
+impl Key {
+    /// A fresh key of 128 bits.
+    pub fn random() -> Key {
+        let mut bytes = [0; 16];
+        getrandom::fill(&mut bytes).expect("the kernel has randomness");
+        Key(format!("{:032x}", u128::from_le_bytes(bytes)))
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Key(..)")
+    }
+}
