@@ -29,6 +29,7 @@ mod storage;
 pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};
 pub use command::{Command, Condition, Reply};
 pub use fact::Fact;
+pub use gateway::Secrets;
 pub use io::Timer;
 pub use message::{Message, ReadId, ReadMode, Refusal, Status};
 pub use protocol::Role;

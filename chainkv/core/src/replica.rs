@@ -31,7 +31,7 @@ impl Replica {
         // A random phase keeps nodes that boot together from acting together.
         let phase = io.jitter(TICK);
         io.set_timer(Timer::Tick, phase);
-        Some(Replica { gateway: Gateway::new(me, config.settings), protocol, outbox })
+        Some(Replica { gateway: Gateway::new(me, &config), protocol, outbox })
     }
 
     /// Whether the node plays this part, as far as it knows.

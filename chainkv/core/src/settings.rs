@@ -1,5 +1,6 @@
 //! What an operator can tune. No setting affects safety, and nodes need not agree on them.
 
+use crate::Secrets;
 use crate::engine::OpenEngine;
 use alloc::string::String;
 use reprise_host::NodeId;
@@ -13,6 +14,8 @@ pub struct Config {
     pub cluster: u64,
     /// Sizes and timeouts.
     pub settings: Settings,
+    /// What clients must know.
+    pub secrets: Secrets,
     /// The embedded engine.
     pub open_engine: OpenEngine,
 }

@@ -1,10 +1,14 @@
 //! Asking nodes, over their client ports.
 
 use crate::config::{self, DEFAULT_PORT, FIRST_PORT_MAX};
+use crate::credentials::{self, AUTHORITY, PASSWORD};
 use anyhow::{Context, Result, bail, ensure};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -14,20 +18,58 @@ const REPLY_BYTES_MAX: u64 = 64 << 10;
 #[derive(clap::Args)]
 pub struct Nodes {
     /// Each node's client address, as host:port
-    #[arg(value_name = "ADDRESS", value_parser = config::resolve)]
-    addresses: Vec<SocketAddr>,
+    #[arg(value_name = "ADDRESS", value_parser = parse_address)]
+    addresses: Vec<String>,
     /// Instead of addresses: the first port of five nodes on this machine
     #[arg(long, default_value_t = DEFAULT_PORT, conflicts_with = "addresses", value_parser = first_port())]
     port: u16,
+    /// A folder with the cluster's `authority.crt` and `password`, as `chainkv init` writes
+    #[arg(long, value_name = "DIR", env = "CHAINKV_CREDENTIALS")]
+    credentials: Option<PathBuf>,
+}
+
+fn parse_address(address: &str) -> Result<String> {
+    config::split_address(address).map(|_| address.into())
 }
 
 impl Nodes {
-    pub fn addresses(&self) -> Vec<SocketAddr> {
-        if self.addresses.is_empty() {
-            config::local_clients(self.port)
-        } else {
-            self.addresses.clone()
+    pub fn addresses(&self) -> Result<Vec<Address>> {
+        let (mut tls, mut password) = (None, None);
+        if let Some(folder) = &self.credentials {
+            let present = |name| Some(folder.join(name)).filter(|path| path.exists());
+            tls = present(AUTHORITY).map(|path| reprise_real::trusting(&path)).transpose()?;
+            password = present(PASSWORD).map(|path| credentials::read_secret(&path)).transpose()?;
+            let found = tls.is_some() || password.is_some();
+            ensure!(found, "{} has neither `{AUTHORITY}` nor `{PASSWORD}`", folder.display());
         }
+        let mut names = self.addresses.clone();
+        if names.is_empty() {
+            names.extend(Address::local(self.port).into_iter().map(|address| address.name));
+        }
+        let secure = |name| Address { name, tls: tls.clone(), password: password.clone() };
+        Ok(names.into_iter().map(secure).collect())
+    }
+}
+
+/// Where a node is, and how to get in.
+#[derive(Clone)]
+pub struct Address {
+    name: String,
+    tls: Option<Arc<ClientConfig>>,
+    password: Option<String>,
+}
+
+impl Address {
+    /// The nodes of a cluster on this machine.
+    pub fn local(first_port: u16) -> Vec<Address> {
+        let names = config::local_clients(first_port).into_iter().map(|at| at.to_string());
+        names.map(|name| Address { name, tls: None, password: None }).collect()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.name)
     }
 }
 
@@ -38,24 +80,24 @@ pub fn first_port() -> clap::builder::RangedI64ValueParser<u16> {
 
 /// One node's answer to `CHAINKV STATUS`.
 pub struct Status {
-    pub address: SocketAddr,
+    pub address: Address,
     pub fields: BTreeMap<String, String>,
 }
 
 impl Status {
-    pub fn of(address: SocketAddr) -> Result<Status> {
+    pub fn of(address: &Address) -> Result<Status> {
         let text = call(address, "CHAINKV STATUS")?;
         let fields = text.lines().filter_map(|line| line.split_once(':'));
         let fields = fields.map(|(name, value)| (name.into(), value.into())).collect();
-        let status = Status { address, fields };
+        let status = Status { address: address.clone(), fields };
         ensure!(!status.field("boot_id").is_empty(), "this is not a chainkv node");
         Ok(status)
     }
 
     /// Asks all at once, so that silent nodes cost one timeout between them.
-    pub fn of_each(addresses: &[SocketAddr]) -> Vec<Result<Status>> {
+    pub fn of_each(addresses: &[Address]) -> Vec<Result<Status>> {
         std::thread::scope(|scope| {
-            let ask = |&address| scope.spawn(move || Status::of(address));
+            let ask = |address| scope.spawn(move || Status::of(address));
             let questions: Vec<_> = addresses.iter().map(ask).collect();
             questions.into_iter().map(|asking| asking.join().expect("no panic")).collect()
         })
@@ -73,19 +115,39 @@ impl Status {
 /// Asks the first of these processes to start a chain from them, whatever others might hold.
 pub fn force_recovery(processes: &[Status]) -> Result<()> {
     let boot_ids: Vec<_> = processes.iter().map(|status| status.field("boot_id")).collect();
-    call(processes[0].address, &format!("CHAINKV RECOVER {}", boot_ids.join(" "))).map(drop)
+    call(&processes[0].address, &format!("CHAINKV RECOVER {}", boot_ids.join(" "))).map(drop)
 }
 
 /// Whether a read through this node succeeds just now.
-pub fn can_read(address: SocketAddr) -> bool {
+pub fn can_read(address: &Address) -> bool {
     call(address, "EXISTS any").is_ok()
 }
 
-/// Sends an inline command, whose reply must be a line or a bulk string.
-fn call(address: SocketAddr, command: &str) -> Result<String> {
-    let mut stream = reprise_real::connect(address, TIMEOUT)?;
-    stream.write_all(format!("{command}\r\n").as_bytes())?;
-    let mut reply = BufReader::new(stream).take(REPLY_BYTES_MAX);
+fn call(address: &Address, command: &str) -> Result<String> {
+    let at = config::resolve(&address.name)?;
+    let stream = reprise_real::connect(at, TIMEOUT)?;
+    let Some(tls) = address.tls.clone() else {
+        let is_exposed = address.password.is_some() && !at.ip().is_loopback();
+        ensure!(!is_exposed, "the password stays here, since there is no `{AUTHORITY}` for TLS");
+        return log_in_and_call(stream, address, command);
+    };
+    let host = config::split_address(&address.name)?.0.to_owned().try_into()?;
+    log_in_and_call(StreamOwned::new(ClientConnection::new(tls, host)?, stream), address, command)
+}
+
+fn log_in_and_call(stream: impl Read + Write, address: &Address, command: &str) -> Result<String> {
+    let mut stream = BufReader::new(stream);
+    if let Some(password) = &address.password {
+        let size = password.len();
+        exchange(&mut stream, &format!("*2\r\n$4\r\nAUTH\r\n${size}\r\n{password}"))?;
+    }
+    exchange(&mut stream, command)
+}
+
+/// Sends a command, whose reply must be a line or a bulk string.
+fn exchange(stream: &mut BufReader<impl Read + Write>, command: &str) -> Result<String> {
+    stream.get_mut().write_all(format!("{command}\r\n").as_bytes())?;
+    let mut reply = stream.take(REPLY_BYTES_MAX);
     let mut line = String::new();
     reply.read_line(&mut line).context("no answer")?;
     match line.trim_end().split_at_checked(1) {
@@ -97,6 +159,6 @@ fn call(address: SocketAddr, command: &str) -> Result<String> {
             ensure!(text.len() as u64 == length, "the answer was cut short");
             Ok(text)
         }
-        _ => bail!("no answer in the Redis protocol"),
+        _ => bail!("no answer in the Redis protocol; a node with TLS needs --credentials"),
     }
 }

@@ -1,9 +1,10 @@
 //! A node's configuration file.
 
+use crate::credentials;
 use anyhow::{Context, Result, anyhow, ensure};
-use chainkv_core::{NODES, SettingError, Settings};
+use chainkv_core::{NODES, Secrets, SettingError, Settings};
 use reprise_host::NodeId;
-use reprise_real::Setup;
+use reprise_real::{Addresses, Setup, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
@@ -61,28 +62,86 @@ pub fn settings(changes: &BTreeMap<String, u64>) -> Result<Settings> {
     Ok(settings)
 }
 
+/// Parses a setting on the command line.
+pub fn parse_setting(text: &str) -> Result<(String, u64)> {
+    let (name, value) = text.split_once('=').context("write NAME=VALUE")?;
+    let setting = (name.to_string(), value.parse().context("the value must be a whole number")?);
+    settings(&[setting.clone()].into()).map(|_| setting)
+}
+
+/// Splits `host:port`, and takes the brackets off an IPv6 address.
+pub fn split_address(address: &str) -> Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) = parts.with_context(|| format!("`{address}` must be host:port"))?;
+    Ok((host.trim_matches(['[', ']']), port))
+}
+
 /// The file, as `docs/chainkv-operating.md` describes it.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
     pub cluster: String,
     pub node: u8,
     pub directory: PathBuf,
     pub listen: Option<String>,
+    pub peer_listen: Option<String>,
     pub peers: Option<Vec<String>>,
+    pub password_file: Option<PathBuf>,
+    pub metrics_token_file: Option<PathBuf>,
+    pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub settings: BTreeMap<String, u64>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+const HOW_TO_SECURE: &str = "`chainkv init` makes certificates, a password and five such files";
+
 impl NodeFile {
-    /// Reads and checks a file.
-    pub fn load(path: &Path) -> Result<(Setup, Settings)> {
+    pub fn read(path: &Path) -> Result<NodeFile> {
+        Ok(toml::from_str(&std::fs::read_to_string(path)?)?)
+    }
+
+    /// Reads and checks a file, and those that it names.
+    pub fn load(path: &Path) -> Result<(Setup, Settings, Secrets)> {
         let load = || {
-            let file: NodeFile = toml::from_str(&std::fs::read_to_string(path)?)?;
-            let folder = path.parent().unwrap_or(Path::new(""));
-            anyhow::Ok((file.setup(folder)?, settings(&file.settings)?))
+            let (file, folder) = (NodeFile::read(path)?, path.parent().unwrap_or(Path::new("")));
+            let secret = |name: &Option<PathBuf>| {
+                let secret = name.as_ref().map(|name| credentials::read_secret(&folder.join(name)));
+                anyhow::Ok(secret.transpose()?.map(|secret| secret.as_bytes().into()))
+            };
+            let password = secret(&file.password_file)?;
+            let secrets = Secrets { password, metrics_token: secret(&file.metrics_token_file)? };
+            anyhow::Ok((file.setup(folder)?, settings(&file.settings)?, secrets))
         };
         load().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Where each node is. A name may be unknown for now, as that of a dead machine often is.
+    pub fn locate_peers(&self, has_tls: bool) -> Result<Vec<Option<SocketAddr>>> {
+        let locate = |address: &String| split_address(address).map(|_| resolve(address).ok());
+        let peers: Vec<_> = match &self.peers {
+            Some(peers) => peers.iter().map(locate).collect::<Result<_>>().context("in `peers`")?,
+            None => local_peers(DEFAULT_PORT).into_iter().map(Some).collect(),
+        };
+        let known: Vec<_> = peers.iter().flatten().collect();
+        ensure!(
+            peers.len() == NODES && BTreeSet::from_iter(&known).len() == known.len(),
+            "`peers` must list {NODES} different addresses, one for each node, this one included"
+        );
+        for peer in known {
+            ensure!(
+                has_tls || peer.ip().is_loopback(),
+                "the peer {peer} is beyond loopback, which needs `[tls]`; {HOW_TO_SECURE}"
+            );
+        }
+        Ok(peers)
     }
 
     fn setup(&self, folder: &Path) -> Result<Setup> {
@@ -92,17 +151,37 @@ impl NodeFile {
             Some(address) => resolve(address).context("in `listen`")?,
             None => local_clients(DEFAULT_PORT)[node.index()],
         };
-        let peers = match &self.peers {
-            Some(peers) => peers.iter().map(|address| resolve(address)).collect(),
-            None => Ok(local_peers(DEFAULT_PORT)),
+        let peers = self.locate_peers(self.tls.is_some())?;
+        let peer_listen = match &self.peer_listen {
+            Some(address) => resolve(address).context("in `peer_listen`")?,
+            None => peers[node.index()].context("this node's own name in `peers` is unknown")?,
         };
-        let peers = peers.context("in `peers`")?;
         ensure!(
-            peers.len() == NODES && BTreeSet::from_iter(&peers).len() == NODES,
-            "`peers` must list {NODES} different addresses, one for each node, this one included"
+            listen != peer_listen && !peers.contains(&Some(listen)),
+            "`listen` must differ from every address in `peers`"
         );
-        ensure!(!peers.contains(&listen), "`listen` must differ from every address in `peers`");
-        let directory = folder.join(&self.directory);
-        Ok(Setup { node, cluster: cluster_id(&self.cluster), peers, listen, directory })
+        ensure!(
+            listen.ip().is_loopback() || (self.tls.is_some() && self.password_file.is_some()),
+            "`listen` is beyond loopback, which needs `[tls]` and `password_file`; {HOW_TO_SECURE}"
+        );
+        ensure!(
+            peer_listen.ip().is_loopback() || self.tls.is_some(),
+            "`peer_listen` is beyond loopback, which needs `[tls]`; {HOW_TO_SECURE}"
+        );
+        let tls = self.tls.as_ref().map(|TlsFiles { authority, certificate, key }| {
+            let [authority, certificate, key] =
+                [authority, certificate, key].map(|name| folder.join(name));
+            let names = (0..NODES).map(|node| credentials::peer_name(&self.cluster, node));
+            Tls::load(&authority, &certificate, &key, &names.collect::<Vec<_>>(), node)
+        });
+        Ok(Setup {
+            node,
+            cluster: cluster_id(&self.cluster),
+            peers: Addresses::new(peers),
+            peer_listen,
+            listen,
+            directory: folder.join(&self.directory),
+            tls: tls.transpose()?,
+        })
     }
 }

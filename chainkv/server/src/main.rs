@@ -3,11 +3,12 @@
 mod admin;
 mod commands;
 mod config;
+mod credentials;
 mod report;
 mod supervisor;
 
 use clap::Parser;
-use commands::{cluster, recover, serve, status};
+use commands::{cluster, init, recover, relocate, serve, status};
 use std::process::ExitCode;
 
 /// The exit status when the job cannot be done, and trying again will not help.
@@ -18,14 +19,18 @@ const EXIT_UNABLE: u8 = 2;
 #[command(version)]
 enum Command {
     Cluster(cluster::Arguments),
+    Init(init::Arguments),
     Serve(serve::Arguments),
     Status(status::Arguments),
     Recover(recover::Arguments),
+    Relocate(relocate::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Cluster(arguments) => cluster::run(&arguments),
+        Command::Init(arguments) => init::run(&arguments),
+        Command::Relocate(arguments) => relocate::run(&arguments),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Status(arguments) => status::run(&arguments),
         Command::Recover(arguments) => recover::run(&arguments),

@@ -1,8 +1,7 @@
 //! Nodes' states, side by side.
 
-use crate::admin::Status;
+use crate::admin::{Address, Status};
 use anyhow::Result;
-use std::net::SocketAddr;
 
 /// Each column's heading, and its field in a status.
 const COLUMNS: [(&str, &str); 9] = [
@@ -19,7 +18,7 @@ const COLUMNS: [(&str, &str); 9] = [
 const FLAGS: [&str; 3] = ["serving", "voter", "blank"];
 
 /// A row for each address.
-pub fn table(addresses: &[SocketAddr], statuses: &[Result<Status>]) -> String {
+pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
     let headings = ["ADDRESS"].into_iter().chain(COLUMNS.map(|(heading, _)| heading));
     let mut rows: Vec<Vec<String>> = vec![headings.map(String::from).collect()];
     for (address, status) in addresses.iter().zip(statuses) {

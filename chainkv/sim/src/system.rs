@@ -85,7 +85,8 @@ impl System for ChainKv {
             settings.set(name, setup.settings[name]).map_err(bad)?;
         }
         let open_engine = chainkv_engine::open;
-        let config = Config { node: NodeId(0), cluster: CLUSTER, settings, open_engine };
+        let secrets = Default::default();
+        let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
         Ok(ChainKv {
             workload: Workload::new(setup, &settings)?,
             record: Record::new(),

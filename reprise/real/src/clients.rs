@@ -2,14 +2,13 @@
 
 use crate::log::Log;
 use crate::socket::{Listener, Source, Stream};
-use crate::{HostError, clock};
+use crate::{HostError, Setup, Tls, clock};
 use bytes::BytesMut;
 use mio::Registry;
 use reprise_host::{ConnId, Event, Instant, Span};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 /// A client with this much unsent output is not read from. The limit is generous because some
@@ -49,11 +48,14 @@ impl Client {
 pub struct Clients {
     pub listener: Listener,
     log: Log,
+    tls: Option<Tls>,
     open: BTreeMap<ConnId, Client>,
     open_max: usize,
     next: ConnId,
     /// Connections that may have input to take.
     to_read: BTreeSet<ConnId>,
+    /// Those of them that have yet to be read from in this round.
+    round: BTreeSet<ConnId>,
     /// Connections that may have output to send.
     to_flush: BTreeSet<ConnId>,
     /// Connections that broke, of which the node has yet to hear.
@@ -62,14 +64,16 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn listen(address: SocketAddr, registry: &Registry, log: Log) -> Result<Self, HostError> {
+    pub fn listen(setup: &Setup, registry: &Registry, log: Log) -> Result<Self, HostError> {
         Ok(Clients {
-            listener: Listener::bind(address, registry, Source::ClientListener)?,
+            listener: Listener::bind(setup.listen, registry, Source::ClientListener)?,
             log,
+            tls: setup.tls.clone(),
             open: BTreeMap::new(),
             open_max: raise_descriptor_limit().saturating_sub(SPARE_DESCRIPTORS).max(16) as usize,
             next: ConnId(0),
             to_read: BTreeSet::new(),
+            round: BTreeSet::new(),
             to_flush: BTreeSet::new(),
             broken: BTreeSet::new(),
             output_bytes: 0,
@@ -87,7 +91,7 @@ impl Clients {
 
     /// Whether there is work that no readiness event will announce.
     pub fn is_busy(&self) -> bool {
-        !self.to_read.is_empty() || !self.broken.is_empty()
+        !self.to_read.is_empty() || !self.round.is_empty() || !self.broken.is_empty()
     }
 
     pub fn accept(&mut self, registry: &Registry) -> Option<ConnId> {
@@ -95,7 +99,8 @@ impl Clients {
             return None;
         }
         let conn = self.next;
-        let stream = self.listener.accept(registry, Source::Client(conn.0))?;
+        let mut stream = self.listener.accept(registry, Source::Client(conn.0))?;
+        stream.tls = self.tls.as_ref().map(Tls::for_client);
         // Without this a vanished client only holds its place for longer.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
         let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
@@ -116,9 +121,15 @@ impl Clients {
         self.broken.pop_first()
     }
 
-    /// The connections to read from in this turn. One read each keeps them fair.
-    pub fn take_readable(&mut self) -> BTreeSet<ConnId> {
-        std::mem::take(&mut self.to_read)
+    /// Begins a round of reads, unless the last is unfinished. One read each keeps clients fair.
+    pub fn begin_round(&mut self) {
+        if self.round.is_empty() {
+            std::mem::swap(&mut self.round, &mut self.to_read);
+        }
+    }
+
+    pub fn next_in_round(&mut self) -> Option<ConnId> {
+        self.round.pop_first()
     }
 
     pub fn read<'a>(&mut self, conn: ConnId, buffer: &'a mut [u8]) -> Option<Event<'a>> {
@@ -130,6 +141,10 @@ impl Clients {
         };
         if client.stream.readable {
             self.to_read.insert(conn);
+        }
+        // The read may have ended a handshake that held output back.
+        if !client.output.is_empty() {
+            self.to_flush.insert(conn);
         }
         (length > 0 && !client.closed).then(|| Event::Received { conn, bytes: &buffer[..length] })
     }
@@ -160,6 +175,10 @@ impl Clients {
         self.broken.remove(&conn);
         let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
         client.closed = true;
+        // A stranger must not hold a place by dragging out a handshake that leads nowhere.
+        if client.stream.is_handshaking() {
+            self.output_bytes -= std::mem::take(&mut client.output).len();
+        }
         client.progress_at = clock::now();
         self.to_flush.insert(conn);
     }
@@ -171,13 +190,13 @@ impl Clients {
             let sent = client.stream.send(&mut client.output);
             self.output_bytes -= queued - client.output.len();
             let finished = client.closed && client.output.is_empty();
-            if sent.is_err() || (finished && client.input_ended) {
+            let is_hopeless = client.input_ended && client.stream.is_handshaking();
+            if finished {
+                client.stream.shut_down();
+            }
+            if sent.is_err() || is_hopeless || (finished && client.input_ended) {
                 self.remove(conn);
                 continue;
-            }
-            if finished {
-                // This fails only if the connection is gone, which the next read finds.
-                let _ = client.stream.socket.shutdown(Shutdown::Write);
             }
             if client.output.len() < queued && (finished || !client.output.is_empty()) {
                 client.progress_at = clock::now();

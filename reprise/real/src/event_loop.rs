@@ -6,6 +6,7 @@ use crate::host::RealHost;
 use crate::log::Log;
 use crate::peers::{Inbound, Outbound};
 use crate::socket::Source;
+use crate::tls::HEADROOM;
 use crate::workers::Workers;
 use crate::{Directory, HostError, Setup};
 use mio::{Events, Poll, Waker};
@@ -20,7 +21,10 @@ const WAIT_MAX: Span = Span::millis(50);
 const SWEEP_GAP: Span = Span::secs(1);
 /// The most that is read in one turn from a peer, and from a client.
 const PEER_READ_BYTES: usize = 1 << 20;
-const CLIENT_READ_BYTES: usize = 64 << 10;
+const CLIENT_READ_BYTES: usize = 16 << 10;
+/// The most time that clients get in one turn. No number of them can make a node seem dead.
+const CLIENTS_SHARE: Span = Span::millis(10);
+const ACCEPTS_MAX: usize = 64;
 
 /// Runs the node that `boot` makes, until it ends the process with [`Host::exit`].
 ///
@@ -38,10 +42,10 @@ pub fn run<N: Node>(
         registry: poll.registry().try_clone()?,
         timers: Timers::default(),
         outbound: Outbound::new(setup),
-        clients: Clients::listen(setup.listen, poll.registry(), log)?,
+        clients: Clients::listen(setup, poll.registry(), log)?,
         workers: Workers::new(Waker::new(poll.registry(), Source::Workers.into())?),
     };
-    let (clients, peers) = (setup.listen, setup.peers[setup.node.index()]);
+    let (clients, peers) = (setup.listen, setup.peer_listen);
     log.line(Level::Info, format_args!("listening for clients on {clients}, peers on {peers}"));
     let node = boot(&mut host).expect("a node that cannot boot exits");
     let mut event_loop = EventLoop {
@@ -50,8 +54,9 @@ pub fn run<N: Node>(
         inbound,
         poll,
         events: Events::with_capacity(1024),
-        buffer: vec![0; PEER_READ_BYTES],
+        buffer: vec![0; HEADROOM + PEER_READ_BYTES],
         swept_at: clock::now(),
+        more_to_accept: false,
     };
     loop {
         event_loop.host.flush();
@@ -68,13 +73,14 @@ struct EventLoop<N> {
     events: Events,
     buffer: Vec<u8>,
     swept_at: Instant,
+    more_to_accept: bool,
 }
 
 impl<N: Node> EventLoop<N> {
     fn wait(&mut self) -> io::Result<()> {
-        let EventLoop { host, inbound, poll, events, .. } = self;
+        let EventLoop { host, inbound, poll, events, more_to_accept, .. } = self;
         let until_timer = host.timers.earliest().map_or(WAIT_MAX, |due| due.since(clock::now()));
-        let busy = host.clients.is_busy() || inbound.is_busy();
+        let busy = host.clients.is_busy() || inbound.is_busy() || *more_to_accept;
         let timeout = if busy { Span::ZERO } else { until_timer.min(WAIT_MAX) };
         match poll.poll(events, Some(Duration::from_micros(timeout.as_micros()))) {
             // As after a stop signal. Look again, so that waiting messages come before timeouts.
@@ -95,7 +101,7 @@ impl<N: Node> EventLoop<N> {
     }
 
     fn dispatch(&mut self) {
-        let EventLoop { node, host, inbound, poll, buffer, swept_at, .. } = self;
+        let EventLoop { node, host, inbound, poll, buffer, swept_at, more_to_accept, .. } = self;
         let began = clock::now();
         while let Some(answer) = host.workers.next_answer() {
             node.handle(host, answer);
@@ -106,14 +112,21 @@ impl<N: Node> EventLoop<N> {
         while let Some(conn) = host.clients.next_broken() {
             node.handle(host, Event::Closed(conn));
         }
-        for conn in host.clients.take_readable() {
-            if let Some(event) = host.clients.read(conn, &mut buffer[..CLIENT_READ_BYTES]) {
+        let share_ends = clock::now() + CLIENTS_SHARE;
+        host.clients.begin_round();
+        while let Some(conn) = host.clients.next_in_round() {
+            let buffer = &mut buffer[..HEADROOM + CLIENT_READ_BYTES];
+            if let Some(event) = host.clients.read(conn, buffer) {
                 node.handle(host, event);
             }
+            if clock::now() >= share_ends {
+                break;
+            }
         }
-        while let Some(conn) = host.clients.accept(poll.registry()) {
-            node.handle(host, Event::Opened(conn));
-        }
+        *more_to_accept = (0..ACCEPTS_MAX).all(|_| {
+            let accepted = host.clients.accept(poll.registry());
+            accepted.map(|conn| node.handle(host, Event::Opened(conn))).is_some()
+        });
         // Timers set in this turn wait for the next, so that they cannot starve the sockets.
         while let Some(timer) = host.timers.take_due_before(began) {
             node.handle(host, Event::Timer(timer));

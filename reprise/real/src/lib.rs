@@ -12,11 +12,15 @@ mod host;
 mod log;
 mod peers;
 mod socket;
+mod tls;
 mod workers;
 
 pub use disk::Directory;
 pub use event_loop::run;
+pub use log::Log;
+pub use peers::Addresses;
 pub use socket::connect;
+pub use tls::{Tls, trusting};
 
 use reprise_host::NodeId;
 use std::io;
@@ -34,12 +38,16 @@ pub struct Setup {
     pub node: NodeId,
     /// Peers that name another cluster are turned away.
     pub cluster: u64,
-    /// Where each node listens for its peers, by number. This node's own address is among them.
-    pub peers: Vec<SocketAddr>,
+    /// Where to find each node, this one included.
+    pub peers: Addresses,
+    /// Where this node listens for its peers.
+    pub peer_listen: SocketAddr,
     /// Where this node listens for clients.
     pub listen: SocketAddr,
     /// The data directory. It is created if need be.
     pub directory: PathBuf,
+    /// With this, clients and peers must all speak TLS.
+    pub tls: Option<Tls>,
 }
 
 /// Why a node cannot run.
@@ -51,6 +59,9 @@ pub enum HostError {
     /// The directory cannot be made or opened.
     #[error("cannot use the directory {0}: {1}")]
     Directory(PathBuf, io::Error),
+    /// A certificate or key is unreadable, or does not fit the others.
+    #[error("cannot use {0} for TLS: {1}")]
+    Credentials(PathBuf, String),
     /// An address is taken, or is not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),

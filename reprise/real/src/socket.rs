@@ -1,5 +1,6 @@
 //! What clients' and peers' sockets have in common.
 
+use crate::tls::{HEADROOM, Session};
 use crate::{HostError, once_released};
 use bytes::{Buf, BytesMut};
 use mio::event::Event;
@@ -7,13 +8,13 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 const BACKLOG: i32 = 4096;
 
 /// A drained buffer that grew beyond this gives its memory back.
-const IDLE_BUFFER_BYTES: usize = 64 << 10;
+const IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 /// What a readiness event is about.
 #[derive(Clone, Copy)]
@@ -110,6 +111,7 @@ impl Listener {
 /// A connection that remembers its readiness, which the kernel reports only as it changes.
 pub struct Stream {
     pub socket: TcpStream,
+    pub tls: Option<Session>,
     pub readable: bool,
     pub writable: bool,
     /// The end of input is waiting, so a short read does not mean that there is no more to learn.
@@ -120,40 +122,75 @@ impl Stream {
     pub fn new(mut socket: TcpStream, registry: &Registry, source: Source) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, source.into(), Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Stream { socket, readable: false, writable: false, ending: false })
+        Ok(Stream { socket, tls: None, readable: false, writable: false, ending: false })
     }
 
     pub fn note(&mut self, event: &Event) {
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
         self.writable |= event.is_writable() || event.is_error();
+        self.continue_handshake();
     }
 
-    /// Reads once. Answers with the length, perhaps zero, or `None` once input has ended.
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.as_ref().is_some_and(Session::is_handshaking)
+    }
+
+    /// An error here shows again at the next read or send.
+    fn continue_handshake(&mut self) {
+        if let Some(tls) = self.tls.as_mut().filter(|_| self.writable) {
+            let _ = tls.flush(&mut self.socket);
+        }
+    }
+
+    /// Reads once, at most as much as `buffer` has beyond [`HEADROOM`]. Answers with the length of
+    /// what is now at its front, perhaps zero, or `None` once input has ended.
     pub fn read(&mut self, buffer: &mut [u8]) -> Option<usize> {
-        let length = match self.socket.read(buffer) {
+        let room = buffer.len() - HEADROOM;
+        let start = match &self.tls {
+            Some(tls) if tls.ended => return None,
+            Some(_) => HEADROOM,
+            None => 0,
+        };
+        let length = match self.socket.read(&mut buffer[start..start + room]) {
             Ok(length @ 1..) => length,
             Err(error) if error.kind() == ErrorKind::Interrupted => return Some(0),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             _ => return None,
         };
-        self.readable = length == buffer.len() || (self.ending && length > 0);
+        self.readable = length == room || (self.ending && length > 0);
+        let Some(tls) = &mut self.tls else { return Some(length) };
+        let length = tls.open(&mut buffer[..start + length]);
+        self.readable |= tls.ended;
+        self.continue_handshake();
         Some(length)
     }
 
     /// Sends as much of `output` as the kernel takes.
     pub fn send(&mut self, output: &mut BytesMut) -> io::Result<()> {
-        while self.writable && !output.is_empty() {
-            match self.socket.write(output) {
-                Ok(length) => output.advance(length),
+        while self.writable && !output.is_empty() && !self.is_handshaking() {
+            let sent = match &mut self.tls {
+                Some(tls) => tls.send(&mut self.socket, output),
+                None => self.socket.write(output).map(|length| output.advance(length)),
+            };
+            match sent {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-                Err(error) => return Err(error),
+                sent => sent?,
             }
         }
         if output.is_empty() && output.try_reclaim(IDLE_BUFFER_BYTES + 1) {
             *output = BytesMut::new();
         }
         Ok(())
+    }
+
+    /// Sends no more. Whatever is read from now on is only fit to be thrown away.
+    pub fn shut_down(&mut self) {
+        if let Some(tls) = self.tls.take() {
+            tls.close(&mut self.socket);
+        }
+        // This fails only if the connection is gone, which the next read finds.
+        let _ = self.socket.shutdown(Shutdown::Write);
     }
 }

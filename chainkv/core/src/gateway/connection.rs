@@ -1,5 +1,6 @@
 //! One client. Its commands take effect in order, so it has one run of them in flight at a time.
 
+use super::access::{Denied, Login, Secrets};
 use super::lanes::{Path, Run};
 use super::request::{Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
@@ -12,12 +13,18 @@ use reprise_host::{ConnId, Span, buggify, sometimes};
 const NO_TRANSACTIONS: &str = "ERR chainkv has no transactions, so nothing from MULTI to EXEC \
     takes effect; use MSET, TRANSFER or a plain pipeline";
 
+/// Before it has logged in, a client may send so many commands, and leave so much unfinished.
+const STRANGER_COMMANDS_MAX: u64 = 16;
+const STRANGER_BYTES_MAX: usize = 4 << 10;
+
 pub(super) struct Connection {
     id: ConnId,
     input: Vec<u8>,
     /// How much of `input` has been dealt with.
     consumed: usize,
     commands_taken: u64,
+    /// It has yet to give the password.
+    is_stranger: bool,
     read_mode: ReadMode,
     pub(super) dialect: Dialect,
     /// Whether a run is in flight.
@@ -30,12 +37,13 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnId) -> Connection {
+    pub(super) fn new(id: ConnId, secrets: &Secrets) -> Connection {
         Connection {
             id,
             input: Vec::new(),
             consumed: 0,
             commands_taken: 0,
+            is_stranger: secrets.password.is_some(),
             read_mode: ReadMode::Auto,
             dialect: Dialect::Resp2,
             waiting: false,
@@ -71,6 +79,7 @@ impl Connection {
         io: &mut Io<'_>,
         protocol: &mut Protocol,
         settings: &Settings,
+        secrets: &Secrets,
         output: &mut Vec<u8>,
     ) -> Option<Run> {
         let input = core::mem::take(&mut self.input);
@@ -84,6 +93,13 @@ impl Connection {
                     self.finished = true;
                     break;
                 }
+                Ok(None)
+                    if self.is_stranger && input.len() - self.consumed > STRANGER_BYTES_MAX =>
+                {
+                    writer.error(Denied::Anonymous);
+                    self.finished = true;
+                    break;
+                }
                 Ok(None) | Err(_) => {
                     sometimes!(io.host, "client.partial_command");
                     break;
@@ -94,6 +110,15 @@ impl Connection {
                 continue;
             };
             match interpret(name, arguments) {
+                request
+                    if self.is_stranger
+                        && !matches!(
+                            request,
+                            Ok(Request::Local(Local::Auth(_) | Local::Hello { .. } | Local::Quit))
+                        ) =>
+                {
+                    writer.error(Denied::Anonymous)
+                }
                 Ok(Request::Data(_)) if self.in_refused_transaction => {
                     writer.error(NO_TRANSACTIONS)
                 }
@@ -118,34 +143,55 @@ impl Connection {
                 }
                 // Its answer has to wait for those of the run.
                 _ if run.is_some() => break,
-                Ok(Request::Local(local)) => self.answer(io, protocol, local, &mut writer),
+                Ok(Request::Local(local)) => self.answer(io, protocol, secrets, local, &mut writer),
                 Err(error) => writer.error(error),
             }
             self.consumed += size;
             self.commands_taken += 1;
+            self.finished |= self.is_stranger && self.commands_taken >= STRANGER_COMMANDS_MAX;
         }
         self.input = input;
         self.waiting = run.is_some();
         run
     }
 
+    /// Succeeds if the client is known afterwards. A wrong password does not undo a right one.
+    fn log_in(&mut self, secrets: &Secrets, login: Option<Login<'_>>) -> Result<(), Denied> {
+        match login {
+            Some(login) => secrets.check(login).map(|()| self.is_stranger = false),
+            None if self.is_stranger => Err(Denied::Anonymous),
+            None => Ok(()),
+        }
+    }
+
     fn answer(
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
+        secrets: &Secrets,
         local: Local<'_>,
         writer: &mut Writer<'_>,
     ) {
         match local {
             Local::Ping => writer.status("PONG"),
             Local::Echo(text) => writer.bulk(text),
-            Local::Hello(None) => greet(writer),
-            Local::Hello(Some(version @ 2..=3)) => {
-                self.dialect = if version == 3 { Dialect::Resp3 } else { Dialect::Resp2 };
-                writer.dialect = self.dialect;
-                greet(writer);
+            Local::Auth(login) => match self.log_in(secrets, Some(login)) {
+                Ok(()) => writer.reply(Reply::Ok),
+                Err(denied) => writer.error(denied),
+            },
+            Local::Hello { version: Some(..2 | 4..), .. } => {
+                writer.error("NOPROTO the protocol version must be 2 or 3")
             }
-            Local::Hello(Some(_)) => writer.error("NOPROTO the protocol version must be 2 or 3"),
+            Local::Hello { version, login } => match self.log_in(secrets, login) {
+                Ok(()) => {
+                    if let Some(version) = version {
+                        self.dialect = if version == 3 { Dialect::Resp3 } else { Dialect::Resp2 };
+                    }
+                    writer.dialect = self.dialect;
+                    greet(writer);
+                }
+                Err(denied) => writer.error(denied),
+            },
             Local::ReadMode(mode) => {
                 self.read_mode = mode;
                 writer.reply(Reply::Ok);

@@ -4,15 +4,19 @@
 //! Retried writes take effect once: the gateway registers a session through the log, and every
 //! replica remembers the last request on each of the session's lanes.
 
+mod access;
 mod connection;
 mod lanes;
 mod request;
 mod resp;
 
+pub use access::Secrets;
+
 use crate::io::Io;
 use crate::protocol::Protocol;
 use crate::{
-    BootId, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId, Route, Settings,
+    BootId, Config, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId, Route,
+    Settings,
 };
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -36,6 +40,7 @@ enum Failure {
 pub(crate) struct Gateway {
     me: Member,
     settings: Settings,
+    secrets: Secrets,
     connections: BTreeMap<ConnId, Connection>,
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
@@ -47,10 +52,12 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(me: Member, settings: Settings) -> Gateway {
+    pub(crate) fn new(me: Member, config: &Config) -> Gateway {
+        let settings = config.settings;
         Gateway {
             me,
             settings,
+            secrets: config.secrets.clone(),
             connections: BTreeMap::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             route: None,
@@ -65,7 +72,7 @@ impl Gateway {
         if is_full || buggify!(io.host, "client.refuse") {
             io.host.close(conn);
         } else {
-            self.connections.insert(conn, Connection::new(conn));
+            self.connections.insert(conn, Connection::new(conn, &self.secrets));
         }
     }
 
@@ -100,7 +107,8 @@ impl Gateway {
         self.output.clear();
         update(connection, &mut self.output);
         if !connection.waiting
-            && let Some(run) = connection.next_run(io, protocol, &self.settings, &mut self.output)
+            && let Some(run) =
+                connection.next_run(io, protocol, &self.settings, &self.secrets, &mut self.output)
         {
             sometimes!(io.host, run.origin.count > 1, "client.pipelined");
             self.paths[run.path.index()].queue.push_back(run);

@@ -1,5 +1,6 @@
 //! From a request's words to what it asks for.
 
+use super::access::{Login, USER};
 use super::resp::{NOT_AN_INTEGER, OVERFLOW};
 use crate::command::integer;
 use crate::{BootId, Command, Condition, ReadMode};
@@ -21,7 +22,11 @@ pub(super) enum Request<'a> {
 pub(super) enum Local<'a> {
     Ping,
     Echo(&'a [u8]),
-    Hello(Option<i64>),
+    Auth(Login<'a>),
+    Hello {
+        version: Option<i64>,
+        login: Option<Login<'a>>,
+    },
     ReadMode(ReadMode),
     Status,
     Recover(Vec<BootId>),
@@ -124,8 +129,9 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
     Ok(Some(match (name, first, arguments) {
         (b"PING", _, []) => Local::Ping,
         (b"PING" | b"ECHO", _, &[text]) => Local::Echo(text),
-        (b"HELLO", _, []) => Local::Hello(None),
-        (b"HELLO", _, [version]) => Local::Hello(Some(integer(version).unwrap_or(0))),
+        (b"AUTH", _, &[password]) => Local::Auth(Login { user: USER, password }),
+        (b"AUTH", _, &[user, password]) => Local::Auth(Login { user, password }),
+        (b"HELLO", ..) => hello(arguments)?,
         (b"READMODE", b"AUTO", [_]) => Local::ReadMode(ReadMode::Auto),
         (b"READMODE", b"LEASE", [_]) => Local::ReadMode(ReadMode::Lease),
         (b"READMODE", b"CLOCKFREE", [_]) => Local::ReadMode(ReadMode::ClockFree),
@@ -145,6 +151,22 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"COMMAND", ..) | (b"CONFIG", b"GET", _) => Local::Introspection,
         _ => return Ok(None),
     }))
+}
+
+fn hello<'a>(arguments: &[&'a [u8]]) -> Result<Local<'a>, BadRequest> {
+    let version = arguments.first().map(|version| integer(version).unwrap_or(0));
+    let (mut options, mut login) = (arguments.get(1..).unwrap_or_default(), None);
+    while let Some((option, rest)) = options.split_first() {
+        options = match (uppercase(option, &mut [0; 16]), rest) {
+            (b"AUTH", &[user, password, ref rest @ ..]) => {
+                login = Some(Login { user, password });
+                rest
+            }
+            (b"SETNAME", [_, rest @ ..]) => rest,
+            _ => return Err(BadRequest::Syntax("HELLO [2 | 3 [AUTH default password]]")),
+        };
+    }
+    Ok(Local::Hello { version, login })
 }
 
 fn boot_id(word: &[u8]) -> Option<BootId> {

@@ -1,17 +1,16 @@
 //! `chainkv cluster`.
 
-use crate::admin::{self, Status};
+use crate::admin::{self, Address, Status};
 use crate::config::{self, DEFAULT_PORT, NodeFile};
+use crate::credentials::random_hex;
 use crate::supervisor::{Supervised, note};
 use anyhow::{Context, Result, ensure};
 use chainkv_core::NODES;
 use reprise_host::{Disk, DiskError};
 use reprise_real::Directory;
-use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io::Write;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -35,17 +34,11 @@ pub struct Arguments {
     #[arg(long, default_value_t = DEFAULT_PORT, value_parser = admin::first_port())]
     port: u16,
     /// Change a setting on every node
-    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_setting)]
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = config::parse_setting)]
     settings: Vec<(String, u64)>,
     /// Print the addresses and process IDs as one JSON object
     #[arg(long)]
     json: bool,
-}
-
-fn parse_setting(text: &str) -> Result<(String, u64)> {
-    let (name, value) = text.split_once('=').context("write NAME=VALUE")?;
-    let setting = (name.to_string(), value.parse().context("the value must be a whole number")?);
-    config::settings(&[setting.clone()].into()).map(|_| setting)
 }
 
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
@@ -56,7 +49,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let directory = Directory::lock(&arguments.dir)?;
     let mut record = Record::load_or_create(&directory)
         .with_context(|| format!("cannot use {}", arguments.dir.join(Record::FILE).display()))?;
-    let addresses = config::local_clients(arguments.port);
+    let addresses = Address::local(arguments.port);
     let start = |node| Supervised::start(node, write_config(arguments, &record, node)?);
     let mut nodes = (0..NODES).map(start).collect::<Result<Vec<_>>>()?;
 
@@ -91,6 +84,7 @@ fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<P
         listen: Some(config::local_clients(arguments.port)[node].to_string()),
         peers: Some(config::local_peers(arguments.port).iter().map(ToString::to_string).collect()),
         settings: arguments.settings.iter().cloned().collect(),
+        ..NodeFile::default()
     };
     let path = std::path::absolute(arguments.dir.join(format!("node{node}.toml")))?;
     let text = format!("# Rewritten by each `chainkv cluster`.\n{}", toml::to_string(&file)?);
@@ -102,7 +96,7 @@ fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<P
 }
 
 /// Takes the next step of a first boot, if this is one, and answers whether every node serves.
-fn bring_up(addresses: &[SocketAddr], record: &mut Record, directory: &Directory) -> Result<bool> {
+fn bring_up(addresses: &[Address], record: &mut Record, directory: &Directory) -> Result<bool> {
     // Until a node has failed to get its port, some other cluster may be answering there.
     let id = format!("{:016x}", config::cluster_id(&record.name));
     let answers = Status::of_each(addresses).into_iter().flatten();
@@ -115,12 +109,13 @@ fn bring_up(addresses: &[SocketAddr], record: &mut Record, directory: &Directory
         // A node may refuse, or die. The next round sees what came of it.
         let _ = admin::force_recovery(&ours);
     }
-    Ok(serving == NODES && addresses.iter().all(|&address| admin::can_read(address)))
+    Ok(serving == NODES && addresses.iter().all(admin::can_read))
 }
 
-fn announce(arguments: &Arguments, addresses: &[SocketAddr], pids: &[u32]) -> Result<()> {
+fn announce(arguments: &Arguments, addresses: &[Address], pids: &[u32]) -> Result<()> {
     let mut out = std::io::stdout();
     if arguments.json {
+        let addresses: Vec<_> = addresses.iter().map(Address::to_string).collect();
         return Ok(writeln!(
             out,
             "{}",
@@ -161,9 +156,7 @@ impl Record {
                     "it is missing, though a cluster has run here. Write it again with \
                      `founded = true`, and as `name` the `cluster` in node0.toml"
                 );
-                let mut random = [0; 8];
-                getrandom(&mut random, GetRandomFlags::empty())?;
-                let name = format!("local-{:016x}", u64::from_le_bytes(random));
+                let name = format!("local-{}", random_hex::<8>()?);
                 let record = Record { name, founded: false };
                 record.save(directory).map(|()| record)
             }

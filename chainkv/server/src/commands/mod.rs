@@ -1,6 +1,8 @@
 //! One module for each subcommand.
 
 pub mod cluster;
+pub mod init;
 pub mod recover;
+pub mod relocate;
 pub mod serve;
 pub mod status;

@@ -29,7 +29,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
-    let addresses = arguments.nodes.addresses();
+    let addresses = arguments.nodes.addresses()?;
     let statuses = Status::of_each(&addresses);
     println!("{}", report::table(&addresses, &statuses));
     let present: Vec<Status> = statuses.into_iter().flatten().collect();
@@ -56,7 +56,7 @@ fn check(present: &[Status]) -> Result<()> {
         present.len(),
         NODES / 2 + 1
     );
-    let works = |node: &Status| node.is("serving") && admin::can_read(node.address);
+    let works = |node: &Status| node.is("serving") && admin::can_read(&node.address);
     ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");
     Ok(())
 }
@@ -83,7 +83,7 @@ fn warning(present: &[Status]) -> String {
 
 /// Repeats the request, but only ever for the processes that the operator saw.
 fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
-    let addresses: Vec<_> = confirmed.iter().map(|node| node.address).collect();
+    let addresses: Vec<_> = confirmed.iter().map(|node| node.address.clone()).collect();
     let (began, mut started) = (Instant::now(), false);
     while began.elapsed() < wait {
         std::thread::sleep(POLL_GAP);
@@ -97,7 +97,7 @@ fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
         if !started {
             // A refusal means that a chain has begun, which the next round will see.
             let _ = admin::force_recovery(confirmed);
-        } else if addresses.iter().all(|&address| admin::can_read(address)) {
+        } else if addresses.iter().all(admin::can_read) {
             return Ok(());
         }
     }

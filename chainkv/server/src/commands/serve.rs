@@ -3,10 +3,15 @@
 use crate::config::NodeFile;
 use anyhow::{Result, ensure};
 use chainkv_core::{Config, Replica};
-use reprise_host::Level;
+use reprise_host::{Level, NodeId};
+use reprise_real::{Log, Setup};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
+
+/// How often the list of peers is read and looked up again.
+const PEERS_GAP: Duration = Duration::from_secs(2);
 
 /// Run one node
 ///
@@ -26,21 +31,35 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
-    let (setup, settings) = NodeFile::load(&arguments.file)?;
+    let (setup, settings, secrets) = NodeFile::load(&arguments.file)?;
     let config = Config {
         node: setup.node,
         cluster: setup.cluster,
         settings,
+        secrets,
         open_engine: chainkv_engine::open,
     };
-    let Err(error) = reprise_real::run(&setup, |host| {
-        for address in [setup.listen, setup.peers[setup.node.index()]] {
-            if !address.ip().is_loopback() {
-                let risk = "has no authentication or encryption; keep it on a trusted network";
-                host.log(Level::Warn, format_args!("{address} {risk}"));
+    let (file, shared) = (arguments.file.clone(), setup.clone());
+    std::thread::spawn(move || follow_peers(&file, &shared));
+    let Err(error) = reprise_real::run(&setup, |host| Replica::boot(host, config));
+    Err(error.into())
+}
+
+/// Notices a peer's new address, in the file or behind a name. A restart would do as well, but
+/// would take a second node away from a cluster that has just lost one.
+fn follow_peers(file: &Path, setup: &Setup) -> ! {
+    let (log, mut complained) = (Log(setup.node), false);
+    loop {
+        std::thread::sleep(PEERS_GAP);
+        let peers = NodeFile::read(file).and_then(|file| file.locate_peers(setup.tls.is_some()));
+        if let (Err(error), false) = (&peers, complained) {
+            log.warn(format_args!("keeping the old peers; {}: {error:#}", file.display()));
+        }
+        complained = peers.is_err();
+        for (node, address) in (0..).map(NodeId).zip(peers.unwrap_or_default()) {
+            if let Some(address) = address.filter(|&address| setup.peers.set(node, address)) {
+                log.line(Level::Info, format_args!("{node} is now at {address}"));
             }
         }
-        Replica::boot(host, config)
-    });
-    Err(error.into())
+    }
 }

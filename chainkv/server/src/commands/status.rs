@@ -19,7 +19,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
-    let addresses = arguments.nodes.addresses();
+    let addresses = arguments.nodes.addresses()?;
     let statuses = Status::of_each(&addresses);
     let answered: Vec<&Status> = statuses.iter().flatten().collect();
     // A node goes on calling itself serving after its chain has broken.
@@ -27,8 +27,8 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
     if arguments.json {
         let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
-            Ok(status) => json!({ "address": address, "status": status.fields }),
-            Err(error) => json!({ "address": address, "error": format!("{error:#}") }),
+            Ok(status) => json!({ "address": address.to_string(), "status": status.fields }),
+            Err(error) => json!({ "address": address.to_string(), "error": format!("{error:#}") }),
         });
         println!("{}", json!({ "serving": serving, "nodes": Value::from_iter(nodes) }));
     } else {

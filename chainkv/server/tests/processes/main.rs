@@ -3,4 +3,5 @@
 mod harness;
 mod killing;
 mod operating;
+mod secured;
 mod serving;

@@ -105,6 +105,10 @@ fn a_bad_configuration_is_refused_with_the_field_at_fault() {
         ("node = 0\nport = 1", "unknown field `port`"),
         ("node = 0\nlisten = '6379'", "in `listen`"),
         ("node = 0\npeers = ['127.0.0.1:1']", "`peers` must list 5"),
+        ("node = 0\nlisten = '0.0.0.0:1'", "needs `[tls]` and `password_file`"),
+        ("node = 0\npeer_listen = '0.0.0.0:1'", "beyond loopback, which needs `[tls]`"),
+        ("node = 0\npeers = ['[::1]:1', '[::1]:2', '[::1]:3', '[::1]:4', '10.0.0.1:5']", "`[tls]`"),
+        ("node = 0\npassword_file = 'none'", "cannot read"),
         ("node = 0\nsettings.cache = 1", "the settings are"),
         ("node = 0\nsettings.cache_bytes = 1", "`cache_bytes` must be from"),
     ] {

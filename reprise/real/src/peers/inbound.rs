@@ -3,14 +3,15 @@
 use super::{Hello, QUEUE_BYTES, Stranger};
 use crate::log::Log;
 use crate::socket::{Listener, Source, Stream};
-use crate::{HostError, Setup};
+use crate::{HostError, Setup, Tls};
 use bytes::{Buf, BytesMut};
 use mio::Registry;
 use reprise_host::{Instant, NodeId, Span};
 use std::collections::BTreeMap;
 
 /// Beyond this many connections that have not said hello, the oldest is dropped.
-const NAMELESS_MAX: usize = 32;
+const NAMELESS_MAX: usize = 256;
+const ACCEPTS_MAX: u64 = 32;
 /// The least time between two complaints about strangers, who may come back at once.
 const COMPLAINT_GAP: Span = Span::secs(10);
 
@@ -32,9 +33,8 @@ struct Link {
 
 impl Inbound {
     pub fn listen(setup: &Setup, registry: &Registry) -> Result<Inbound, HostError> {
-        let address = setup.peers[setup.node.index()];
         Ok(Inbound {
-            listener: Listener::bind(address, registry, Source::PeerListener)?,
+            listener: Listener::bind(setup.peer_listen, registry, Source::PeerListener)?,
             setup: setup.clone(),
             links: BTreeMap::new(),
             next: 0,
@@ -66,10 +66,11 @@ impl Inbound {
             if !link.stream.readable {
                 return true;
             }
-            let Some(length) = link.stream.read(buffer) else { return false };
-            link.input.extend_from_slice(&buffer[..length]);
             greeted |= link.from.is_none();
-            let Err(stranger) = link.parse(&self.setup, &mut deliver) else { return true };
+            let stranger = match link.receive(&self.setup, buffer, &mut deliver) {
+                Ok(is_open) => return is_open,
+                Err(stranger) => stranger,
+            };
             if self.complained_at.is_none_or(|at| now.since(at) > COMPLAINT_GAP) {
                 self.complained_at = Some(now);
                 let address = link.stream.socket.peer_addr().map(|address| address.to_string());
@@ -79,10 +80,11 @@ impl Inbound {
             false
         });
         let first_new = self.next;
-        while let Some(stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
+        while let Some(mut stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
+            stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
             self.links.insert(self.next, Link { stream, from: None, input: BytesMut::new() });
             self.next += 1;
-            if self.next - first_new == NAMELESS_MAX as u64 {
+            if self.next - first_new == ACCEPTS_MAX {
                 break;
             }
         }
@@ -106,6 +108,20 @@ impl Inbound {
 }
 
 impl Link {
+    /// Reads once, and answers whether the connection is still open.
+    fn receive(
+        &mut self,
+        setup: &Setup,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(NodeId, &[u8]),
+    ) -> Result<bool, Stranger> {
+        let Some(length) = self.stream.read(buffer) else { return Ok(false) };
+        self.input.extend_from_slice(&buffer[..length]);
+        self.parse(setup, deliver)?;
+        let failure = self.stream.tls.as_mut().and_then(|tls| tls.failure.take());
+        failure.map_or(Ok(true), |failure| Err(Stranger::Tls(failure)))
+    }
+
     fn parse(
         &mut self,
         setup: &Setup,
@@ -116,8 +132,12 @@ impl Link {
             if cluster != setup.cluster {
                 return Err(Stranger::Cluster);
             }
-            if to != setup.node || from == to || from.index() >= setup.peers.len() {
+            if to != setup.node || from == to || from.index() >= setup.peers.count() {
                 return Err(Stranger::Address(from, to));
+            }
+            let mut tls = setup.tls.iter().zip(&self.stream.tls);
+            if tls.any(|(tls, session)| !tls.is_from(session, from)) {
+                return Err(Stranger::Impostor(from));
             }
             self.from = Some(from);
         }

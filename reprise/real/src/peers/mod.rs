@@ -4,9 +4,11 @@
 //! [`Hello`], and goes on with messages, each after its length as a little-endian `u32`. Nothing is
 //! acknowledged or resent: a node must cope with loss in any case.
 
+mod addresses;
 mod inbound;
 mod outbound;
 
+pub use addresses::Addresses;
 pub use inbound::Inbound;
 pub use outbound::Outbound;
 
@@ -18,7 +20,7 @@ const QUEUE_BYTES: usize = 64 << 20;
 const MAGIC: [u8; 8] = *b"reprise\0";
 const VERSION: u16 = 1;
 
-/// The first bytes of a connection. It guards against mistakes in configuration, not attackers.
+/// The first bytes of a connection. Only TLS proves what it claims.
 #[derive(Clone, Copy)]
 struct Hello {
     cluster: u64,
@@ -29,7 +31,7 @@ struct Hello {
 /// Why a connection was turned away.
 #[derive(Debug, thiserror::Error)]
 enum Stranger {
-    #[error("it does not speak the peer protocol; is it a client at the wrong address?")]
+    #[error("it does not speak the peer protocol; is it a client, or has only one side TLS?")]
     Protocol,
     #[error("it speaks version {0} of the peer protocol, and this node speaks {VERSION}")]
     Version(u16),
@@ -37,6 +39,10 @@ enum Stranger {
     Cluster,
     #[error("it is {0} looking for {1}; do all nodes have the same list of peers?")]
     Address(NodeId, NodeId),
+    #[error("TLS failed: {0}")]
+    Tls(rustls::Error),
+    #[error("it claims to be {0}, but has another's certificate")]
+    Impostor(NodeId),
     #[error("it announced a message of {0} bytes")]
     Oversized(usize),
 }

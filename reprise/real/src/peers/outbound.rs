@@ -1,15 +1,15 @@
 //! The connections on which this node sends.
 
-use super::{Hello, QUEUE_BYTES};
-use crate::Setup;
+use super::{Addresses, Hello, QUEUE_BYTES};
 use crate::socket::{Source, Stream, new_socket};
+use crate::tls::HEADROOM;
+use crate::{Setup, Tls};
 use bytes::BytesMut;
 use mio::Registry;
 use mio::net::TcpStream;
 use reprise_host::{Instant, NodeId, Span};
 use rustix::io::Errno;
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The least time between two attempts to connect.
@@ -17,12 +17,15 @@ const RETRY: Span = Span::millis(50);
 /// These two cut short TCP's growing pauses, which would outlast a partition by many seconds.
 const CONNECT_TIMEOUT: Span = Span::secs(1);
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The peer may lose power while a handshake waits for it, and TCP would never say so.
+const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
 
 /// One link to each node.
 pub struct Outbound(Vec<Link>);
 
 struct Link {
-    address: SocketAddr,
+    addresses: Addresses,
+    tls: Option<Tls>,
     hello: Hello,
     stream: Option<Stream>,
     /// When the last attempt to connect began.
@@ -34,15 +37,16 @@ struct Link {
 
 impl Outbound {
     pub fn new(setup: &Setup) -> Outbound {
-        let link = |(to, &address)| Link {
-            address,
+        let link = |to| Link {
+            addresses: setup.peers.clone(),
+            tls: setup.tls.clone(),
             hello: Hello { cluster: setup.cluster, from: setup.node, to: NodeId(to) },
             stream: None,
             tried_at: None,
             established: false,
             output: BytesMut::new(),
         };
-        Outbound((0..).zip(&setup.peers).map(link).collect())
+        Outbound((0..setup.peers.count() as u8).map(link).collect())
     }
 
     /// Queues a message, or drops it if the queue is full.
@@ -64,9 +68,11 @@ impl Outbound {
         let Some(stream) = &mut link.stream else { return };
         stream.note(event);
         link.established |= stream.writable;
-        // Peers never answer on this connection, so any input is its end.
-        if stream.readable {
-            link.reset();
+        // Peers say nothing here beyond their part of a handshake, so any input is the end.
+        while stream.readable {
+            if stream.read(&mut [0; 2 * HEADROOM]) != Some(0) {
+                return link.reset();
+            }
         }
     }
 
@@ -83,6 +89,9 @@ impl Link {
     fn flush(&mut self, registry: &Registry, now: Instant) -> io::Result<()> {
         let waited = |limit| self.tried_at.is_none_or(|tried_at| now.since(tried_at) >= limit);
         match &mut self.stream {
+            Some(stream) if stream.is_handshaking() && waited(HANDSHAKE_TIMEOUT) => {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             Some(stream) if self.established => stream.send(&mut self.output)?,
             Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
             None if waited(RETRY) => {
@@ -95,14 +104,17 @@ impl Link {
     }
 
     fn connect(&self, registry: &Registry) -> io::Result<Stream> {
-        let socket = new_socket(self.address)?;
+        let address = self.addresses.get(self.hello.to).ok_or(io::ErrorKind::NotFound)?;
+        let socket = new_socket(address)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-        match socket.connect(&self.address.into()) {
+        match socket.connect(&address.into()) {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
             _ => {
                 let source = Source::Outbound(self.hello.to.0.into());
-                Stream::new(TcpStream::from_std(socket.into()), registry, source)
+                let mut stream = Stream::new(TcpStream::from_std(socket.into()), registry, source)?;
+                stream.tls = self.tls.as_ref().map(|tls| tls.for_outbound(self.hello.to));
+                Ok(stream)
             }
         }
     }

@@ -3,7 +3,7 @@
 use crate::node::Puppet;
 use crate::script::{NODES, Script, Step, mismatch};
 use reprise_host::NodeId;
-use reprise_real::{EXIT_TO_RESTART, Setup};
+use reprise_real::{Addresses, EXIT_TO_RESTART, Setup};
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
@@ -25,7 +25,9 @@ pub fn be_a_node(node: &str, host: &str, directory: &str) -> ! {
     let setup = Setup {
         node: NodeId(node),
         cluster: CLUSTER,
-        peers: (0..NODES).map(|node| address(host, node, true)).collect(),
+        peers: Addresses::new((0..NODES).map(|node| Some(address(host, node, true)))),
+        peer_listen: address(host, node, true),
+        tls: None,
         listen: address(host, node, false),
         directory: directory.into(),
     };

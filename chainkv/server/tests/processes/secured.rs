@@ -1,0 +1,166 @@
+//! A cluster as `chainkv init` sets it up: with TLS and a password.
+
+use crate::harness::{Process, chainkv, eventually, feed, free_ports, redis_cli, text};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use tempfile::TempDir;
+
+pub struct Secured {
+    pub nodes: Vec<Process>,
+    pub ports: [u16; 5],
+    dir: TempDir,
+}
+
+impl Secured {
+    fn written(ports: [u16; 5]) -> Secured {
+        let dir = TempDir::new().unwrap();
+        let cluster = Secured { nodes: Vec::new(), ports, dir };
+        let init = feed(&mut cluster.init(), "");
+        assert!(init.status.success(), "{}", text(&init));
+        cluster
+    }
+
+    fn init(&self) -> Command {
+        let mut init = chainkv();
+        init.args(["init", "--cluster", "orders", "--dir"]).arg(self.dir.path());
+        init.args(self.ports.map(|port| format!("127.0.0.1:{port}")));
+        init
+    }
+
+    pub fn serving() -> Secured {
+        let first = free_ports(10);
+        let mut cluster = Secured::written([0, 2, 4, 6, 8].map(|offset| first + offset));
+        cluster.nodes = (0..5).map(|node| cluster.start(node)).collect();
+        for node in 0..5 {
+            eventually("the node answers", || cluster.redis(node, "PING") == "PONG");
+        }
+        let recovery = cluster.operate(&["recover", "--yes"]);
+        assert!(recovery.status.success(), "{}", text(&recovery));
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.path(name)).unwrap().trim().into()
+    }
+
+    fn serve(&self, node: usize) -> Command {
+        let mut serve = chainkv();
+        serve.arg("serve").arg(self.path(&format!("node{node}/node.toml")));
+        serve
+    }
+
+    fn start(&self, node: usize) -> Process {
+        let log = std::fs::File::create(self.path(&format!("{node}.log"))).unwrap();
+        Process(self.serve(node).stderr(log).spawn().unwrap())
+    }
+
+    fn operate(&self, words: &[&str]) -> Output {
+        let mut command = chainkv();
+        command.args(words).arg("--credentials").arg(self.path("client"));
+        feed(command.args(self.ports.map(|port| format!("127.0.0.1:{port}"))), "")
+    }
+
+    fn stranger(&self, node: usize) -> Command {
+        let mut command = redis_cli(self.ports[node]);
+        command.args(["--tls", "--cacert"]).arg(self.path("client/authority.crt"));
+        command
+    }
+
+    pub fn redis(&self, node: usize, words: &str) -> String {
+        let mut command = self.stranger(node);
+        command.env("REDISCLI_AUTH", self.file("client/password"));
+        text(&feed(command.args(words.split(' ')), ""))
+    }
+
+    fn is_in_chain(&self, node: usize) -> bool {
+        let status = self.redis(node, "CHAINKV STATUS");
+        ["head", "middle", "tail"].iter().any(|role| status.contains(&format!("role:{role}")))
+    }
+
+    fn await_logged(&self, node: usize, words: &str) {
+        eventually(words, || self.file(&format!("{node}.log")).contains(words));
+    }
+}
+
+fn copy(from: &Path, to: &Path, names: &[&str]) {
+    names.iter().for_each(|name| _ = std::fs::copy(from.join(name), to.join(name)).unwrap());
+}
+
+#[test]
+fn only_a_client_with_tls_and_the_password_is_served() {
+    let cluster = Secured::serving();
+    let password = cluster.file("client/password");
+    let long = "x".repeat(60_000);
+    assert_eq!(cluster.redis(0, &format!("MSET secret 42 long {long}")), "OK");
+    assert_eq!(cluster.redis(3, "-3 MGET long secret"), format!("{long}\n42"));
+    assert!(cluster.operate(&["status"]).status.success());
+
+    let say = |lines: &str| text(&feed(&mut cluster.stranger(1), lines));
+    for command in ["GET secret", "DEL secret", "INFO", "PING", "HELLO 3", "CHAINKV RECOVER 1"] {
+        assert!(say(&format!("{command}\n")).starts_with("NOAUTH"), "{command}");
+    }
+    let token = cluster.file("client/metrics-token");
+    for login in [
+        format!("AUTH {token}"),
+        format!("AUTH root {password}"),
+        format!("HELLO 3 AUTH default {password}x"),
+    ] {
+        let replies = say(&format!("{login}\nGET secret\n"));
+        assert!(replies.starts_with("WRONGPASS") && replies.contains("NOAUTH"), "{replies}");
+    }
+    assert!(
+        say(&format!("HELLO 3 AUTH default {password} SETNAME me\nGET secret\n")).ends_with("42")
+    );
+    let plain = feed(redis_cli(cluster.ports[0]).args(["-a", &password, "GET", "secret"]), "");
+    assert!(!plain.status.success() && plain.stdout.is_empty(), "{}", text(&plain));
+
+    for line in cluster.file("0.log").lines() {
+        let record: serde_json::Value = serde_json::from_str(line).unwrap();
+        assert!(record["node"] == 0 && record["message"].is_string() && !line.contains(&password));
+    }
+}
+
+#[test]
+fn a_node_from_another_authority_is_kept_out() {
+    let mut cluster = Secured::serving();
+    cluster.nodes.pop();
+    // It has the right name, number and address, and even trusts the right authority.
+    let forged = Secured::written(cluster.ports);
+    copy(&cluster.path("node4"), &forged.path("node4"), &["authority.crt", "password"]);
+    let _forger = forged.start(4);
+    cluster.await_logged(0, "TLS failed: invalid peer certificate");
+    let mut ask = forged.stranger(4);
+    let status = feed(ask.args(["-a", &cluster.file("client/password"), "INFO"]), "");
+    assert!(text(&status).contains("serving:0"), "{}", text(&status));
+}
+
+#[test]
+fn a_machine_is_replaced_at_a_new_address_and_no_other_restarts() {
+    let mut cluster = Secured::serving();
+    assert_eq!(cluster.redis(0, "SET precious data"), "OK");
+    cluster.nodes.pop();
+    std::fs::remove_dir_all(cluster.path("node4/data")).unwrap();
+    cluster.ports[4] = free_ports(2);
+    let mut relocate = chainkv();
+    relocate.args(["relocate", "4", &format!("127.0.0.1:{}", cluster.ports[4]), "--dir"]);
+    assert!(feed(relocate.arg(cluster.path("")), "").status.success());
+    let _newcomer = cluster.start(4);
+    eventually("the new machine is in the chain", || cluster.is_in_chain(4));
+    eventually("it serves", || cluster.redis(4, "GET precious") == "data");
+}
+
+#[test]
+fn keys_are_never_overwritten_or_mixed_up() {
+    let cluster = Secured::written([2, 4, 6, 8, 10]);
+    assert!(text(&feed(&mut cluster.init(), "")).contains("is not empty"));
+    copy(&cluster.path("node1"), &cluster.path("node0"), &["node.crt", "node.key"]);
+    copy(&cluster.path("node1"), &cluster.path("node2"), &["node.key"]);
+    for node in [0, 2] {
+        let refusal = feed(&mut cluster.serve(node), "");
+        assert!(refusal.status.code() == Some(2) && text(&refusal).contains("node.crt for TLS"));
+    }
+}
