@@ -34,6 +34,13 @@ impl Context {
         BuildCache::new(&self.state)
     }
 
+    /// The same options, for a record of its own in a folder of this one. The two share builds.
+    pub fn apart(&self, folder: &str) -> anyhow::Result<Context> {
+        let state = self.state()?.directory().join(folder);
+        self.builds().share_with(&state).context("--state")?;
+        Ok(Context { state: self.state.join(folder), ..*self })
+    }
+
     /// A command for the user to paste, given all that follows `reprise`.
     pub fn command(&self, rest: impl std::fmt::Display) -> String {
         // Under the alias, there may be no `reprise` on the path.

@@ -18,6 +18,8 @@ fn a_planted_bug_is_found_and_its_directed_plan_is_held_to_account() {
     let hunted = zoo(&desk, 1, "--only=late-copy");
     let [bug] = list(&hunted["bugs"]) else { panic!("{hunted:#}") };
     assert!(bug["found"] == true && bug["passes_on_clean_build"] == true, "{bug:#}");
+    let arguments = [text(&bug["finding"]), "--no-shrink"];
+    in_workspace(&desk.path(".reprise/zoo"), "explain", &arguments).json(1);
 
     let shrink = format!("shrink {} --build BUGGY --jobs 2 --harden", text(&bug["plan"]));
     desk.json(1, &format!("{shrink} --out late-copy.plan.json"));

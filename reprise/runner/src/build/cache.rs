@@ -3,8 +3,8 @@
 use super::error::At;
 use super::{Build, BuildError, BuildId, Source, compile};
 use std::fs::{self, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 const PREFIX_DIGITS_MIN: usize = 4;
@@ -21,6 +21,17 @@ impl BuildCache {
         // Builds are started in other directories, so a relative path would not find them.
         let directory = state.as_ref().join("builds");
         BuildCache { directory: std::path::absolute(&directory).unwrap_or(directory) }
+    }
+
+    /// Makes this the cache of another state directory too, unless that has its own.
+    pub fn share_with(&self, state: &Path) -> Result<(), BuildError> {
+        let link = BuildCache::new(state).directory;
+        fs::create_dir_all(&self.directory).at(&self.directory)?;
+        fs::create_dir_all(state).at(state)?;
+        match symlink(&self.directory, &link) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            result => result.at(&link),
+        }
     }
 
     /// Compiles `source` and keeps the result.

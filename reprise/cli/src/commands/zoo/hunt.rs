@@ -6,7 +6,7 @@ use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
-use reprise_campaign::{Goal, Report, SeedRange, Sighting, State};
+use reprise_campaign::{Goal, Report, SeedRange, Sighting};
 use reprise_runner::{Input, Runner};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
@@ -24,7 +24,8 @@ struct Row<'a> {
 
 pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     // Planted bugs are kept apart from the user's own findings.
-    let state = State::open(&cx.state()?.directory().join("zoo")).context("--state")?;
+    let apart = cx.apart("zoo")?;
+    let state = apart.state()?;
     let interrupted = interrupted()?;
     let mut clean = Runner::new(&args.build(cx, None)?);
     let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
@@ -57,7 +58,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         note(format_args!("{result:>12} {} in {} seeds", bug.name, grouped(row.seeds)));
         rows.push(row);
     }
-    Ok(answer(&rows))
+    Ok(answer(&apart, &rows))
 }
 
 impl Row<'_> {
@@ -101,6 +102,7 @@ impl Row<'_> {
             "shrink_cpu_seconds": self.shrinking,
             "faults_before": sighting.map(|it| it.finding.faults_before),
             "faults_after": self.faults_after(),
+            "finding": sighting.map(|it| &it.finding.id),
             "build_id": sighting.map(|it| &it.build_id),
             "example_seed": sighting.map(|it| it.finding.example_seed),
             "property": sighting.map(|it| &it.finding.failure.property),
@@ -110,7 +112,7 @@ impl Row<'_> {
     }
 }
 
-fn answer(rows: &[Row<'_>]) -> Answer {
+fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
     let mut table =
         Table::new(["bug", "area", ">seeds", ">core-s to find", ">to shrink", ">faults", "broke"]);
     rows.iter().for_each(|row| table.row(row.cells()));
@@ -127,6 +129,12 @@ fn answer(rows: &[Row<'_>]) -> Answer {
              median shrink: {shrinking:.1} core-seconds; median faults left: {faults}\n"
         );
         json["geometric_mean_cpu_seconds"] = mean.into();
+    }
+    for (row, (sighting, _)) in rows.iter().filter_map(|row| Some((row, row.catch.as_ref()?))) {
+        // Two bugs with one symptom may share a finding's name, so the build is named too.
+        let (id, build) = (&sighting.finding.id, sighting.build_id.short());
+        let command = apart.command(format_args!("explain {id} --build {build}"));
+        text += &format!("  {command}  # {}\n", row.bug.name);
     }
     Answer { found: rows.iter().any(|row| row.catch.is_some()), text, json }
 }
