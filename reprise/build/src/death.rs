@@ -1,7 +1,7 @@
 //! Ending the process with an explanation.
 
 use crate::{channel, output, sys, watchdog};
-use reprise_plan::protocol::{Cause, Death, Reply};
+use reprise_plan::protocol::{Cause, Death, RAISED_AT, Reply};
 use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
@@ -26,7 +26,8 @@ pub fn set_armed(armed: bool) {
 pub fn catch_panics() {
     std::panic::set_hook(Box::new(|panic| {
         let message = panic.payload_as_str().unwrap_or("a value that is not text");
-        die(Cause::Panic, format_args!("{message}"))
+        let (file, line) = panic.location().map_or(("/", 0), |it| (it.file(), it.line()));
+        die(Cause::Panic, format_args!("{message}{RAISED_AT}{file}:{line}"))
     }));
 }
 

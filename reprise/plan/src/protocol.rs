@@ -83,6 +83,9 @@ pub enum Tracing {
     Send(TraceOptions),
 }
 
+/// Begins the last line of a panic's [`Death::detail`], and is followed by its file and line.
+pub const RAISED_AT: &str = "\nraised at ";
+
 /// What one run may use before it is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {

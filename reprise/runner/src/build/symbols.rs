@@ -17,9 +17,19 @@ pub struct Frame {
     pub line: u32,
 }
 
+impl Frame {
+    /// Its file, and its line if it has one. Code that was merged from several lines has none.
+    pub fn place(&self) -> String {
+        match self.line {
+            0 => self.file.clone(),
+            line => format!("{}:{line}", self.file),
+        }
+    }
+}
+
 impl fmt::Display for Frame {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} at {}:{}", self.function, self.file, self.line)
+        write!(f, "{} at {}", self.function, self.place())
     }
 }
 

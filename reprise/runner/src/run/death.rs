@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use crate::build::{Frame, Symbols};
-use reprise_plan::protocol::{Cause, Death, Leak};
+use reprise_plan::protocol::{Cause, Death, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
 
@@ -14,6 +14,7 @@ const SYMPTOM_CHARS_MAX: usize = 100;
 
 pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
     let Death { cause, detail, .. } = death;
+    let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
     let handler = recording.last();
     let frames = backtrace(symbols.frames(&death.frames));
     let site = match cause {
@@ -22,7 +23,10 @@ pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) ->
     };
     // A symptom leaves out the line, so that it outlasts edits.
     let place = site.map_or(name(&handler), |site| format!("{} ({})", site.function, site.file));
-    let line = site.map_or(String::new(), |site| format!(" at {}:{}", site.file, site.line));
+    // The compiler merges calls that panic, and a backtrace then has no line for them.
+    let own = Some(raised_at).filter(|place| !place.starts_with('/'));
+    let source = own.map(String::from).or(site.map(Frame::place));
+    let line = source.map_or(String::new(), |source| format!(" at {source}"));
     let during = during(&handler);
 
     let (kind, property) = classify(*cause);
