@@ -92,6 +92,7 @@ pub trait Instruments {
     fn announce(&mut self, _fact: &dyn Any) {}
 
     /// Reports a broken invariant.
+    #[track_caller]
     fn violated(&mut self, invariant: &'static str) {
         panic!("invariant broken: {invariant}");
     }

@@ -309,7 +309,9 @@ impl Instruments for Context<'_, '_> {
 
     fn violated(&mut self, invariant: &'static str) {
         if self.settle(Boundary::None) {
-            let summary = format!("{} broke the invariant `{invariant}`.", self.node);
+            let place = std::panic::Location::caller();
+            let (node, file, line) = (self.node, place.file(), place.line());
+            let summary = format!("{node} broke the invariant `{invariant}` at {file}:{line}.");
             self.stop(Violation {
                 nodes: vec![self.node],
                 events: vec![self.world.recorder.current()],

@@ -182,6 +182,8 @@ impl Node for Liar {
 #[test]
 fn a_broken_invariant_is_a_violation_whatever_the_handler_does_next() {
     let story = tell::<Liar>(&plan(json!([])));
-    assert_eq!(story.outcome.violation.unwrap().property, "honesty");
+    let violation = story.outcome.violation.unwrap();
+    assert_eq!(violation.property, "honesty");
+    assert!(violation.summary.contains(file!()), "{}", violation.summary);
     assert_eq!(story.events.last().unwrap().kind, EventKind::Boot);
 }
