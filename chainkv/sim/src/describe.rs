@@ -49,7 +49,9 @@ pub fn message(bytes: &[u8]) -> String {
         Message::Fetch { last, matched } => format!("fetch after {last:?}, or else #{matched}"),
         Message::Fetched { after, entries, rank, committed } => {
             let entries = list(entries.iter().map(entry));
-            format!("fetched after {after:?}, of {rank:?} committed to #{committed}: {entries}")
+            format!(
+                "fetched after {after:?}, of a log to {rank:?} committed to #{committed}: {entries}"
+            )
         }
         Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
         Message::SnapshotFetch { snapshot, first } => {
@@ -68,7 +70,9 @@ pub fn node(replica: &Replica) -> String {
     let status = replica.status();
     let fields = status.lines().filter_map(|line| line.split_once(':'));
     let fields = fields.filter(|(name, _)| !LEFT_OUT.contains(name));
-    fields.map(|(name, value)| format!("{name}: {value}\n")).collect()
+    // A story's reader need not know the protocol's words.
+    let plain = |name| if name == "rank" { "log_ends_at" } else { name };
+    fields.map(|(name, value)| format!("{}: {value}\n", plain(name))).collect()
 }
 
 /// Commands or replies. A connection's bytes are split anywhere, so there may be fragments.
@@ -93,7 +97,7 @@ pub fn frame(whole: Frame<'_>) -> String {
 
 fn status(status: &Status) -> String {
     let Status { boot, promised, rank, hears, .. } = status;
-    let mut words = format!("of {boot:?}: promised {promised:?}, rank {rank:?}, hears {hears:?}");
+    let mut words = format!("of {boot:?}: promised {promised:?}, log to {rank:?}, hears {hears:?}");
     let flags = [
         (status.voter, ", voter"),
         (status.blank, ", blank"),

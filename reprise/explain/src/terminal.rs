@@ -15,6 +15,9 @@ const PROCESS: Style = AnsiColor::Cyan.on_default();
 /// An unshrunk plan has hundreds of faults. Only this many, the latest, are listed.
 const FAULT_LIMIT: usize = 12;
 
+const LEGEND: &str =
+    "! a fault acts   ► evidence of the failure   #N event number   [name] probe hit";
+
 pub fn print(story: &Story, width: usize) -> String {
     let mut out = Sheet { text: String::new(), width };
     verdict(&mut out, story);
@@ -75,6 +78,7 @@ fn faults(out: &mut Sheet, story: &Story) {
 
 fn moments(out: &mut Sheet, story: &Story) {
     out.heading("What happened");
+    out.row("  ", DIM, LEGEND);
     let widest =
         |cell: &dyn Fn(&Moment) -> usize| story.moments.iter().map(cell).max().unwrap_or(0);
     let time_width = widest(&|moment| clock(moment.at).len());
@@ -116,7 +120,7 @@ fn who(story: &Story, moment: &Moment) -> String {
 }
 
 fn states(out: &mut Sheet, story: &Story) {
-    if story.states.is_empty() && story.traffic.is_none() {
+    if story.states.is_empty() && story.traffic.is_empty() {
         return;
     }
     out.heading(&format!("State at {} (#{})", clock(story.crux_at), story.crux_event));
@@ -125,8 +129,8 @@ fn states(out: &mut Sheet, story: &Story) {
     for (name, (_, values)) in names.iter().zip(&story.states) {
         out.row(&format!("  {name:<name_width$}  "), PLAIN, values);
     }
-    if let Some(traffic) = &story.traffic {
-        out.row("  ", PLAIN, traffic);
+    for (index, line) in story.traffic.iter().enumerate() {
+        out.row(if index == 0 { "  " } else { "    " }, PLAIN, line);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The first pass: a summary of the whole run, small enough to hold whatever its length.
 
 use super::{Links, Mark, MarkKind, Seen, field};
-use crate::Case;
+use crate::{Case, words};
 use reprise_plan::{Action, Actor, EventKind, Fault, NodeId, Span};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -91,6 +91,8 @@ pub struct Survey {
     pub evidence: Vec<u64>,
     /// The event and time at which the failure was complete. What follows cannot have caused it.
     pub crux: (u64, Span),
+    /// The last message of each kind to be delivered up to the crux, with its sender and receiver.
+    pub last_messages: BTreeMap<String, String>,
     visible_at: Option<Span>,
     chapter: BTreeMap<(Actor, MarkKind, String), usize>,
 }
@@ -112,6 +114,7 @@ impl Survey {
             nodes: (0..case.catalog.nodes).map(|_| NodeTrack::default()).collect(),
             evidence,
             crux: (0, Span::ZERO),
+            last_messages: BTreeMap::new(),
             visible_at: case.failure.and_then(|failure| failure.at),
             chapter: BTreeMap::new(),
         }
@@ -134,6 +137,10 @@ impl Survey {
         }
         if before_crux {
             self.crux = (event.number, event.at);
+            if event.kind == EventKind::Message {
+                let text = format!("{} {}", event.actor, words::trigger(event));
+                self.last_messages.insert(event.label.clone(), text);
+            }
             for (order, mark) in marks.into_iter().enumerate() {
                 self.note(seen, order, mark);
             }

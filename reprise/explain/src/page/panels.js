@@ -33,7 +33,7 @@ function showStory() {
   if (story.untold) byId("moments").append(note(`${story.untold} lesser moments are left out.`));
   byId("states-heading").textContent = `State at ${clock(micros(story.crux_at))}`;
   byId("states").append(...definitions(story.states));
-  if (story.traffic) byId("states").append(...definitions([["traffic", story.traffic]]));
+  byId("states").append(...definitions(story.traffic.map((line, index) => [index ? "" : "traffic", line])));
   byId("setting").append(...definitions(story.setting));
 }
 

@@ -11,7 +11,7 @@ pub use plot::Plot;
 
 use crate::Case;
 use crate::gather::{Excerpt, Survey};
-use crate::words::{clock, shortened};
+use crate::words::{clock, join, shortened};
 use faults::FaultTold;
 use reprise_plan::{FailureKind, Span};
 use serde::Serialize;
@@ -44,7 +44,7 @@ pub struct Story {
     /// Each field of the nodes' states at that time, with who held which value.
     pub states: Vec<(String, String)>,
     /// What the nodes were busy with, for a failure that no one event shows.
-    pub traffic: Option<String>,
+    pub traffic: Vec<String>,
     pub replay: String,
 }
 
@@ -75,7 +75,7 @@ impl Story {
             crux_at,
             crux_event,
             states: states::compare(survey),
-            traffic: case.failure.and_then(|_| states::traffic(survey, case.plan.calm_at)),
+            traffic: states::traffic(case, survey),
             replay: case.replay.into(),
         }
     }
@@ -101,5 +101,9 @@ fn headline(case: &Case<'_>, end: Span) -> (String, String, String) {
     if !failure.symptom.is_empty() && failure.symptom != failure.property {
         title = format!("{title}: {}", failure.symptom);
     }
-    (shortened(&title, 200), promise.into(), shortened(&failure.summary, 1_000))
+    let mut title = shortened(&title, 200);
+    if !failure.nodes.is_empty() {
+        title += &format!(", on {}", join(&failure.nodes, ", "));
+    }
+    (title, promise.into(), shortened(&failure.summary, 1_000))
 }

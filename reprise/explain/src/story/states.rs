@@ -1,8 +1,9 @@
 //! How things stood when the failure was complete.
 
+use crate::Case;
 use crate::gather::{Survey, field, fields};
 use crate::words::{clock, join, roughly, shortened};
-use reprise_plan::{Actor, EventKind, NodeId, Span};
+use reprise_plan::{Actor, EventKind, Failure, FailureKind, NodeId, Span};
 use std::collections::BTreeMap;
 
 /// The stretch before the crux whose messages are counted.
@@ -53,12 +54,14 @@ pub fn compare(survey: &Survey) -> Vec<(String, String)> {
     rows
 }
 
-/// The messages delivered just before the crux. A system that is stuck is usually doing one thing
-/// over and over, or has stopped doing it. Told only of a failure long after the faults stopped.
-pub fn traffic(survey: &Survey, calm_at: Span) -> Option<String> {
+/// The messages delivered just before the crux, with the last of each kind. A system that is stuck
+/// is usually doing one thing over and over, or has stopped doing it. Told only of a hang, or of a
+/// failure long after the faults stopped.
+pub fn traffic(case: &Case<'_>, survey: &Survey) -> Vec<String> {
     let (crux, at) = survey.crux;
-    if at < calm_at + RECENT {
-        return None;
+    let is_stuck = |it: &Failure| it.kind == FailureKind::Hang || at >= case.plan.calm_at + RECENT;
+    if !case.failure.is_some_and(is_stuck) {
+        return Vec::new();
     }
     let since = at.saturating_sub(RECENT);
     let mut kinds: BTreeMap<&str, BTreeMap<Actor, usize>> = BTreeMap::new();
@@ -67,12 +70,13 @@ pub fn traffic(survey: &Survey, calm_at: Span) -> Option<String> {
             *kinds.entry(&link.label).or_default().entry(link.actor).or_default() += 1;
         }
     }
-    let kinds = kinds.iter().map(|(kind, receivers)| {
+    let none = if kinds.is_empty() { " none" } else { "" };
+    let heading = format!("Messages delivered in the last {}:{none}", roughly(at - since));
+    let kinds = kinds.iter().map(|(&kind, receivers)| {
         let everyone = receivers.len() == survey.nodes.len();
         let to = if everyone { "all".into() } else { join(receivers.keys(), ",") };
-        format!("{kind} ×{} to {to}", receivers.values().sum::<usize>())
+        let (count, last) = (receivers.values().sum::<usize>(), &survey.last_messages[kind]);
+        format!("{kind} ×{count} to {to}; the last to {}", shortened(last, 200))
     });
-    let kinds = Some(join(kinds, "; ")).filter(|kinds| !kinds.is_empty());
-    let kinds = kinds.unwrap_or("none".into());
-    Some(format!("Messages delivered in the last {}: {kinds}", roughly(at - since)))
+    [heading].into_iter().chain(kinds).collect()
 }

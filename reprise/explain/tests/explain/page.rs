@@ -15,7 +15,7 @@ fn a_reader_follows_the_story_with_the_mouse() {
     let script = stale_read(Span::secs(2));
     let mut page = Browser::open(&script.explain().html());
     page.screenshot("explain-opening");
-    assert_eq!(page.text("#title"), "freshness: stale read");
+    assert_eq!(page.text("#title"), "freshness: stale read, on n0");
     assert_eq!(page.text("#payload"), "from c1: GET x", "it opens on the wrong answer");
     for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".crux", 1), (".skew", 3)] {
         assert_eq!(page.count(&format!("#diagram {part}")), expected, "{part}");
