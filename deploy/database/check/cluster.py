@@ -1,0 +1,122 @@
+"""Three members on this machine, and the things that can happen to them."""
+
+import contextlib
+import os
+import pwd
+import shutil
+import signal
+import subprocess
+import time
+
+import psutil
+
+from supervisor import web
+from supervisor.settings import Member
+
+PASSWORD = "only for this check"
+DISK_MIB = 1500
+PATIENCE_SECONDS = 240
+
+
+def wait_for(what, condition):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"timed out waiting for {what}"
+        time.sleep(0.2)
+    return result
+
+
+class Machine:
+    """A member with a disk of its own, which is in memory so that it can be filled."""
+
+    def __init__(self, member, command, directory):
+        self.member = member
+        self.command = command
+        self.disk = directory / member.name
+        self.backup = directory / f"{member.name}.old"
+        self.log = directory / f"{member.name}.log"
+        self.process = None
+        self.disk.mkdir(parents=True)
+        options = f"size={DISK_MIB}m,uid={pwd.getpwnam('postgres').pw_uid},mode=700"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", self.disk], check=True)
+
+    def start(self):
+        secrets = {"FARM_PASSWORD": PASSWORD, "FARM_ADMIN_PASSWORD": PASSWORD, "HOME": str(self.disk)}
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(
+                [*self.command, "--name", self.member.name, "--dir", self.disk], cwd=self.disk,
+                user="postgres", group="postgres", extra_groups=[], env=os.environ | secrets,
+                stdout=log, stderr=log)
+
+    def processes(self):
+        """PostgreSQL is nobody's child, but everything of a member's runs on its disk."""
+        for process in psutil.process_iter(["cwd", "username"]):
+            directory = (process.info["cwd"] or "") + "/"
+            if process.info["username"] == "postgres" and directory.startswith(f"{self.disk}/"):
+                yield process
+
+    def send(self, number):
+        signalled = set()
+        while fresh := set(self.processes()) - signalled:
+            for process in fresh:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+            signalled |= fresh
+
+    def freeze(self):
+        self.send(signal.SIGSTOP)
+
+    def thaw(self):
+        self.send(signal.SIGCONT)
+
+    def kill(self):
+        self.freeze()
+        self.send(signal.SIGKILL)
+        wait_for("the processes to end", lambda: not any(self.processes()))
+        if self.process:
+            self.process.wait()
+
+    def photograph_disk(self):
+        self.freeze()
+        subprocess.run(["cp", "-a", self.disk, self.backup], check=True)
+        self.thaw()
+
+    def empty_disk(self):
+        subprocess.run(["find", self.disk, "-mindepth", "1", "-delete"], check=True)
+
+    def put_back_old_disk(self):
+        self.empty_disk()
+        subprocess.run(["cp", "-a", f"{self.backup}/.", self.disk], check=True)
+
+    def fill_disk(self):
+        with open(self.disk / "filler", "wb", buffering=0) as filler, contextlib.suppress(OSError):
+            while True:
+                filler.write(bytes(4 << 20))
+
+    def free_disk(self):
+        (self.disk / "filler").unlink()
+
+    def dismantle(self):
+        self.kill()
+        subprocess.run(["umount", "--lazy", self.disk], check=True)
+        shutil.rmtree(self.backup, ignore_errors=True)
+
+
+class Cluster:
+    def __init__(self, program, directory, port):
+        members = [Member(name, "127.0.0.1", port + 5 * i) for i, name in enumerate("abc")]
+        names = ",".join(f"{member.name}={member.postgres}" for member in members)
+        self.machines = [Machine(m, [program, "--members", names], directory) for m in members]
+
+    def settle(self):
+        """Waits for a primary with two synchronous standbys, and returns them, primary first."""
+
+        def settled():
+            for machine in self.machines:
+                if web.ask(machine.member.patroni, "/primary"):
+                    others = [other for other in self.machines if other is not machine]
+                    if all(web.ask(other.member.patroni, "/synchronous") for other in others):
+                        return [machine, *others]
+            return None
+
+        return wait_for("a primary and two synchronous standbys", settled)

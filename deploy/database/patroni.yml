@@ -1,0 +1,43 @@
+# What is the same for every member. `member` adds names, addresses, paths and passwords.
+scope: farm
+log:
+  level: WARNING
+bootstrap:
+  dcs:
+    # The shortest that Patroni allows. A dead primary is replaced in about `ttl` seconds.
+    ttl: 20
+    loop_wait: 2
+    retry_timeout: 8
+    # A commit waits for both standbys while both are there, and never for fewer than one.
+    synchronous_mode: true
+    synchronous_mode_strict: true
+    synchronous_node_count: 2
+    # Only synchronous standbys are ever promoted, and they lack nothing that was acknowledged.
+    maximum_lag_on_failover: 1099511627776
+    postgresql:
+      # A copy that has diverged is replaced whole, by `member`.
+      use_pg_rewind: false
+      use_slots: true
+      parameters:
+        max_connections: 300
+        shared_buffers: 256MB
+        synchronous_commit: "on"
+        wal_keep_size: 128MB
+        # An absent standby must not fill the primary's disk.
+        max_slot_wal_keep_size: 1GB
+        # Commits wait for a silent standby until it is dropped.
+        wal_sender_timeout: 8s
+        wal_receiver_timeout: 8s
+        wal_retrieve_retry_interval: 1s
+        # A coordinator that loses power must not keep its locks.
+        idle_in_transaction_session_timeout: 30s
+        tcp_keepalives_idle: 10
+        tcp_keepalives_interval: 3
+        tcp_keepalives_count: 3
+postgresql:
+  pg_hba:
+    - local all all scram-sha-256
+    - host replication replicator all scram-sha-256
+    - host all all all scram-sha-256
+watchdog:
+  mode: "off"

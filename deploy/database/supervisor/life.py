@@ -1,0 +1,183 @@
+"""One life of a member: from waiting, through catching up, until something makes it start over."""
+
+import fcntl
+import logging
+import os
+import secrets
+import shutil
+import subprocess
+import sys
+import time
+
+from . import child, copy, etcd, patroni, web
+
+TICK_SECONDS = 0.5
+# Well over what Patroni needs for a failover, so that it always has the first try.
+LEADERLESS_SECONDS = 60
+# A standby that neither streams nor replays has diverged, or needs log that is gone.
+STUCK_SECONDS = 15
+STARTING_SECONDS = 120
+# etcd allocates this much as it starts.
+ETCD_BYTES = 128 << 20
+
+
+class StartOver(Exception):
+    """The member must stop everything, and wait as if it had just been started."""
+
+
+def live_forever(settings):
+    os.umask(0o077)
+    settings.directory.mkdir(parents=True, exist_ok=True)
+    os.chdir(settings.directory)
+    try:
+        fcntl.flock(os.open(".", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        sys.exit(f"another member is running in {settings.directory}")
+    life = Life(settings)
+    web.publish(settings.listening(settings.me.status), lambda: life.status)
+    while True:
+        try:
+            life.live()
+        except (StartOver, OSError, subprocess.CalledProcessError) as reason:
+            logging.warning("starting over: %s", reason)
+        finally:
+            life.end()
+        life = Life(settings)
+        time.sleep(1)
+
+
+class Life:
+    def __init__(self, settings):
+        self.settings = settings
+        self.status = {"life": secrets.token_hex(8), "state": "starting"}
+        self.etcd = self.patroni = self.fetch = None
+        self.primary_seen = time.monotonic()
+
+    def become(self, state, **facts):
+        if state != self.status["state"]:
+            logging.info("%s %s", state, facts or "")
+        self.status = self.status | facts | {"state": state}
+
+    def live(self):
+        settings = self.settings
+        patroni.kill_postgres(settings)
+        etcd.forget(settings)
+        copy.finish_adopting(settings)
+        copy.clear_incoming(settings)
+        while self.free_bytes() < 2 * settings.reserve_bytes + ETCD_BYTES:
+            self.become("out of disk")
+            time.sleep(1)
+        self.become("waiting", position=copy.position(settings))
+
+        if self.enter_etcd() == settings.me.name:
+            self.become("leading a cold start")
+            copy.begin_generation(settings)
+            while not etcd.configure_patroni(settings, patroni.rules()):
+                self.tick()
+            self.serve()
+        while True:
+            self.catch_up()
+            self.serve()
+
+    def end(self):
+        self.become("stopping")
+        child.stop(self.fetch)
+        self.stop_database()
+        child.stop(self.etcd, grace_seconds=3)
+
+    def enter_etcd(self):
+        """Returns who must lead, if this is a cold start."""
+        while True:
+            # In this order: a cold start is published before it can have a primary.
+            reign = self.reign()
+            if cold := self.cold_start():
+                self.become("in a cold start", cold_start=cold)
+                self.etcd = etcd.found(self.settings, "-".join(cold["lives"]))
+                self.primary_seen = time.monotonic()
+                return cold["leader"]
+            if reign and (joined := etcd.join(self.settings, reign.leader)):
+                self.become("joining etcd")
+                self.etcd, learner = joined
+                while not etcd.promote(self.settings, learner):
+                    self.tick()
+                return None
+            time.sleep(TICK_SECONDS)
+
+    def cold_start(self):
+        """A life takes part in one at most, so of any two only one can gather a majority."""
+        statuses = {member.name: web.ask(member.status, "/") for member in self.settings.members}
+        for status in filter(None, statuses.values()):
+            if self.status["life"] in status.get("cold_start", {}).get("lives", []):
+                return status["cold_start"]
+        if not all(status and status["state"] == "waiting" for status in statuses.values()):
+            return None
+        return {
+            "lives": [status["life"] for status in statuses.values()],
+            "leader": max(statuses, key=lambda name: statuses[name]["position"]),
+        }
+
+    def catch_up(self):
+        """Copies from one primary, begun and ended within one reign."""
+        self.become("catching up")
+        while True:
+            source = self.tick()
+            if source is None or source.leader == self.settings.me:
+                continue
+            self.fetch = copy.start_fetching(self.settings, source.leader)
+            while self.fetch.poll() is None and self.tick() in (source, None):
+                pass
+            child.stop(self.fetch)
+            if self.fetch.returncode == 0 and self.tick() == source:
+                copy.adopt_incoming(self.settings)
+                return
+
+    def serve(self):
+        """Leaves things to Patroni, until it ends or its copy cannot follow the primary."""
+        self.become("serving")
+        self.patroni = patroni.start(self.settings)
+        last_progress, last_place = time.monotonic(), None
+        while self.patroni.poll() is None:
+            reign = self.tick()
+            health = patroni.health(self.settings.me)
+            place = health and health.get("xlog", {}).get("replayed_location")
+            streaming = health and health.get("replication_state") == "streaming"
+            if not reign or reign.leader == self.settings.me or streaming or place != last_place:
+                last_progress, last_place = time.monotonic(), place
+            elif time.monotonic() - last_progress > (STUCK_SECONDS if health else STARTING_SECONDS):
+                logging.warning("this copy cannot follow %s", reign.leader.name)
+                break
+        self.stop_database()
+
+    def stop_database(self):
+        child.stop(self.patroni, grace_seconds=15)
+        patroni.kill_postgres(self.settings)
+
+    def tick(self):
+        """Waits a moment, makes the checks that hold in every state, and says who reigns."""
+        time.sleep(TICK_SECONDS)
+        if self.etcd.poll() is not None:
+            raise StartOver("etcd ended")
+        # A primary that cannot grow a table fails every write, yet looks healthy to Patroni.
+        if self.free_bytes() < self.settings.reserve_bytes:
+            raise StartOver("the disk is nearly full")
+        reign = self.reign()
+        if reign is None:
+            # Leaving gives up a vote, which only helps if a cold start can follow.
+            others = [web.ask(member.status, "/") for member in self.settings.others]
+            all_waiting = all(status and status["state"] == "waiting" for status in others)
+            patience = 10 if all_waiting else LEADERLESS_SECONDS
+            ready = all(status and status["state"] != "out of disk" for status in others)
+            if ready and time.monotonic() - self.primary_seen > patience:
+                raise StartOver("there is no primary, and all three members are here")
+        return reign
+
+    def reign(self):
+        """The holder of the leader key, if it is running as the primary."""
+        reign = etcd.reign(self.settings)
+        if reign and patroni.is_primary(reign.leader):
+            self.primary_seen = time.monotonic()
+            return reign
+        return None
+
+    def free_bytes(self):
+        return shutil.disk_usage(self.settings.directory).free
