@@ -10,6 +10,7 @@
 mod batch;
 mod campaign;
 mod error;
+pub mod figures;
 mod finding;
 mod grouping;
 mod hunt;

@@ -1,6 +1,5 @@
 //! Stories and pages, made from traces written by hand. `UPDATE_EXPECT=1` rewrites the snapshots.
 
-mod browser;
 mod page;
 mod script;
 mod stories;

@@ -1,7 +1,7 @@
 //! The page, in a real browser.
 
-use crate::browser::Browser;
 use crate::script::{Script, hostile, stale_read};
+use reprise_browser::Browser;
 use reprise_plan::Span;
 
 /// A selector for the drawing of the first event with this label.
@@ -14,7 +14,7 @@ fn drawn(script: &Script, label: &str) -> String {
 fn a_reader_follows_the_story_with_the_mouse() {
     let script = stale_read(Span::secs(2));
     let mut page = Browser::open(&script.explain().html());
-    page.screenshot("explain-opening");
+    page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-opening");
     assert_eq!(page.text("#title"), "freshness: stale read, on n0");
     assert_eq!(page.text("#payload"), "from c1: GET x", "it opens on the wrong answer");
     for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".crux", 1), (".skew", 3)] {
@@ -23,7 +23,7 @@ fn a_reader_follows_the_story_with_the_mouse() {
     assert_ne!(page.eval("document.querySelector('.losses').getAttribute('d')"), "");
 
     page.click(&drawn(&script, "Put"));
-    page.screenshot("explain-selected");
+    page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-selected");
     assert_eq!(page.text("#payload"), "from n1: Put x=7");
     assert!(page.text("#effects").contains("sync store"));
     assert_eq!(page.text("#state .changed"), "7");
@@ -72,7 +72,7 @@ fn the_keyboard_alone_gets_everywhere() {
     }
     page.press("t");
     page.press("a");
-    page.screenshot("explain-whole-run");
+    page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-whole-run");
     assert!(page.count("#diagram .gap") > 0, "what was left out is shown as such");
 }
 

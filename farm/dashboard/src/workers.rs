@@ -1,0 +1,45 @@
+//! The workers. There may be thousands, so those that need attention come first and the rest are cut.
+
+use crate::parts::{Tone, badge, card, empty};
+use crate::words::ago;
+use maud::{Markup, html};
+use reprise_campaign::figures::{counted, grouped};
+use reprise_farm_api::Overview;
+
+const ROWS_MAX: usize = 100;
+
+pub fn workers(farm: &Overview) -> Markup {
+    let mut workers: Vec<_> = farm.workers.iter().collect();
+    workers.sort_by_key(|worker| (worker.trouble.is_none(), worker.alive));
+    let table = html! {
+        div.scroll { table {
+            tr {
+                th { "Worker" } th {} th { "Machine" } th.number { "Cores" } th.number { "Leases" }
+                th.number { "Seeds checked" } th.number { "Heard from" }
+            }
+            @for worker in workers.iter().take(ROWS_MAX) { tr {
+                td.wide {
+                    (worker.name)
+                    @if let Some(trouble) = &worker.trouble { small title=(trouble) { (trouble) } }
+                }
+                td {
+                    @if !worker.alive { (badge(Tone::Warn, "silent")) }
+                    @else if worker.leases > 0 { (badge(Tone::Busy, "working")) }
+                    @else { (badge(Tone::Quiet, "idle")) }
+                }
+                td.name.soft { (worker.machine) }
+                td.number { (worker.cores) }
+                td.number { (worker.leases) }
+                td.number { (grouped(worker.seeds_checked)) }
+                td.number.soft { (ago(farm.now, worker.seen)) }
+            } }
+        } }
+    };
+    let note = html! {
+        @if workers.len() > ROWS_MAX { (ROWS_MAX) " of " (grouped(workers.len() as u64)) " shown · " }
+        (counted(farm.leases_expired, "lease")) " taken back from silent workers"
+    };
+    let none =
+        || empty("No worker has called in the last hour. Start one with `reprise farm work`.");
+    card("workers", "Workers", note, if workers.is_empty() { none() } else { table })
+}
