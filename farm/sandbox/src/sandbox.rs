@@ -5,7 +5,6 @@ use reprise_runner::{Build, Keeper, Wait};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -69,40 +68,28 @@ impl Sandbox {
         Ok(Sandbox { launcher, patience, parent })
     }
 
-    /// The same build, confined wherever it is run. Its runs are ended once `stop` is set.
-    pub fn confine(&self, build: &Build, stop: Arc<AtomicBool>) -> Build {
-        build.kept_by(self.keeper(stop))
-    }
-
-    /// What starts and watches a confined build's processes.
-    pub fn keeper(&self, stop: Arc<AtomicBool>) -> Arc<dyn Keeper> {
-        Arc::new(Warden { sandbox: self.clone(), stop })
+    /// The same build, confined wherever it is run.
+    pub fn confine(&self, build: &Build) -> Build {
+        build.kept_by(Arc::new(self.clone()))
     }
 }
 
-#[derive(Debug)]
-struct Warden {
-    sandbox: Sandbox,
-    stop: Arc<AtomicBool>,
-}
-
-impl Keeper for Warden {
+impl Keeper for Sandbox {
     fn command(&self, executable: &Path) -> Command {
-        let mut command = Command::new(&self.sandbox.launcher);
+        let mut command = Command::new(&self.launcher);
         command.arg(LAUNCH).arg(std::process::id().to_string()).arg(executable);
         command
     }
 
     fn spawn(&self, command: Command) -> io::Result<Child> {
         let (reply, child) = mpsc::channel();
-        self.sandbox.parent.send((command, reply)).expect("the thread outlives its senders");
+        self.parent.send((command, reply)).expect("the thread outlives its senders");
         child.recv().expect("every order is answered")
     }
 
     fn inspect(&self, process: u32, wait: Wait) -> Result<(), String> {
-        let Patience { to_start, to_answer } = self.sandbox.patience;
+        let Patience { to_start, to_answer } = self.patience;
         match wait {
-            _ if self.stop.load(Ordering::Relaxed) => Err("the run was called off".into()),
             _ if threads(process) > Some(THREADS_MAX) => {
                 Err("the build started threads of its own, which a farm does not allow".into())
             }

@@ -75,6 +75,18 @@ impl Batch {
             self.failures.push((seed, signature));
         }
     }
+
+    /// Adds later results, of other seeds.
+    pub fn append(&mut self, later: Batch) {
+        self.checked.extend(later.checked);
+        self.failures.extend(later.failures);
+        for (class, example) in later.examples {
+            self.examples.entry(class).or_insert(example);
+        }
+        self.examinations.extend(later.examinations);
+        self.rechecks.extend(later.rechecks);
+        self.tally.add(&later.tally);
+    }
 }
 
 /// JSON's keys can only be strings, and a class is not one.

@@ -7,7 +7,7 @@ use crate::subject::{Named, Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use reprise_explain::{Case, Limits, explain};
-use reprise_plan::{FailureKind, Outcome, Seed, TraceOptions};
+use reprise_plan::{FailureKind, TraceOptions};
 use reprise_runner::{Input, Run, Runner};
 use reprise_triage::shrink;
 use serde_json::json;
@@ -15,9 +15,6 @@ use std::path::PathBuf;
 
 /// A plan file with more faults than this is taken not to have been shrunk.
 const FEW_FAULTS: usize = 10;
-
-/// This many reference seeds show what is routine.
-const USUAL_RUNS: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,7 +45,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
 
     let catalog = runner.catalog()?;
-    let usual = usual_runs(&mut runner, &run);
+    let usual = runner.usual_runs(&run);
     let case = Case {
         catalog: &catalog,
         plan: &subject.plan,
@@ -89,16 +86,6 @@ fn shrunk(cx: &Context, subject: Subject, jobs: &Jobs) -> Result<Subject> {
     let path = default_path(cx, &subject, &plan)?;
     write_plan(&path, &plan)?;
     Ok(Subject { named: Named::Plan(path, Box::new(plan.clone())), plan, build: subject.build })
-}
-
-/// A shrunk run is so short that all in it is rare. Ordinary runs show what really is.
-fn usual_runs(runner: &mut Runner, explained: &Run) -> Vec<Outcome> {
-    // Each hang takes the watchdog's whole patience.
-    if explained.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Hang) {
-        return Vec::new();
-    }
-    let outcome = |seed| runner.run(&Input::seed(Seed(seed), None)).ok()?.outcome;
-    (0..USUAL_RUNS).filter_map(outcome).collect()
 }
 
 fn can_shrink(run: &Run) -> bool {

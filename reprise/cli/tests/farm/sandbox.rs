@@ -8,14 +8,13 @@ use reprise_runner::{Build, BuildCache, Input, Limits, Runner, Source};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
 
 const BRIEF: Duration = Duration::from_secs(1);
 
 fn confined(build: &Build, patience: Patience) -> Runner {
-    Runner::new(&Sandbox::new(REPRISE, patience).unwrap().confine(build, Arc::default()))
+    Runner::new(&Sandbox::new(REPRISE, patience).unwrap().confine(build))
 }
 
 fn import(folder: &TempDir, executable: impl AsRef<Path>) -> Build {

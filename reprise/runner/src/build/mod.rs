@@ -57,7 +57,8 @@ pub struct Build {
 }
 
 impl Build {
-    fn new(id: BuildId, path: PathBuf) -> Build {
+    /// The executable at this absolute path, which the caller has verified against `id`.
+    pub fn new(id: BuildId, path: PathBuf) -> Build {
         Build { id, symbols: Arc::new(Symbols::new(&path)), path, keeper: None }
     }
 

@@ -5,7 +5,9 @@ use super::recording::Recording;
 use super::{Input, Run, RunError, death};
 use crate::Build;
 use reprise_plan::protocol::{Limits, Reply, Request, Tracing};
-use reprise_plan::{Catalog, Failure, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions};
+use reprise_plan::{
+    Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
+};
 use std::ffi::OsString;
 use std::process::Command;
 use std::time::Duration;
@@ -20,6 +22,8 @@ pub(super) const FRESH: usize = LASTING;
 const RESIDENT_BYTES_MAX: u64 = 120 << 20;
 /// How often a run is tried while its processes keep vanishing.
 const ATTEMPTS_MAX: usize = 8;
+/// This many reference seeds show what is routine.
+const USUAL_RUNS: u64 = 3;
 
 /// One core's worth of a build: make one for each thread, and keep it.
 ///
@@ -92,6 +96,17 @@ impl Runner {
     /// Runs once. Only a trapped leak can show as nondeterminism.
     pub fn run(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         Ok(self.attempt(0, input, Tracing::Off, &mut |_| Ok(()))?.run)
+    }
+
+    /// Some ordinary runs, to set beside one that is to be explained. A shrunk run is so short that
+    /// all in it is rare, and these show what really is.
+    pub fn usual_runs(&mut self, explained: &Run) -> Vec<Outcome> {
+        // Each hang takes the watchdog's whole patience.
+        if explained.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Hang) {
+            return Vec::new();
+        }
+        let outcome = |seed| self.run(&Input::seed(Seed(seed), None)).ok()?.outcome;
+        (0..USUAL_RUNS).filter_map(outcome).collect()
     }
 
     /// Runs once in a fresh process, handing over each selected event, up to any fatal handler.

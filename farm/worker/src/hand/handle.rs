@@ -1,0 +1,65 @@
+//! A hand, as its worker sees it.
+
+use super::{ARGUMENT, Handover, PIECE_BYTES_MAX};
+use crate::lease::Parcel;
+use reprise_farm_api::End;
+use rustix::process::Signal;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+/// A running hand. Dropping this kills it, and the kernel then kills its builds.
+pub struct Hand(Child);
+
+/// The pieces that a hand makes, until it ends.
+pub struct Reports(BufReader<ChildStdout>);
+
+impl Hand {
+    /// The hand is killed if the calling thread ends.
+    pub fn start(program: &Path, handover: &Handover) -> io::Result<(Hand, Reports)> {
+        let mut command = Command::new(program);
+        command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
+        let mut hand = Hand(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
+        let mut line = serde_json::to_vec(handover)?;
+        line.push(b'\n');
+        hand.0.stdin.as_ref().expect("it is piped").write_all(&line)?;
+        let reports = BufReader::new(hand.0.stdout.take().expect("it is piped"));
+        Ok((hand, Reports(reports)))
+    }
+
+    /// Has it start no further seed.
+    pub fn wind_up(&mut self) {
+        self.0.stdin = None;
+    }
+
+    /// How its lease ends, given that it fell silent without saying.
+    pub fn cause_of_death(&mut self) -> End {
+        let _ = self.0.kill();
+        let status = self.0.wait().unwrap_or_default();
+        match status.signal().and_then(Signal::from_named_raw) {
+            // A scheduler that stops a job signals all its processes, and no build is to blame.
+            Some(Signal::TERM | Signal::INT | Signal::HUP) => End::Done,
+            _ => End::Failed(format!(
+                "the process that supervised the build ended with {status}; it may have run out \
+                 of memory"
+            )),
+        }
+    }
+}
+
+impl Drop for Hand {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl Iterator for Reports {
+    type Item = Parcel;
+
+    fn next(&mut self) -> Option<Parcel> {
+        let mut line = Vec::new();
+        self.0.by_ref().take(PIECE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
+        Some(Parcel { piece: serde_json::from_slice(&line).ok()?, bytes: line.len() })
+    }
+}

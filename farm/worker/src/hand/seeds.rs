@@ -1,0 +1,47 @@
+//! Checking a range of seeds.
+
+use super::process::{Report, Trouble, is_winding_up};
+use reprise_campaign::{Goal, SeedRange};
+use reprise_farm_api::Witness;
+use reprise_plan::{Failure, Seed};
+use reprise_runner::Runner;
+use reprise_triage::Class;
+use std::collections::BTreeSet;
+
+/// A panic's message may hold a whole data structure. A replay shows all of it.
+const EVIDENCE_LINES_MAX: usize = 100;
+const LINE_BYTES_MAX: usize = 1000;
+
+pub fn check(
+    runner: &mut Runner,
+    goal: &Goal,
+    seeds: SeedRange,
+    known: &[Class],
+    report: &mut Report,
+) -> Result<(), Trouble> {
+    let catalog = runner.catalog()?;
+    let mut planned: BTreeSet<_> = known.iter().cloned().collect();
+    for seed in seeds.numbers().map(Seed).take_while(|_| !is_winding_up()) {
+        let mut run = goal.check(runner, seed).map_err(|error| format!("seed {seed}: {error}"))?;
+        match &mut run.failure {
+            Some(failure) => {
+                abridge(failure);
+                if planned.insert(Class::of(failure)) {
+                    report.piece.plans.insert(seed, goal.plan(runner, seed)?);
+                }
+            }
+            None => report.piece.witness = Some(Witness { seed, trace_hash: run.trace_hash }),
+        }
+        report.piece.batch.add(&catalog, seed, run);
+        report.send_if_due()?;
+    }
+    Ok(())
+}
+
+/// Cuts a failure's particulars to what a farm keeps. Its class stays as it is.
+pub fn abridge(failure: &mut Failure) {
+    failure.evidence.truncate(EVIDENCE_LINES_MAX);
+    for line in failure.evidence.iter_mut().chain([&mut failure.summary]) {
+        line.truncate(line.floor_char_boundary(LINE_BYTES_MAX));
+    }
+}

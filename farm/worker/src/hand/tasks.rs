@@ -1,0 +1,143 @@
+//! Each kind of lease.
+
+use super::process::{Report, Trouble};
+use super::seeds::{self, abridge};
+use reprise_campaign::{Examination, Finding, Goal};
+use reprise_explain::{Case, Limits, explain};
+use reprise_farm_api::{Assignment, End, Repetition, Task, Witness};
+use reprise_plan::{Catalog, Plan, Seed, TraceOptions};
+use reprise_runner::{Input, Run, RunError, Runner};
+use reprise_triage::{Oracle, TriageError, examine};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// Shrinking that has taken this long settles for what it has. It is real time, since a build may
+/// lie about its CPU time.
+const SHRINKING_MAX: Duration = Duration::from_secs(150);
+/// A page with too many events for a farm is drawn again with fewer.
+const PAGE_BYTES_MAX: usize = 5 << 20;
+
+pub fn perform(
+    assignment: &Assignment,
+    mut runner: Runner,
+    report: &mut Report,
+) -> Result<End, Trouble> {
+    let (runner, goal) = (&mut runner, &assignment.goal);
+    match &assignment.task {
+        Task::Seeds { seeds, known } => seeds::check(runner, goal, *seeds, known, report)?,
+        Task::Shrink(seed) => shrink(runner, goal, *seed, report)?,
+        Task::Repeat { witness, plan } => {
+            return repeat(runner, goal, *witness, plan.as_deref(), report);
+        }
+        Task::Recheck(finding) => {
+            let (recheck, cpu) = finding.recheck(runner)?;
+            report.charge(cpu);
+            report.piece.batch.rechecks.extend(recheck);
+        }
+        Task::Diagram(finding) => return draw(runner, assignment, finding, report),
+    }
+    Ok(End::Done)
+}
+
+fn shrink(
+    runner: &mut Runner,
+    goal: &Goal,
+    seed: Seed,
+    report: &mut Report,
+) -> Result<(), Trouble> {
+    let (catalog, plan) = (runner.catalog()?, goal.plan(runner, seed)?);
+    let oracle = OneCore { catalog, began: Instant::now(), bench: Mutex::new((runner, report)) };
+    let examination = match examine(&oracle, &plan) {
+        Ok(mut sample) => {
+            let replay = runner.check(&Input::Plan(&sample.plan))?;
+            charge_shrinking(report, replay.cpu);
+            report.piece.witness = Some(Witness { seed, trace_hash: replay.trace_hash });
+            abridge(&mut sample.failure);
+            Examination::shrunk(seed, sample, &replay)
+        }
+        // This machine may be to blame, so another should try.
+        Err(TriageError::Run(error @ RunError::Process(_))) => return Err(error.into()),
+        Err(error) => Examination::given_up(seed, error),
+    };
+    report.piece.batch.examinations.push(examination);
+    Ok(())
+}
+
+fn charge_shrinking(report: &mut Report, cpu: Duration) {
+    report.charge(cpu);
+    report.piece.batch.tally.totals.shrink_cpu += cpu;
+}
+
+/// Makes a shrinker's runs one at a time, and reports their cost as it goes.
+struct OneCore<'a> {
+    catalog: Catalog,
+    began: Instant,
+    bench: Mutex<(&'a mut Runner, &'a mut Report)>,
+}
+
+impl Oracle for OneCore<'_> {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let (runner, report) = &mut *self.bench.lock().expect("a run does not panic");
+        if self.began.elapsed() > SHRINKING_MAX {
+            return Err(TriageError::Stopped);
+        }
+        let run = runner.run(&Input::Plan(plan))?;
+        charge_shrinking(report, run.cpu);
+        report.send_if_due().map_err(|trouble| RunError::Process(trouble.to_string()))?;
+        Ok(run)
+    }
+}
+
+fn repeat(
+    runner: &mut Runner,
+    goal: &Goal,
+    witness: Witness,
+    plan: Option<&Plan>,
+    report: &mut Report,
+) -> Result<End, Trouble> {
+    let Run { trace_hash, mut failure, cpu, .. } = match plan {
+        Some(plan) => runner.check(&Input::Plan(plan))?,
+        None => goal.check(runner, witness.seed)?,
+    };
+    report.charge(cpu);
+    failure.iter_mut().for_each(abridge);
+    let is_news = plan.is_none() && (failure.is_some() || trace_hash != witness.trace_hash);
+    let plan = is_news.then(|| goal.plan(runner, witness.seed)).transpose()?;
+    Ok(End::Repeated(Box::new(Repetition { trace_hash, failure, plan })))
+}
+
+fn draw(
+    runner: &mut Runner,
+    Assignment { campaign, build_id, .. }: &Assignment,
+    finding: &Finding,
+    report: &mut Report,
+) -> Result<End, Trouble> {
+    let input = Input::Plan(&finding.plan);
+    let (catalog, run) = (runner.catalog()?, runner.check(&input)?);
+    report.charge(run.cpu);
+    let case = Case {
+        catalog: &catalog,
+        plan: &finding.plan,
+        failure: run.failure.as_ref(),
+        outcome: run.outcome.as_ref(),
+        usual: &runner.usual_runs(&run),
+        origin: &format!("finding {} of {campaign}, on build {}", finding.id, build_id.short()),
+        replay: &format!("reprise report {campaign} --farm URL; reprise replay {}", finding.id),
+    };
+    let options = TraceOptions { states: true, ..TraceOptions::default() };
+    let mut limits = Limits::default();
+    loop {
+        let trace = |each: &mut dyn FnMut(_)| {
+            runner.trace(&input, &options, each).map(|it| report.charge(it.cpu))
+        };
+        let page = explain(&case, limits, trace)?.html();
+        limits.events /= 8;
+        if page.len() <= PAGE_BYTES_MAX || limits.events < 100 {
+            return Ok(End::Drawn(page));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! A folder that one worker has to itself, and that its successor will find.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+/// The first numbered folder that no living worker has, so that many can share a state directory.
+pub struct Home {
+    pub path: PathBuf,
+    _lock: Option<File>,
+}
+
+impl Home {
+    /// A disk that is full or read-only gives a home in which nothing can be written.
+    pub fn claim(state: &Path) -> Home {
+        let workers = state.join("workers");
+        first_free(&workers).unwrap_or_else(|error| {
+            tracing::warn!(%error, folder = %workers.display(), "working without a spool or a cache");
+            Home { path: "/dev/null".into(), _lock: None }
+        })
+    }
+}
+
+fn first_free(workers: &Path) -> io::Result<Home> {
+    for number in 0.. {
+        let path = workers.join(number.to_string());
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let lock = File::create(path.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => return Ok(Home { path, _lock: Some(lock) }),
+            Err(TryLockError::WouldBlock) => {}
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    unreachable!("there are more numbers than workers")
+}

@@ -1,0 +1,96 @@
+//! The leases that a worker holds. The courier and the cores meet here, and nothing here waits for
+//! a network or a disk.
+
+use crate::lease::{Lease, Stage};
+use reprise_farm_api::{Assignment, End, LeaseId, Orders, PIECES_MAX, Piece, REQUEST_BYTES_MAX};
+use std::collections::BTreeMap;
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// A lease that no core has taken by then is given back, since another worker may be idle.
+const WAITING_MAX: Duration = Duration::from_secs(10);
+/// A hand limits each of its build's runs. This is for a build that has hung the hand itself.
+const SILENCE_MAX: Duration = Duration::from_secs(1800);
+/// The rest of a request is left for its list of leases.
+const LOAD_BYTES_MAX: usize = REQUEST_BYTES_MAX - (512 << 10);
+
+pub type Leases = BTreeMap<LeaseId, Lease>;
+
+#[derive(Default)]
+pub struct Ledger {
+    leases: Mutex<Leases>,
+    announced: Condvar,
+}
+
+impl Ledger {
+    pub fn leases(&self) -> MutexGuard<'_, Leases> {
+        self.leases.lock().expect("no thread panics over the ledger")
+    }
+
+    /// Acts on a lease, unless it has been withdrawn.
+    pub fn with<T>(&self, id: LeaseId, act: impl FnOnce(&mut Lease) -> T) -> Option<T> {
+        self.leases().get_mut(&id).map(act)
+    }
+
+    /// Waits for a lease that no core has, and takes it.
+    pub fn take(&self) -> Assignment {
+        let mut leases = self.leases();
+        loop {
+            if let Some(lease) = leases.values_mut().find(|it| matches!(it.stage, Stage::Waiting)) {
+                lease.stage = Stage::Starting;
+                return lease.assignment.clone();
+            }
+            leases = self.announced.wait(leases).expect("no thread panics over the ledger");
+        }
+    }
+
+    /// How many more leases it takes for no core to be idle within `lead`.
+    pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
+        let horizon = Instant::now() + lead;
+        let lasts = |it: &&Lease| !it.has_ended() && it.due.is_none_or(|due| due > horizon);
+        cores.saturating_sub(self.leases().values().filter(lasts).count() as u32)
+    }
+
+    /// Ends the leases that are getting nowhere.
+    pub fn end_stalled(&self) {
+        for lease in self.leases().values_mut() {
+            match lease.stage {
+                Stage::Waiting if lease.heard.elapsed() > WAITING_MAX => lease.end(End::Done),
+                Stage::Running(_) if lease.heard.elapsed() > SILENCE_MAX => {
+                    lease.end(End::Failed("there was no result for half an hour".into()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// As many sealed pieces as one request can carry, each lease's in order.
+    pub fn load(&self) -> Vec<Piece> {
+        let (leases, mut bytes) = (self.leases(), 0);
+        let parcels = leases.values().flat_map(|lease| &lease.sealed).take(PIECES_MAX);
+        let fitting = parcels.take_while(|parcel| {
+            let is_first = bytes == 0;
+            bytes += parcel.bytes;
+            is_first || bytes <= LOAD_BYTES_MAX
+        });
+        fitting.map(|parcel| parcel.piece.clone()).collect()
+    }
+
+    /// Forgets the pieces that `orders` acknowledge, and carries those out.
+    pub fn obey(&self, sent: &[Piece], orders: Orders) {
+        let mut leases = self.leases();
+        for piece in sent {
+            if let Some(lease) = leases.get_mut(&piece.lease) {
+                lease.sealed.retain(|parcel| parcel.piece.number != piece.number);
+            }
+        }
+        for assignment in orders.assignments {
+            leases.entry(assignment.lease).or_insert_with(|| Lease::new(assignment));
+            self.announced.notify_one();
+        }
+        for id in orders.wind_up {
+            leases.entry(id).and_modify(Lease::wind_up);
+        }
+        leases.retain(|id, lease| !lease.is_settled() && !orders.withdrawn.contains(id));
+    }
+}
