@@ -3,7 +3,8 @@
 use alloc::vec::Vec;
 use core::fmt;
 use reprise_host::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The number of replicas.
 pub const NODES: usize = 5;
@@ -94,6 +95,7 @@ impl fmt::Debug for Position {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Its machine.
+    #[serde(deserialize_with = "known_node")]
     pub node: NodeId,
     /// Its life.
     pub boot: BootId,
@@ -111,6 +113,7 @@ pub struct Chain {
     /// The epoch.
     pub epoch: Epoch,
     /// Head first, tail last.
+    #[serde(deserialize_with = "some_members")]
     pub members: Vec<Member>,
 }
 
@@ -140,7 +143,20 @@ pub struct Route {
     /// The chain's epoch.
     pub epoch: Epoch,
     /// Takes writes.
+    #[serde(deserialize_with = "known_node")]
     pub head: NodeId,
     /// Takes reads, and answers everything.
+    #[serde(deserialize_with = "known_node")]
     pub tail: NodeId,
+}
+
+/// Node numbers index tables, so one that is out of range does not decode.
+pub(crate) fn known_node<'de, D: Deserializer<'de>>(from: D) -> Result<NodeId, D::Error> {
+    let node = Some(NodeId::deserialize(from)?).filter(|node| node.index() < NODES);
+    node.ok_or_else(|| D::Error::custom("no such node"))
+}
+
+fn some_members<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Member>, D::Error> {
+    let members = Some(Vec::deserialize(from)?).filter(|all| (1..=NODES).contains(&all.len()));
+    members.ok_or_else(|| D::Error::custom("no such chain"))
 }

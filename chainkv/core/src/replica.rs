@@ -20,9 +20,14 @@ pub struct Replica {
 impl Replica {
     /// Recovers from the host's disk. If that cannot be done, exits and answers `None`.
     pub fn boot(host: &mut dyn Host, config: Config) -> Option<Replica> {
+        Replica::try_boot(host, config).map_err(|error| Replica::stop(host, &error)).ok()
+    }
+
+    /// The same, but leaves an error to the caller, who should end with [`Replica::stop`].
+    pub fn try_boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
         assert!(is_node(config.node), "there is no node {}", config.node);
         let me = Member { node: config.node, boot: BootId(host.random()) };
-        let store = Store::open(host, &config).map_err(|error| stop(host, &error)).ok()?;
+        let store = Store::open(host, &config)?;
         announce!(host, Fact::Booted(me.boot));
 
         let mut outbox = Outbox::default();
@@ -31,7 +36,7 @@ impl Replica {
         // A random phase keeps nodes that boot together from acting together.
         let phase = io.jitter(TICK);
         io.set_timer(Timer::Tick, phase);
-        Some(Replica { gateway: Gateway::new(me, &config), protocol, outbox })
+        Ok(Replica { gateway: Gateway::new(me, &config), protocol, outbox })
     }
 
     /// Whether the node plays this part, as far as it knows.
@@ -44,15 +49,34 @@ impl Replica {
         self.protocol.describe()
     }
 
+    /// Any storage error ends the process. After a failed write or sync, what memory believes about
+    /// the disk cannot be trusted, and the chain is better off without this node until it recovers.
+    pub fn stop(host: &mut dyn Host, error: &StorageError) {
+        if let StorageError::Damaged(_) = error {
+            sometimes!(host, "storage.damage_found_while_running");
+            announce!(host, Fact::DamageFound);
+            if let Err(error) = storage::mark_damaged(&*host.disk()) {
+                warning!(
+                    host,
+                    "the damage could not be recorded, and will be found again: {error}"
+                );
+            }
+        }
+        host.exit(format_args!("{error}"));
+    }
+
     fn try_handle(&mut self, host: &mut dyn Host, event: Event<'_>) -> Result<(), StorageError> {
         let Replica { gateway, protocol, outbox } = self;
         let io = &mut Io { host, me: protocol.me.node, outbox };
         match event {
             Event::Message { from, bytes } => match Message::decode(bytes) {
                 Some(message) if is_node(from) => deliver(io, gateway, protocol, from, message)?,
-                _ => sometimes!(io.host, "wire.damaged_message"),
+                _ => {
+                    sometimes!(io.host, "wire.damaged_message");
+                    gateway.metrics.unreadable_messages += 1;
+                }
             },
-            Event::Opened(conn) => gateway.opened(io, conn),
+            Event::Opened(conn) => gateway.opened(io, protocol, conn),
             Event::Received { conn, bytes } => gateway.received(io, protocol, conn, bytes),
             Event::Closed(conn) => gateway.closed(io, conn),
             Event::Timer(timer) => match Timer::ALL[usize::from(timer.0)] {
@@ -83,7 +107,7 @@ impl Replica {
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if let Err(error) = self.try_handle(host, event) {
-            stop(host, &error);
+            Replica::stop(host, &error);
         }
     }
 }
@@ -105,17 +129,4 @@ fn deliver(
         message => protocol.receive(io, from, message)?,
     }
     Ok(())
-}
-
-/// Any storage error ends the process. After a failed write or sync, what memory believes about
-/// the disk cannot be trusted, and the chain is better off without this node until it recovers.
-fn stop(host: &mut dyn Host, error: &StorageError) {
-    if let StorageError::Damaged(_) = error {
-        sometimes!(host, "storage.damage_found_while_running");
-        announce!(host, Fact::DamageFound);
-        if let Err(error) = storage::mark_damaged(&*host.disk()) {
-            warning!(host, "the damage could not be recorded, and will be found again: {error}");
-        }
-    }
-    host.exit(format_args!("{error}"));
 }

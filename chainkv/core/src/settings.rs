@@ -100,12 +100,15 @@ settings! {
     lanes = 4, 1, 64;
     /// The most keys in a request made of several commands.
     request_keys = 512, 1, 512;
-    /// How long a node retries a client's command.
-    request_timeout_ms = 5_000, 500, 60_000;
+    /// How long a node retries a client's command. The answer comes up to half a second later, and
+    /// should beat the five seconds after which redis-py sends the command again.
+    request_timeout_ms = 4_250, 500, 60_000;
     /// How long it waits between those tries.
     retry_ms = 500, 100, 2_000;
     /// Open client connections beyond which new ones are refused.
     connections_max = 4_096, 1, 1_000_000;
+    /// Memory for clients' unanswered commands. Pushing back begins at a quarter of it.
+    client_bytes = 128 * MIB, 8 * MIB, 64 * GIB;
     /// The silence after which a peer is taken for dead.
     silence_ms = 1_250, 750, 10_000;
     /// How long a chain may go without committing what it holds.

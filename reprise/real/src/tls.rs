@@ -23,6 +23,9 @@ const RECORD_BYTES: usize = 16 << 10;
 /// The room that decrypting in place needs, for a record that earlier input began.
 pub const HEADROOM: usize = RECORD_BYTES + 512;
 
+/// The most input that may go by without yielding any plaintext, which bounds what rustls holds.
+const BARREN_BYTES_MAX: usize = 24 << 10;
+
 /// A node's certificate, and the authority that vouches for its peers.
 ///
 /// Clients verify the node. Peers verify each other, by a name that goes with a node's number and
@@ -135,6 +138,7 @@ pub struct Session {
     /// So many bytes at the front of the output are encrypted, but not yet all sent. They stay
     /// there until then, so that an empty output means the same with and without TLS.
     sealed: usize,
+    barren_bytes: usize,
     /// No more input will come.
     pub ended: bool,
     /// Why, if the other end broke the rules or was not trusted.
@@ -144,7 +148,7 @@ pub struct Session {
 impl Session {
     fn new(connection: Result<impl Into<Connection>, rustls::Error>) -> Session {
         let connection = Box::new(connection.expect("the configuration is sound").into());
-        Session { connection, sealed: 0, ended: false, failure: None }
+        Session { connection, sealed: 0, barren_bytes: 0, ended: false, failure: None }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -156,6 +160,7 @@ impl Session {
     pub fn open(&mut self, buffer: &mut [u8]) -> usize {
         let (mut taken, mut length) = (HEADROOM, 0);
         while taken < buffer.len() && !self.ended {
+            let was_handshaking = self.is_handshaking();
             let step = self.connection.read_tls(&mut &buffer[taken..]).unwrap_or(0);
             taken += step;
             match self.connection.process_new_packets() {
@@ -163,7 +168,11 @@ impl Session {
                     let plain = &mut buffer[length..length + state.plaintext_bytes_to_read()];
                     self.connection.reader().read_exact(plain).expect("that much is waiting");
                     length += plain.len();
-                    self.ended = step == 0 || state.peer_has_closed();
+                    let is_barren = plain.is_empty() && was_handshaking == self.is_handshaking();
+                    self.barren_bytes = if is_barren { self.barren_bytes + step } else { 0 };
+                    self.ended = step == 0
+                        || state.peer_has_closed()
+                        || self.barren_bytes > BARREN_BYTES_MAX;
                 }
                 Err(error) => (self.ended, self.failure) = (true, Some(error)),
             }

@@ -6,6 +6,9 @@ use crate::engine::StorageError;
 use alloc::vec::Vec;
 use serde_bytes::Bytes as Slice;
 
+/// Reads in a logged request stop here, since every replica keeps its replies for a retry.
+pub(crate) const LOGGED_REPLY_BYTES_MAX: usize = 1 << 20;
+
 /// Keys and their values.
 pub(crate) trait Keyspace {
     /// Passes a key's value to `look`.
@@ -52,6 +55,7 @@ pub(crate) fn write(
     commands: &[u8],
     replies: &mut Vec<u8>,
 ) -> Result<(), StorageError> {
+    let mut may_read = true;
     for command in Command::decode_all(commands) {
         let reply = match command {
             Command::Set { key, value, only_if } => {
@@ -71,10 +75,18 @@ pub(crate) fn write(
             Command::Delete(doomed) => delete(keys, &doomed)?,
             Command::Increment { key, by } => increment(keys, key, by)?,
             Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
-            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => {
+            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {
+                let before = replies.len();
                 read(keys, &command, replies)?;
-                continue;
+                may_read = replies.len() <= LOGGED_REPLY_BYTES_MAX;
+                if may_read {
+                    continue;
+                }
+                replies.truncate(before);
+                replies.shrink_to_fit();
+                Reply::TooMuchRead
             }
+            Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => Reply::TooMuchRead,
         };
         codec::encode(&reply, replies);
     }

@@ -2,7 +2,7 @@
 
 mod execute;
 
-pub(crate) use execute::{Keyspace, integer, read, write};
+pub(crate) use execute::{Keyspace, LOGGED_REPLY_BYTES_MAX, integer, read, write};
 
 use crate::codec;
 use alloc::vec::Vec;
@@ -61,6 +61,8 @@ pub enum Reply<'a> {
     NotAnInteger,
     /// The result would not fit in 64 bits. Nothing changed.
     Overflow,
+    /// The read is part of a logged request, whose replies have grown too large to remember.
+    TooMuchRead,
 }
 
 impl<'a> Command<'a> {

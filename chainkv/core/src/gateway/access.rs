@@ -41,6 +41,11 @@ impl Secrets {
             Some(_) => Err(Denied::Wrong),
         }
     }
+
+    pub(super) fn opens_metrics(&self, token: &[u8]) -> bool {
+        let mut secrets = self.password.iter().chain(&self.metrics_token).peekable();
+        secrets.peek().is_none() || secrets.any(|secret| same(secret, token))
+    }
 }
 
 /// The time that this takes tells nothing but the secret's length.

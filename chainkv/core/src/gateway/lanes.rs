@@ -2,6 +2,7 @@
 //! Commands that find every lane busy queue up and leave together, so batches grow with the load.
 
 use super::resp::REQUEST_BYTES_MAX;
+use crate::io::TICK;
 use crate::{Message, ReadMode, Settings};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -97,7 +98,7 @@ impl Lanes {
     }
 
     /// Takes as many queued runs as fit in one request, or with `alone` just one. Gives their
-    /// commands, their origins and the latest of their deadlines.
+    /// commands, their origins and the latest of their deadlines, which is within a tick of each.
     pub(super) fn gather(
         &mut self,
         settings: &Settings,
@@ -105,9 +106,11 @@ impl Lanes {
     ) -> (Vec<u8>, Vec<Origin>, Instant) {
         let Run { origin, mut load, mut deadline, .. } =
             self.queue.pop_front().expect("one is queued");
-        let mut origins = alloc::vec![origin];
+        let (mut origins, latest) = (alloc::vec![origin], deadline + TICK);
         while let Some(run) = self.queue.pop_front_if(|next| {
-            !alone && load.has_room(next.load.keys, next.load.commands.len(), settings)
+            !alone
+                && next.deadline <= latest
+                && load.has_room(next.load.keys, next.load.commands.len(), settings)
         }) {
             load.commands.extend_from_slice(&run.load.commands);
             load.keys += run.load.keys;

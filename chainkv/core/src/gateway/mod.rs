@@ -6,9 +6,13 @@
 
 mod access;
 mod connection;
+mod crowd;
 mod lanes;
+mod metrics;
 mod request;
 mod resp;
+mod scrape;
+mod transaction;
 
 pub use access::Secrets;
 
@@ -21,8 +25,10 @@ use crate::{
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use bytes::Bytes;
-use connection::Connection;
+use connection::{Connection, Context};
+use crowd::Eviction;
 use lanes::{Flight, Lanes, Origin, Path};
+use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
 
@@ -49,6 +55,7 @@ pub(crate) struct Gateway {
     /// Numbers requests, so that they rise on every lane.
     requests: u64,
     output: Vec<u8>,
+    pub(crate) metrics: Metrics,
 }
 
 impl Gateway {
@@ -64,15 +71,20 @@ impl Gateway {
             session: None,
             requests: 0,
             output: Vec::new(),
+            metrics: Metrics::default(),
         }
     }
 
-    pub(crate) fn opened(&mut self, io: &mut Io<'_>, conn: ConnId) {
-        let is_full = self.connections.len() as u64 >= self.settings.connections_max;
-        if is_full || buggify!(io.host, "client.refuse") {
+    pub(crate) fn opened(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId) {
+        if !self.make_place(io, protocol) {
+            self.metrics.evictions[Eviction::Full as usize] += 1;
+            io.host.write(conn, alloc::format!("-{}\r\n", Eviction::Full).as_bytes());
+            io.host.close(conn);
+        } else if buggify!(io.host, "client.refuse") {
             io.host.close(conn);
         } else {
             self.connections.insert(conn, Connection::new(conn, &self.secrets));
+            self.metrics.connections += 1;
         }
     }
 
@@ -84,15 +96,23 @@ impl Gateway {
         bytes: &[u8],
     ) {
         self.serve(io, protocol, conn, |connection, _| connection.receive(bytes));
+        self.shed(io, protocol);
     }
 
     pub(crate) fn closed(&mut self, io: &mut Io<'_>, conn: ConnId) {
-        if self.connections.remove(&conn).is_some_and(|connection| connection.waiting) {
+        if self.forget(conn).is_some_and(|connection| connection.waiting.is_some()) {
             sometimes!(io.host, "client.left_while_waiting");
             for lanes in &mut self.paths {
                 lanes.queue.retain(|run| run.origin.conn != conn);
             }
         }
+    }
+
+    fn forget(&mut self, conn: ConnId) -> Option<Connection> {
+        let connection = self.connections.remove(&conn)?;
+        self.metrics.connections -= 1;
+        self.metrics.held_bytes -= connection.held_bytes();
+        Some(connection)
     }
 
     /// Lets `update` feed or answer a connection, and then moves it on to its next run.
@@ -103,22 +123,26 @@ impl Gateway {
         conn: ConnId,
         update: impl FnOnce(&mut Connection, &mut Vec<u8>),
     ) {
-        let Some(connection) = self.connections.get_mut(&conn) else { return };
-        self.output.clear();
-        update(connection, &mut self.output);
-        if !connection.waiting
-            && let Some(run) =
-                connection.next_run(io, protocol, &self.settings, &self.secrets, &mut self.output)
+        let is_pressed = self.is_pressed();
+        let Gateway { connections, settings, secrets, metrics, output, .. } = self;
+        let Some(connection) = connections.get_mut(&conn) else { return };
+        let held_before = connection.held_bytes();
+        output.clear();
+        update(connection, output);
+        let context = &mut Context { protocol, settings, secrets, metrics };
+        if connection.waiting.is_none()
+            && let Some(run) = connection.next_run(io, context, output)
         {
             sometimes!(io.host, run.origin.count > 1, "client.pipelined");
             self.paths[run.path.index()].queue.push_back(run);
         }
-        if !self.output.is_empty() {
-            io.host.write(conn, &self.output);
+        if !output.is_empty() {
+            io.host.write(conn, output);
         }
-        connection.push_back(io);
+        metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
+        connection.push_back(io, is_pressed);
         if connection.finished {
-            self.connections.remove(&conn);
+            self.forget(conn);
             io.host.close(conn);
         }
     }
@@ -127,6 +151,7 @@ impl Gateway {
     pub(crate) fn follow(&mut self, io: &mut Io<'_>, route: Option<Route>) {
         let Some(route) = route else { return };
         if self.route.replace(route).is_none_or(|known| known.epoch != route.epoch) {
+            self.metrics.chains += 1;
             self.resend(io, Span::ZERO);
         }
         for path in Path::ALL {
@@ -189,6 +214,7 @@ impl Gateway {
 
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         let now = io.host.now();
+        self.evict_slow(io, protocol, now);
         for path in Path::ALL {
             let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
@@ -228,6 +254,9 @@ impl Gateway {
             sometimes!(io.host, "gateway.stray_reply");
             return;
         };
+        if replies.is_some() {
+            self.count(io, &flight.origins, Outcome::Written);
+        }
         match replies {
             Some(replies) => self.answer(io, protocol, &flight.origins, &replies),
             None => {
@@ -252,6 +281,8 @@ impl Gateway {
         for &Origin { conn, first_command, count } in &flight.origins {
             announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
         }
+        let outcome = if leased { Outcome::LeaseRead } else { Outcome::ClockFreeRead };
+        self.count(io, &flight.origins, outcome);
         self.answer(io, protocol, &flight.origins, replies);
     }
 
@@ -293,7 +324,10 @@ impl Gateway {
                 }
                 Some(part)
             });
-            self.finish(io, protocol, origin.conn, |writer| {
+            self.finish(io, protocol, origin.conn, |writer, is_transaction| {
+                if is_transaction {
+                    writer.reply(Reply::Array(origin.count));
+                }
                 own.by_ref().for_each(|part| writer.reply(part))
             });
             // If the client has left, its replies still have to be passed over.
@@ -302,24 +336,46 @@ impl Gateway {
     }
 
     fn fail(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, origins: &[Origin], why: Failure) {
+        let outcome = match why {
+            Failure::Unavailable => Outcome::Unavailable,
+            Failure::Unknown => Outcome::Unknown,
+            Failure::NoLease(_) => Outcome::NoLease,
+        };
+        self.count(io, origins, outcome);
         for origin in origins {
-            self.finish(io, protocol, origin.conn, |writer| {
-                (0..origin.count).for_each(|_| writer.error(why))
+            self.finish(io, protocol, origin.conn, |writer, is_transaction| {
+                (0..if is_transaction { 1 } else { origin.count }).for_each(|_| writer.error(why))
             });
         }
     }
 
-    /// Ends a connection's run with what `write` writes.
+    fn count(&mut self, io: &mut Io<'_>, origins: &[Origin], outcome: Outcome) {
+        let counts = origins.iter().map(|origin| u64::from(origin.count));
+        self.metrics.commands[outcome as usize] += counts.sum::<u64>();
+        let histogram = match (outcome, &mut self.metrics.latencies) {
+            (Outcome::Written, Some([writes, _])) => writes,
+            (Outcome::LeaseRead | Outcome::ClockFreeRead, Some([_, reads])) => reads,
+            _ => return,
+        };
+        let deadline_from_now = io.host.now() + Span::millis(self.settings.request_timeout_ms);
+        for origin in origins {
+            if let Some(run) = self.connections.get(&origin.conn).and_then(|it| it.waiting) {
+                histogram.add(deadline_from_now.since(run.deadline), origin.count.into());
+            }
+        }
+    }
+
+    /// Ends a connection's run with what `write` writes, once told whether it is a transaction.
     fn finish(
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
         conn: ConnId,
-        write: impl FnOnce(&mut Writer<'_>),
+        write: impl FnOnce(&mut Writer<'_>, bool),
     ) {
         self.serve(io, protocol, conn, |connection, output| {
-            write(&mut Writer { output, dialect: connection.dialect });
-            connection.waiting = false;
+            let run = connection.waiting.take().expect("a run is answered once");
+            write(&mut Writer { output, dialect: connection.dialect }, run.is_transaction);
         });
     }
 }

@@ -19,6 +19,13 @@ pub(super) enum Request<'a> {
     Local(Local<'a>),
 }
 
+impl Request<'_> {
+    /// Whether it needs no password.
+    pub(super) fn is_open_to_all(&self) -> bool {
+        matches!(self, Request::Local(Local::Auth(_) | Local::Hello { .. } | Local::Quit))
+    }
+}
+
 pub(super) enum Local<'a> {
     Ping,
     Echo(&'a [u8]),
@@ -37,10 +44,9 @@ pub(super) enum Local<'a> {
     Introspection,
     /// One such question that `redis-benchmark` needs answered: a setting's name and value.
     RedisSetting([&'static str; 2]),
-    /// `MULTI`.
-    BeginTransaction,
-    /// `EXEC` or `DISCARD`.
-    EndTransaction,
+    Multi,
+    Exec,
+    Discard,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -146,8 +152,9 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::Pleasantry,
         (b"CONFIG", b"GET", [_, b"save"]) => Local::RedisSetting(["save", ""]),
         (b"CONFIG", b"GET", [_, b"appendonly"]) => Local::RedisSetting(["appendonly", "yes"]),
-        (b"MULTI", _, []) => Local::BeginTransaction,
-        (b"EXEC" | b"DISCARD", _, []) => Local::EndTransaction,
+        (b"MULTI", _, []) => Local::Multi,
+        (b"EXEC", _, []) => Local::Exec,
+        (b"DISCARD", _, []) => Local::Discard,
         (b"COMMAND", ..) | (b"CONFIG", b"GET", _) => Local::Introspection,
         _ => return Ok(None),
     }))

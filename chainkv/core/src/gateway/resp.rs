@@ -2,7 +2,7 @@
 //! nesting to be attacked through, and borrows everything from the connection's buffer.
 
 use crate::Reply;
-use crate::command::integer;
+use crate::command::{LOGGED_REPLY_BYTES_MAX, integer};
 use alloc::format;
 use alloc::vec::Vec;
 use core::fmt::Display;
@@ -108,6 +108,9 @@ impl Writer<'_> {
             Reply::Array(parts) => self.number(b'*', parts.into()),
             Reply::NotAnInteger => self.error(NOT_AN_INTEGER),
             Reply::Overflow => self.error(OVERFLOW),
+            Reply::TooMuchRead => self.error(format_args!(
+                "ERR a transaction may read {LOGGED_REPLY_BYTES_MAX} bytes; only this read failed"
+            )),
         }
     }
 

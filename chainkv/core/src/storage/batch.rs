@@ -54,6 +54,17 @@ impl Batch {
         }
         Some((codec::decode(body)?, HEADER_BYTES + body.len()))
     }
+
+    /// Whether a node could have written it: its epochs rise, and no count is about to overflow.
+    pub(super) fn is_plausible(&self) -> bool {
+        let mut epoch = self.after.epoch;
+        let rises = |entry: &Entry| match entry {
+            Entry::Start(chain) => core::mem::replace(&mut epoch, chain.epoch) < chain.epoch,
+            _ => true,
+        };
+        self.entries.iter().all(rises)
+            && self.number.max(self.after.index).max(self.promised.counter) < u64::MAX / 2
+    }
 }
 
 fn checksum(body: &[u8], segment: u64, offset: u64) -> u64 {

@@ -25,6 +25,7 @@ pub enum Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId {
     /// The gateway's machine.
+    #[serde(deserialize_with = "crate::chain::known_node")]
     pub node: NodeId,
     /// The index of the entry that registered it.
     pub session: u64,

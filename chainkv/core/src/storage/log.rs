@@ -76,6 +76,9 @@ impl Contents {
             let missing = self.batch_number + 1;
             return Err(StorageError::Damaged(format!("the log lacks batch {missing}")));
         }
+        if !batch.is_plausible() {
+            return Err(StorageError::Damaged(format!("batch {} makes no sense", batch.number)));
+        }
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         let follows = if self.contains(batch.after) {

@@ -1,7 +1,9 @@
 //! `chainkv serve`.
 
+use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
 use anyhow::{Result, ensure};
+use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica};
 use reprise_host::{Level, NodeId};
 use reprise_real::{Log, Setup};
@@ -39,9 +41,25 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         secrets,
         open_engine: chainkv_engine::open,
     };
+    let log = Log(setup.node);
+    std::panic::set_hook(Box::new(move |panic| {
+        let backtrace = std::backtrace::Backtrace::force_capture().to_string();
+        log.record(Level::Warn, format_args!("{panic}"), &[("backtrace", &backtrace)]);
+    }));
     let (file, shared) = (arguments.file.clone(), setup.clone());
     std::thread::spawn(move || follow_peers(&file, &shared));
-    let Err(error) = reprise_real::run(&setup, |host| Replica::boot(host, config));
+    let Err(error) = reprise_real::run(&setup, |host| match Replica::try_boot(host, config) {
+        Ok(replica) => Some(replica),
+        // A restart would not help, so the usual exit status would mislead.
+        Err(StorageError::Foreign(why)) => {
+            log.warn(format_args!("exiting: {why}"));
+            std::process::exit(EXIT_UNABLE.into())
+        }
+        Err(error) => {
+            Replica::stop(host, &error);
+            None
+        }
+    });
     Err(error.into())
 }
 

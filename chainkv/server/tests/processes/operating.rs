@@ -56,7 +56,7 @@ fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
 
     drop(nodes);
     let stranger = feed(&mut serve(folder.path(), "another", 0, port), "");
-    assert!(text(&stranger).contains("cluster") && !stranger.status.success());
+    assert_unable(&stranger, "the data directory belongs to");
     let _nodes = [0, 1, 2, 3, 4].map(start);
     assert_eq!(read(port, "GET order"), "1");
 }

@@ -37,10 +37,12 @@ fn the_redis_tools_work_with_their_defaults() {
 }
 
 #[test]
-fn a_refused_transaction_has_no_effect() {
+fn redis_py_works_with_its_defaults() {
     let cluster = Cluster::serving();
-    let replies = text(&feed(&mut redis_cli(cluster.port), "MULTI\nSET k v\nEXEC\nEXISTS k\n"));
-    assert!(replies.matches("no transactions").count() == 3 && replies.ends_with('0'), "{replies}");
+    // Debian's own Python, which is the one that sees the package python3-redis.
+    let mut python = Command::new("/usr/bin/python3");
+    let output = feed(python.args(["-", &cluster.port.to_string()]), include_str!("client.py"));
+    assert!(output.status.success(), "{}", text(&output));
 }
 
 #[test]

@@ -1,0 +1,269 @@
+//! One client. Its commands take effect in order, so it has one run of them in flight at a time.
+
+mod local;
+
+use super::access::{Denied, Secrets};
+use super::crowd::Eviction;
+use super::lanes::{Path, Run};
+use super::metrics::Metrics;
+use super::request::{Local, Request, interpret};
+use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
+use super::scrape;
+use super::transaction::{BadTransaction, Transaction};
+use crate::io::Io;
+use crate::protocol::Protocol;
+use crate::{ReadMode, Reply, Settings, codec};
+use alloc::vec::Vec;
+use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
+
+/// Before it has logged in, a client may send so many commands, and leave so much unfinished.
+const STRANGER_COMMANDS_MAX: u64 = 16;
+const STRANGER_BYTES_MAX: usize = 4 << 10;
+
+/// A drained buffer that grew beyond this gives its memory back.
+const IDLE_INPUT_BYTES: usize = 4 << 10;
+
+/// The rest of the node, as far as a connection needs it.
+pub(super) struct Context<'a> {
+    pub(super) protocol: &'a mut Protocol,
+    pub(super) settings: &'a Settings,
+    pub(super) secrets: &'a Secrets,
+    pub(super) metrics: &'a mut Metrics,
+}
+
+pub(super) struct Connection {
+    id: ConnId,
+    input: Vec<u8>,
+    /// How much of `input` has been dealt with.
+    consumed: usize,
+    commands_taken: u64,
+    /// It has yet to give the password.
+    pub(super) is_stranger: bool,
+    read_mode: ReadMode,
+    pub(super) dialect: Dialect,
+    /// The run in flight.
+    pub(super) waiting: Option<Waiting>,
+    reading: bool,
+    transaction: Option<Transaction>,
+    /// The tick since which it has owed a login, or the rest of a request.
+    dawdling_since: Option<Instant>,
+    /// It is to be sent away, once the run in flight is answered.
+    eviction: Option<Eviction>,
+    /// Set once the connection should be closed.
+    pub(super) finished: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    bytes: usize,
+    pub(super) deadline: Instant,
+    /// If so, its replies go out as one array, and a failure as one error.
+    pub(super) is_transaction: bool,
+}
+
+impl Connection {
+    pub(super) fn new(id: ConnId, secrets: &Secrets) -> Connection {
+        Connection {
+            id,
+            input: Vec::new(),
+            consumed: 0,
+            commands_taken: 0,
+            is_stranger: secrets.password.is_some(),
+            read_mode: ReadMode::Auto,
+            dialect: Dialect::Resp2,
+            waiting: None,
+            reading: true,
+            transaction: None,
+            dawdling_since: None,
+            eviction: None,
+            finished: false,
+        }
+    }
+
+    pub(super) fn receive(&mut self, bytes: &[u8]) {
+        if self.consumed >= self.input.len() / 2 {
+            self.input.drain(..self.consumed);
+            self.consumed = 0;
+        }
+        if self.eviction.is_none() {
+            self.input.extend_from_slice(bytes);
+        }
+    }
+
+    fn backlog(&self) -> usize {
+        self.input.len() - self.consumed
+    }
+
+    /// The memory that an eviction would free.
+    pub(super) fn unsent_bytes(&self) -> usize {
+        let input = if self.backlog() > 0 { self.input.capacity() } else { 0 };
+        input + self.transaction.as_ref().map_or(0, Transaction::bytes)
+    }
+
+    pub(super) fn held_bytes(&self) -> u64 {
+        (self.unsent_bytes() + self.waiting.map_or(0, |run| run.bytes)) as u64
+    }
+
+    /// To be asked at each tick.
+    pub(super) fn has_dawdled_for(&mut self, now: Instant) -> Span {
+        let owes = self.is_stranger || (self.waiting.is_none() && self.backlog() > 0);
+        self.dawdling_since = owes.then(|| self.dawdling_since.unwrap_or(now));
+        self.dawdling_since.map_or(Span::ZERO, |since| now.since(since))
+    }
+
+    pub(super) fn evict(&mut self, why: Eviction) {
+        (self.input, self.consumed, self.transaction) = (Vec::new(), 0, None);
+        self.eviction = Some(why);
+    }
+
+    /// Stops reading from a client that is a whole request's worth ahead of its replies, or, while
+    /// the node `is_pressed` for memory, ahead at all.
+    pub(super) fn push_back(&mut self, io: &mut Io<'_>, is_pressed: bool) {
+        let backlog = self.backlog();
+        let is_far_ahead = backlog >= REQUEST_BYTES_MAX
+            || (backlog > 0 && (is_pressed || buggify!(io.host, "client.push_back")));
+        let reading = !(self.waiting.is_some() && is_far_ahead);
+        if reading != self.reading {
+            self.reading = reading;
+            io.host.set_reading(self.id, reading);
+        }
+    }
+
+    /// Answers local commands into `output`, up to the next run of commands that take one path.
+    pub(super) fn next_run(
+        &mut self,
+        io: &mut Io<'_>,
+        context: &mut Context<'_>,
+        output: &mut Vec<u8>,
+    ) -> Option<Run> {
+        if let Some(why) = self.eviction {
+            Writer { output, dialect: self.dialect }.error(why);
+            self.finished = true;
+        }
+        let (input, settings) = (core::mem::take(&mut self.input), context.settings);
+        let (mut run, mut words): (Option<Run>, _) = (None, Vec::new());
+        let mut is_transaction = false;
+        while !self.finished && !is_transaction && self.consumed < input.len() {
+            let (mut writer, rest) =
+                (Writer { output, dialect: self.dialect }, &input[self.consumed..]);
+            let size = match resp::parse(rest, &mut words) {
+                Ok(Some(size)) => size,
+                Err(malformed) if run.is_none() => {
+                    writer.error(malformed);
+                    self.finished = true;
+                    break;
+                }
+                Ok(None) if self.is_stranger && rest.len() > STRANGER_BYTES_MAX => {
+                    writer.error(Denied::Anonymous);
+                    self.finished = true;
+                    break;
+                }
+                Ok(None) | Err(_) => {
+                    sometimes!(io.host, "client.partial_command");
+                    break;
+                }
+            };
+            if self.commands_taken == 0 && scrape::is_http(&words) {
+                let response = scrape::respond(rest, context);
+                self.finished = response.map(|response| output.extend(response)).is_some();
+                break;
+            }
+            let Some((name, arguments)) = words.split_first() else {
+                self.consumed += size;
+                continue;
+            };
+            match interpret(name, arguments) {
+                request
+                    if self.is_stranger && !request.as_ref().is_ok_and(Request::is_open_to_all) =>
+                {
+                    writer.error(Denied::Anonymous)
+                }
+                Ok(Request::Local(Local::Exec)) if run.is_none() => {
+                    run = self.execute(io, settings, &mut writer);
+                    is_transaction = run.is_some();
+                }
+                Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
+                Ok(Request::Data(command)) => {
+                    let path =
+                        if command.is_read() { Path::Read(self.read_mode) } else { Path::Write };
+                    let keys = command.key_count();
+                    if let Some(run) = &run {
+                        let fits = run.path == path && run.load.has_room(keys, size, settings);
+                        if !fits || buggify!(io.host, "client.short_run") {
+                            break;
+                        }
+                    }
+                    let run = run.get_or_insert_with(|| self.begin_run(io, settings, path));
+                    run.load.commands.reserve(size);
+                    codec::encode(&command, &mut run.load.commands);
+                    run.load.keys += keys;
+                    run.origin.count += 1;
+                }
+                // Its answer has to wait for those of the run.
+                _ if run.is_some() => break,
+                Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
+                Err(error) => {
+                    self.transaction.iter_mut().for_each(Transaction::spoil);
+                    writer.error(error);
+                }
+            }
+            self.consumed += size;
+            self.commands_taken += 1;
+            self.finished |= self.is_stranger && self.commands_taken >= STRANGER_COMMANDS_MAX;
+            self.dawdling_since.take_if(|_| !self.is_stranger);
+        }
+        if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
+            self.input = input;
+        } else {
+            self.consumed = 0;
+        }
+        self.waiting = run.as_ref().map(|&Run { ref load, deadline, .. }| Waiting {
+            bytes: load.commands.capacity(),
+            deadline,
+            is_transaction,
+        });
+        run
+    }
+
+    fn begin_run(&self, io: &mut Io<'_>, settings: &Settings, path: Path) -> Run {
+        let deadline = io.host.now() + Span::millis(settings.request_timeout_ms);
+        Run::new(self.id, self.commands_taken, path, deadline)
+    }
+
+    /// Takes a request that follows `MULTI`.
+    fn queue(&mut self, request: Request<'_>, writer: &mut Writer<'_>) {
+        let transaction = self.transaction.as_mut().expect("one has begun");
+        match request {
+            Request::Data(command) => match transaction.queue(&command) {
+                Ok(()) => writer.status("QUEUED"),
+                Err(error) => writer.error(error),
+            },
+            Request::Local(local @ (Local::Discard | Local::Quit)) => {
+                (self.transaction, self.finished) = (None, matches!(local, Local::Quit));
+                writer.reply(Reply::Ok);
+            }
+            Request::Local(_) => {
+                transaction.spoil();
+                writer.error(BadTransaction::NotAllowed);
+            }
+        }
+    }
+
+    fn execute(
+        &mut self,
+        io: &mut Io<'_>,
+        settings: &Settings,
+        writer: &mut Writer<'_>,
+    ) -> Option<Run> {
+        match self.transaction.take().ok_or(BadTransaction::NotBegun).and_then(Transaction::end) {
+            Ok((load, count @ 1..)) => {
+                let mut run = self.begin_run(io, settings, Path::Write);
+                (run.load, run.origin.count) = (load, count);
+                return Some(run);
+            }
+            Ok(_) => writer.reply(Reply::Array(0)),
+            Err(error) => writer.error(error),
+        }
+        None
+    }
+}

@@ -1,0 +1,65 @@
+//! Bounds on what clients can cost together: places, memory and time.
+
+use super::Gateway;
+use super::connection::Connection;
+use crate::io::Io;
+use crate::protocol::Protocol;
+use alloc::vec::Vec;
+use reprise_host::{ConnId, Instant, Span};
+
+/// How long a client may take to log in, or to finish sending a request.
+const PATIENCE: Span = Span::secs(30);
+
+/// Why a client is sent away. This is the answer to its next command.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(super) enum Eviction {
+    #[error("ERR max number of clients reached")]
+    Full,
+    #[error("UNAVAILABLE the login or request took too long to arrive; it had no effect")]
+    Slow,
+    #[error("UNAVAILABLE the node is overloaded; this command and all after it had no effect")]
+    Overload,
+}
+
+impl Gateway {
+    /// Whether another connection fits. One that has not logged in gives way, the oldest first, so
+    /// that strangers cannot keep clients out by sitting still.
+    pub(super) fn make_place(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
+        if (self.connections.len() as u64) < self.settings.connections_max {
+            return true;
+        }
+        let stranger = self.connections.iter().find(|(_, connection)| connection.is_stranger);
+        let stranger = stranger.map(|(&conn, _)| conn);
+        stranger.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+    }
+
+    /// Whether clients that are ahead of their replies should wait. That is enough for any but a
+    /// great many, so it begins well before [`Self::shed`] does.
+    pub(super) fn is_pressed(&self) -> bool {
+        self.metrics.held_bytes > self.settings.client_bytes / 4
+    }
+
+    /// Sends away the clients with the most input, until the rest fit. Waiting would not do, since
+    /// half a request frees nothing until more of it is read.
+    pub(super) fn shed(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
+        while self.metrics.held_bytes > self.settings.client_bytes {
+            let sizes = self.connections.iter().map(|(&conn, it)| (it.unsent_bytes(), conn));
+            let Some((1.., conn)) = sizes.max() else { return };
+            self.evict(io, protocol, conn, Eviction::Overload);
+        }
+    }
+
+    pub(super) fn evict_slow(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+        let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {
+            (connection.has_dawdled_for(now) >= PATIENCE).then_some(conn)
+        };
+        for conn in self.connections.iter_mut().filter_map(is_slow).collect::<Vec<_>>() {
+            self.evict(io, protocol, conn, Eviction::Slow);
+        }
+    }
+
+    fn evict(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId, why: Eviction) {
+        self.metrics.evictions[why as usize] += 1;
+        self.serve(io, protocol, conn, |connection, _| connection.evict(why));
+    }
+}

@@ -1,0 +1,151 @@
+//! What a node counts, in Prometheus's text format.
+
+use alloc::format;
+use alloc::string::String;
+use core::fmt::{Display, Write};
+use reprise_host::Span;
+
+/// The upper bounds of the latency histogram's buckets.
+const BUCKETS_MICROS: [u64; 12] = [
+    500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 2_500_000,
+    5_000_000,
+];
+
+/// The fields of a node's status that are numbers.
+const GAUGES: [(&str, &str); 9] = [
+    ("serving", "Whether the node knows of a chain, which may since have broken."),
+    ("voter", "Whether this process has been in a chain."),
+    ("blank", "Whether its disk is new or was found damaged."),
+    ("lease", "Whether it is the tail and holds the lease."),
+    ("last_index", "The last entry in its log."),
+    ("committed_index", "The last entry that it knows to be committed."),
+    ("applied_index", "The last entry that it has applied."),
+    ("checkpoint_index", "The last entry in its checkpoint."),
+    ("log_base_index", "The entry before the first that it still has."),
+];
+
+/// What became of a command that was meant for the chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Written,
+    LeaseRead,
+    ClockFreeRead,
+    Unavailable,
+    Unknown,
+    NoLease,
+}
+
+const OUTCOMES: [&str; 6] =
+    ["written", "lease_read", "clock_free_read", "unavailable", "unknown", "no_lease"];
+const EVICTIONS: [&str; 3] = ["full", "slow", "overload"];
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    /// By [`Outcome`].
+    pub(super) commands: [u64; OUTCOMES.len()],
+    /// By [`Eviction`](super::crowd::Eviction).
+    pub(super) evictions: [u64; EVICTIONS.len()],
+    pub(super) connections: u64,
+    /// Clients' commands that have yet to be answered.
+    pub(super) held_bytes: u64,
+    pub(super) denials: u64,
+    pub(super) chains: u64,
+    pub(crate) unreadable_messages: u64,
+    /// For writes and for reads. Timing costs a reading of the clock, so the first scrape begins it.
+    pub(super) latencies: Option<[Histogram; 2]>,
+}
+
+#[derive(Default)]
+pub(super) struct Histogram {
+    /// The last is for what fits no bucket.
+    counts: [u64; BUCKETS_MICROS.len() + 1],
+    sum_micros: u64,
+}
+
+impl Histogram {
+    pub(super) fn add(&mut self, took: Span, times: u64) {
+        self.counts[BUCKETS_MICROS.partition_point(|&bound| bound < took.as_micros())] += times;
+        self.sum_micros = self.sum_micros.wrapping_add(took.as_micros().wrapping_mul(times));
+    }
+}
+
+impl Metrics {
+    /// `status` is the node's own description, in `name:value` lines.
+    pub(super) fn scrape(&mut self, status: &str) -> String {
+        let fields = || status.lines().filter_map(|line| line.split_once(':'));
+        let field = |name| fields().find(|field| field.0 == name).expect("the status has it").1;
+        let mut page = Page::default();
+        let [node, cluster, role] = ["node", "cluster", "role"].map(field);
+        page.family("info", "gauge", "Which node this is, and its place in the chain.");
+        page.sample(format_args!(r#"{{node="{node}",cluster="{cluster}",role="{role}"}}"#), 1);
+        for (name, help) in GAUGES {
+            page.family(name, "gauge", help).sample("", field(name));
+        }
+        let members = if role == "outsider" { 0 } else { field("chain").split('>').count() };
+        page.family("chain_members", "gauge", "The length of its chain, or 0 if it is in none.")
+            .sample("", members);
+        page.family("chains_total", "counter", "Chains that it has learnt of.")
+            .sample("", self.chains);
+        page.family("unreadable_messages_total", "counter", "Damaged, or of another version.")
+            .sample("", self.unreadable_messages);
+        page.family("connections", "gauge", "Open client connections.")
+            .sample("", self.connections);
+        page.family("client_bytes", "gauge", "Memory for commands that are not yet answered.")
+            .sample("", self.held_bytes);
+        page.family("denials_total", "counter", "Wrong passwords and tokens.")
+            .sample("", self.denials);
+        page.family("evictions_total", "counter", "Clients sent away.").each(
+            "reason",
+            &EVICTIONS,
+            &self.evictions,
+        );
+        page.family("commands_total", "counter", "Commands of this node's clients.").each(
+            "outcome",
+            &OUTCOMES,
+            &self.commands,
+        );
+        page.family("command_seconds", "histogram", "From a command's turn to its answer.");
+        for (kind, histogram) in
+            ["write", "read"].iter().zip(self.latencies.get_or_insert_default())
+        {
+            page.histogram(kind, histogram);
+        }
+        page.text
+    }
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    family: &'static str,
+}
+
+impl Page {
+    fn family(&mut self, name: &'static str, kind: &str, help: &str) -> &mut Page {
+        self.family = name;
+        _ = writeln!(self.text, "# HELP chainkv_{name} {help}\n# TYPE chainkv_{name} {kind}");
+        self
+    }
+
+    fn sample(&mut self, suffix: impl Display, value: impl Display) {
+        _ = writeln!(self.text, "chainkv_{}{suffix} {value}", self.family);
+    }
+
+    fn each(&mut self, label: &str, names: &[&str], values: &[u64]) {
+        for (name, value) in names.iter().zip(values) {
+            self.sample(format_args!(r#"{{{label}="{name}"}}"#), value);
+        }
+    }
+
+    fn histogram(&mut self, kind: &str, histogram: &Histogram) {
+        let seconds = |micros: u64| format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000);
+        let bounds = BUCKETS_MICROS.map(seconds).into_iter().chain(["+Inf".into()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(histogram.counts) {
+            total += count;
+            self.sample(format_args!(r#"_bucket{{kind="{kind}",le="{bound}"}}"#), total);
+        }
+        self.sample(format_args!(r#"_sum{{kind="{kind}"}}"#), seconds(histogram.sum_micros));
+        self.sample(format_args!(r#"_count{{kind="{kind}"}}"#), total);
+    }
+}

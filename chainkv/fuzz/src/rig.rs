@@ -1,0 +1,239 @@
+//! Five replicas in one thread, where time passes only when asked to.
+
+use crate::disk::Memory;
+use chainkv_core::{Config, NODES, Replica, Secrets, Settings};
+use reprise_host::{
+    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
+    TimerId, WallTime,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::sync::Arc;
+
+/// Every rig's password.
+pub const PASSWORD: &str = "open-sesame";
+/// And its token for metrics.
+pub const TOKEN: &str = "only-looking";
+
+/// A serving cluster. Clients connect to node 0.
+pub struct Rig {
+    replicas: Vec<Replica>,
+    pub(crate) world: World,
+}
+
+#[derive(Default)]
+pub(crate) struct World {
+    /// The node whose handler is running.
+    node: usize,
+    now: Span,
+    draws: u64,
+    pub(crate) disks: [Arc<Memory>; NODES],
+    timers: BTreeMap<(usize, u8), Span>,
+    pending: VecDeque<(usize, Pending)>,
+    clients: Vec<Client>,
+    is_partitioned: bool,
+    /// One message of each kind that has been sent.
+    pub(crate) samples: BTreeMap<u8, Vec<u8>>,
+}
+
+enum Pending {
+    Message(NodeId, Vec<u8>),
+    Answer(Event<'static>),
+}
+
+#[derive(Default)]
+struct Client {
+    output: Vec<u8>,
+    is_paused: bool,
+    is_closed: bool,
+}
+
+pub(crate) fn config(node: usize, settings: Settings) -> Config {
+    let [password, metrics_token] = [PASSWORD, TOKEN].map(|text| Some(text.as_bytes().into()));
+    let (node, secrets) = (NodeId(node as u8), Secrets { password, metrics_token });
+    Config { node, cluster: 1, settings, secrets, open_engine: chainkv_engine::open }
+}
+
+impl Rig {
+    /// Boots the nodes and forms their first chain.
+    pub fn serving(settings: Settings) -> Rig {
+        let mut world = World::default();
+        let boot = |node| {
+            world.node = node;
+            Replica::boot(&mut world, config(node, settings)).expect("it has not exited")
+        };
+        let mut rig = Rig { replicas: (0..NODES).map(boot).collect(), world };
+        rig.wait(Span::secs(2));
+        let statuses: String = rig.replicas.iter().map(Replica::status).collect();
+        let ids: Vec<_> = statuses.lines().filter_map(|it| it.strip_prefix("boot_id:")).collect();
+        let operator = rig.log_in();
+        assert_eq!(rig.ask(operator, &format!("CHAINKV RECOVER {}\n", ids.join(" "))), "+OK\r\n");
+        rig.wait(Span::secs(5));
+        assert_eq!(rig.ask(operator, "SET founded 1\n"), "+OK\r\n");
+        rig.leave(operator);
+        rig
+    }
+
+    /// A connection that has said nothing yet.
+    pub fn connect(&mut self) -> ConnId {
+        let conn = ConnId(self.world.clients.len() as u64);
+        self.world.clients.push(Client::default());
+        self.handle(0, Event::Opened(conn));
+        conn
+    }
+
+    /// A connection that has given the password.
+    pub fn log_in(&mut self) -> ConnId {
+        let conn = self.connect();
+        assert_eq!(self.ask(conn, &format!("AUTH {PASSWORD}\n")), "+OK\r\n");
+        conn
+    }
+
+    /// Answers whether the node took the bytes, which it does unless it has paused or closed.
+    pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
+        let client = self.world.client(conn);
+        let is_read = !client.is_paused && !client.is_closed;
+        if is_read {
+            self.handle(0, Event::Received { conn, bytes });
+        }
+        is_read
+    }
+
+    /// Takes what the node has written.
+    pub fn hear(&mut self, conn: ConnId) -> Vec<u8> {
+        std::mem::take(&mut self.world.client(conn).output)
+    }
+
+    /// Sends, and hears whatever comes at once.
+    pub fn ask(&mut self, conn: ConnId, text: &str) -> String {
+        self.send(conn, text.as_bytes());
+        String::from_utf8_lossy(&self.hear(conn)).into()
+    }
+
+    /// Whether either side has ended the connection.
+    pub fn is_closed(&mut self, conn: ConnId) -> bool {
+        self.world.client(conn).is_closed
+    }
+
+    /// Ends it from the client's side.
+    pub fn leave(&mut self, conn: ConnId) {
+        if !std::mem::replace(&mut self.world.client(conn).is_closed, true) {
+            self.handle(0, Event::Closed(conn));
+        }
+    }
+
+    /// One sample from node 0's metrics.
+    pub fn metric(&mut self, name: &str) -> u64 {
+        let conn = self.connect();
+        let page =
+            self.ask(conn, &format!("GET /metrics HTTP/1.1\nAuthorization: Bearer {TOKEN}\n\n"));
+        let value = page.lines().find_map(|line| line.strip_prefix(&format!("chainkv_{name} ")));
+        value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
+    }
+
+    /// Loses all messages between nodes, or no longer does.
+    pub fn partition(&mut self, is_partitioned: bool) {
+        self.world.is_partitioned = is_partitioned;
+    }
+
+    /// Lets time pass.
+    pub fn wait(&mut self, span: Span) {
+        let end = self.world.now + span;
+        let next = |world: &World| world.timers.iter().map(|(&timer, &due)| (due, timer)).min();
+        while let Some((due, (node, timer))) = next(&self.world).filter(|&(due, _)| due <= end) {
+            self.world.timers.remove(&(node, timer));
+            self.world.now = due;
+            self.handle(node, Event::Timer(TimerId(timer)));
+        }
+        self.world.now = end;
+    }
+
+    /// Delivers an event, and all that follows from it.
+    pub(crate) fn handle(&mut self, node: usize, event: Event<'_>) {
+        let Rig { replicas, world } = self;
+        world.node = node;
+        replicas[node].handle(world, event);
+        while let Some((node, pending)) = world.pending.pop_front() {
+            world.node = node;
+            match pending {
+                Pending::Message(from, ref bytes) => {
+                    replicas[node].handle(world, Event::Message { from, bytes })
+                }
+                Pending::Answer(event) => replicas[node].handle(world, event),
+            }
+        }
+    }
+}
+
+impl World {
+    fn client(&mut self, conn: ConnId) -> &mut Client {
+        &mut self.clients[conn.0 as usize]
+    }
+}
+
+impl Host for World {
+    fn now(&mut self) -> Instant {
+        Instant(self.now)
+    }
+
+    fn wall_time(&mut self) -> WallTime {
+        WallTime(self.now.as_micros() as i64)
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        xxhash_rust::xxh3::xxh3_64(&self.draws.to_le_bytes())
+    }
+
+    fn set_timer(&mut self, timer: TimerId, after: Span) {
+        self.timers.insert((self.node, timer.0), self.now + after);
+    }
+
+    fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        self.samples.entry(bytes[1]).or_insert_with(|| bytes.into());
+        if !self.is_partitioned {
+            let message = Pending::Message(NodeId(self.node as u8), bytes.into());
+            self.pending.push_back((to.index(), message));
+        }
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        self.client(conn).output.extend(bytes);
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.client(conn).is_paused = !reading;
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.client(conn).is_closed = true;
+    }
+
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.disks[self.node].clone()
+    }
+
+    fn sync(&mut self, _file: &Arc<dyn File>, token: u64) {
+        let answer = Event::Synced { token, result: Ok(()) };
+        self.pending.push_back((self.node, Pending::Answer(answer)));
+    }
+
+    fn spawn(&mut self, job: Job) {
+        let answer = Event::JobDone(job(self));
+        self.pending.push_back((self.node, Pending::Answer(answer)));
+    }
+
+    fn exit(&mut self, reason: fmt::Arguments<'_>) {
+        panic!("node {} exits: {reason}", self.node);
+    }
+}
+
+impl JobHost for World {
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        Host::disk(self)
+    }
+}
+
+impl Instruments for World {
+    fn log(&mut self, _level: Level, _message: fmt::Arguments<'_>) {}
+}

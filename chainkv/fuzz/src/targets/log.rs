@@ -1,0 +1,59 @@
+//! A log file, through recovery and the execution of its entries.
+
+use crate::Rig;
+use crate::disk::Memory;
+use crate::rig::config;
+use chainkv_core::{Batch, Settings};
+use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const LOG: &str = "log.000000000001";
+const HEADER_BYTES: usize = 16;
+
+/// A real node's engine file, which is empty, and its log.
+static FILES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    let mut rig = Rig::serving(Settings::default());
+    let conn = rig.log_in();
+    rig.ask(conn, "MSET a 5 b 2\nTRANSFER a b 1\nGET a\nSET c d NX\nINCR a\nDEL b\n");
+    ["state", LOG].map(|name| rig.world.disks[0].get(name))
+});
+
+/// After a first byte that is even, the input is the file. After an odd one it is bodies of
+/// batches, each after a byte with its length, and they are given headers with true checksums.
+pub fn run(input: &[u8]) {
+    let Some((manner, bytes)) = input.split_first() else { return };
+    let disk = Arc::new(Memory::default());
+    disk.put("state", FILES[0].clone());
+    disk.put(LOG, if manner & 1 == 0 { bytes.into() } else { frame(bytes) });
+    let config = config(0, Settings::default());
+    // Calling the log damaged is a fine answer. Whatever is accepted must be so again.
+    if let Ok(recovered) = chainkv_core::recover(disk.clone(), &config) {
+        let (rank, entries) = (recovered.rank, recovered.entries.clone());
+        recovered.contents_at(u64::MAX).expect("an accepted log can be applied");
+        let again = chainkv_core::recover(disk, &config).expect("recovery did no damage");
+        assert_eq!((again.rank, again.entries), (rank, entries));
+    }
+}
+
+fn frame(mut bodies: &[u8]) -> Vec<u8> {
+    let mut log = Vec::new();
+    while let Some((&length, rest)) = bodies.split_first() {
+        let body;
+        (body, bodies) = rest.split_at(rest.len().min(length.into()));
+        let checksum = xxh3_64_with_seed(body, (1 << 32) ^ log.len() as u64).to_le_bytes();
+        log.extend([&FILES[1][..4], &(body.len() as u32).to_le_bytes(), &checksum, body].concat());
+    }
+    log
+}
+
+/// That real log, in both forms.
+pub fn examples() -> Vec<Vec<u8>> {
+    let (log, mut bodies, mut offset) = (&FILES[1], vec![1], 0);
+    while let Some((_, size)) = Batch::decode(&log[offset..], 1, offset as u64) {
+        bodies.push(u8::try_from(size - HEADER_BYTES).expect("the batches are small"));
+        bodies.extend(&log[offset + HEADER_BYTES..offset + size]);
+        offset += size;
+    }
+    assert!(frame(&bodies[1..]) == log[..offset] && offset > 0, "the log's format has changed");
+    vec![[&[0], &log[..offset]].concat(), bodies]
+}

@@ -1,0 +1,137 @@
+//! Clients that are strangers, slow or too many, where time can be made to pass.
+
+use chainkv_core::Settings;
+use chainkv_fuzz::{PASSWORD, Rig};
+use reprise_host::Span;
+
+fn usual() -> Rig {
+    Rig::serving(Settings::default())
+}
+
+fn set(key: &str, bytes: usize) -> String {
+    format!("SET {key} {}\n", "v".repeat(bytes))
+}
+
+#[test]
+fn a_stranger_gets_few_guesses_and_little_room() {
+    let mut rig = usual();
+    let (guesser, hoarder) = (rig.connect(), rig.connect());
+    let replies = rig.ask(guesser, &format!("{}AUTH {PASSWORD}\n", "AUTH guess\n".repeat(100)));
+    assert_eq!((replies.lines().count(), replies.matches("-WRONGPASS").count()), (16, 16));
+    assert!(rig.ask(hoarder, &"x".repeat(5_000)).starts_with("-NOAUTH"));
+    assert!(rig.is_closed(guesser) && rig.is_closed(hoarder));
+    assert_eq!(rig.metric("denials_total"), 16);
+}
+
+#[test]
+fn the_slow_are_sent_away_and_the_idle_are_not() {
+    let mut rig = usual();
+    let [silent, trickler, idle, busy] = [rig.connect(), rig.log_in(), rig.log_in(), rig.log_in()];
+    rig.send(busy, b"PI");
+    for _ in 0..31 {
+        assert!(!rig.is_closed(silent) && !rig.is_closed(trickler));
+        rig.send(trickler, b"x");
+        assert_eq!(rig.ask(busy, "NG\nPI"), "+PONG\r\n");
+        rig.wait(Span::secs(1));
+    }
+    assert!(rig.is_closed(silent) && rig.is_closed(trickler));
+    assert!(rig.hear(trickler).starts_with(b"-UNAVAILABLE"));
+    assert!(!rig.is_closed(idle) && !rig.is_closed(busy));
+}
+
+#[test]
+fn strangers_give_way_to_clients_and_clients_to_nobody() {
+    let mut rig = Rig::serving(Settings { connections_max: 2, ..Settings::default() });
+    let [first, stranger, second] = [rig.log_in(), rig.connect(), rig.log_in()];
+    let third = rig.connect();
+    assert_eq!(rig.hear(third), b"-ERR max number of clients reached\r\n");
+    assert_eq!(
+        [first, stranger, second, third].map(|it| rig.is_closed(it)),
+        [false, true, false, true]
+    );
+}
+
+#[test]
+fn unfinished_requests_share_one_budget() {
+    let client_bytes = 8 << 20;
+    let mut rig = Rig::serving(Settings { client_bytes, ..Settings::default() });
+    let modest = rig.log_in();
+    rig.send(modest, b"GET foun");
+    for _ in 0..100 {
+        let hoarder = rig.log_in();
+        rig.send(hoarder, &[b'x'; 900_000]);
+        assert!(rig.metric("client_bytes") <= client_bytes);
+    }
+    assert_eq!(rig.metric(r#"evictions_total{reason="overload"}"#), 91);
+    assert_eq!(rig.ask(modest, "ded\n"), "$1\r\n1\r\n");
+}
+
+#[test]
+fn clients_that_outrun_the_chain_are_made_to_wait_and_lose_nothing() {
+    let mut rig = Rig::serving(Settings { client_bytes: 8 << 20, ..Settings::default() });
+    let (clients, command) = ([(); 50].map(|()| rig.log_in()), set("k", 8_000));
+    rig.partition(true);
+    let sent =
+        clients.map(|conn| (0..500).take_while(|_| rig.send(conn, command.as_bytes())).count());
+    assert!(sent.iter().sum::<usize>() < 500, "{sent:?}");
+    rig.partition(false);
+    rig.wait(Span::secs(1));
+    assert_eq!(clients.map(|conn| rig.ask(conn, "")), sent.map(|count| "+OK\r\n".repeat(count)));
+}
+
+#[test]
+fn a_command_that_had_to_queue_still_fails_on_time_and_says_how() {
+    let mut rig = Rig::serving(Settings { lanes: 1, ..Settings::default() });
+    let [first, second, third, reader] = [(); 4].map(|()| rig.log_in());
+    rig.partition(true);
+    rig.send(first, b"INCR n\n");
+    rig.send(reader, b"GET n\n");
+    rig.wait(Span::secs(1));
+    rig.send(second, b"MULTI\nINCR n\nINCR n\nEXEC\n");
+    rig.wait(Span::secs(3));
+    rig.send(third, b"INCR n\n");
+    rig.wait(Span::millis(1_750));
+    assert!(
+        rig.hear(first).starts_with(b"-UNKNOWN") && rig.hear(reader).starts_with(b"-UNAVAILABLE")
+    );
+    let replies = rig.ask(second, "");
+    assert!(replies.lines().count() == 4 && replies.contains("QUEUED\r\n-UNKNOWN"), "{replies}");
+    assert_eq!(rig.hear(third), b"");
+}
+
+#[test]
+fn a_transaction_is_whole_or_nothing_and_bounded() {
+    let mut rig = usual();
+    let (conn, other) = (rig.log_in(), rig.log_in());
+    rig.ask(conn, "MULTI\nINCR n\nGET n\n");
+    assert_eq!(rig.ask(other, "GET n\n"), "$-1\r\n");
+    assert_eq!(rig.ask(conn, "EXEC\nINCR n\n"), "*2\r\n:1\r\n$1\r\n1\r\n:2\r\n");
+    for flaw in [
+        "NONSENSE\n".into(),
+        "MULTI\n".into(),
+        "INCR n\n".repeat(5_000),
+        set("k", 60_000).repeat(20),
+    ] {
+        let replies = rig.ask(conn, &format!("MULTI\nINCR n\n{flaw}INCR n\nEXEC\n"));
+        assert!(replies.lines().last().unwrap().starts_with("-EXECABORT"));
+    }
+    assert!(rig.ask(conn, "MULTI\nINCR n\nDISCARD\nGET n\n").ends_with("+OK\r\n$1\r\n2\r\n"));
+
+    rig.ask(conn, &set("long", 60_000));
+    let replies = rig.ask(conn, &format!("MULTI\n{}INCR n\nEXEC\n", "GET long\n".repeat(20)));
+    assert!(replies.matches("only this read failed").count() == 3 && replies.ends_with(":3\r\n"));
+}
+
+#[test]
+fn metrics_need_a_secret_and_count_what_happened() {
+    let mut rig = usual();
+    let stranger = rig.connect();
+    assert_eq!(rig.ask(stranger, "GET /metrics HTTP/1.1\r\n"), "");
+    assert!(rig.ask(stranger, "\r\n").starts_with("HTTP/1.1 401"));
+    assert_eq!(rig.metric("chain_members"), 5);
+    let conn = rig.log_in();
+    rig.ask(conn, "GET a\nGET b\nREADMODE CLOCKFREE\nGET c\nINCR a\n");
+    assert_eq!(rig.metric(r#"commands_total{outcome="lease_read"}"#), 2);
+    assert_eq!(rig.metric(r#"commands_total{outcome="clock_free_read"}"#), 1);
+    assert_eq!(rig.metric(r#"command_seconds_count{kind="write"}"#), 1);
+}

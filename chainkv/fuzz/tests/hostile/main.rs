@@ -1,0 +1,4 @@
+//! Input that is malformed, slow or too much.
+
+mod clients;
+mod mutations;
