@@ -27,8 +27,7 @@ pub fn check_answered(
     waited: Span,
     timeout: Span,
 ) -> Result<(), Violation> {
-    // A command may queue for one timeout, and then travel with one that has just arrived.
-    if waited <= timeout * 2 + ANSWER_SLACK {
+    if waited <= timeout + ANSWER_SLACK {
         return Ok(());
     }
     let (command, node) = (record.history.input(op), record.details(op).node);
