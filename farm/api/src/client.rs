@@ -87,7 +87,7 @@ impl Client {
         self.get(&format!("/campaigns/{campaign}/results"), Load::Bulk)
     }
 
-    /// A finished campaign, for [`State::import`](reprise_campaign::State::import).
+    /// A campaign as it stands, for [`State::import`](reprise_campaign::State::import).
     pub fn export(&self, campaign: FarmId) -> Result<Import, Error> {
         self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)
     }

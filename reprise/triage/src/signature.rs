@@ -63,6 +63,18 @@ impl Signature {
 }
 
 impl Marks {
+    /// Each of them, in order, for a store that minds its size.
+    pub fn numbers(&self) -> &[u16] {
+        &self.0
+    }
+
+    /// The reverse of [`Marks::numbers`], in any order.
+    pub fn from_numbers(mut numbers: Vec<u16>) -> Marks {
+        numbers.sort_unstable();
+        numbers.dedup();
+        Marks(numbers)
+    }
+
     pub(crate) fn contains(&self, mark: Mark) -> bool {
         self.0.binary_search(&mark).is_ok()
     }

@@ -1,0 +1,60 @@
+//! Every request that a coordinator answers. `reprise-farm-api` describes those under `/v1`.
+
+mod builds;
+mod campaigns;
+mod health;
+mod tokens;
+
+use crate::app::App;
+use crate::auth::{User, Worker};
+use crate::body::Message;
+use crate::refusal::Refusal;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use reprise_farm_api::{Exchange, Orders};
+use std::sync::Arc;
+
+type Shared = State<Arc<App>>;
+type Answer<T> = Result<Json<T>, Refusal>;
+
+pub(crate) fn router(app: Arc<App>) -> Router {
+    Router::new()
+        .route("/healthz", get(health::alive))
+        .route("/readyz", get(health::ready))
+        .route("/v1/builds/{id}", get(builds::download).put(builds::upload))
+        .route("/v1/builds/{id}/size", get(builds::size))
+        .route("/v1/campaigns", get(campaigns::list).post(campaigns::submit))
+        .route("/v1/campaigns/{id}", get(campaigns::status))
+        .route("/v1/campaigns/{id}/audit", get(campaigns::audit))
+        .route("/v1/campaigns/{id}/cancel", post(campaigns::cancel))
+        .route("/v1/campaigns/{id}/export", get(campaigns::export))
+        .route("/v1/campaigns/{id}/failing", get(campaigns::failing))
+        .route("/v1/campaigns/{id}/results", get(campaigns::results))
+        .route("/v1/exchange", post(exchange))
+        .route("/v1/overview", get(overview))
+        .route("/v1/tokens", get(tokens::list).post(tokens::create))
+        .route("/v1/tokens/{id}/revoke", post(tokens::revoke))
+        .fallback(async || no_such_request(StatusCode::NOT_FOUND))
+        .method_not_allowed_fallback(async || no_such_request(StatusCode::METHOD_NOT_ALLOWED))
+        .with_state(app)
+}
+
+fn no_such_request(status: StatusCode) -> Refusal {
+    Refusal(status, "there is no such request; this coordinator speaks version 1, under /v1".into())
+}
+
+async fn exchange(
+    State(app): Shared,
+    Worker(token): Worker,
+    Message(exchange, room): Message<Exchange>,
+) -> Answer<Orders> {
+    exchange.check().map_err(Refusal::malformed)?;
+    app.turns.exchange(token.id, exchange, room).await.map(Json)
+}
+
+async fn overview(State(app): Shared, _: User) -> Result<Response, Refusal> {
+    Ok(Json(&*app.overview().await?).into_response())
+}

@@ -1,0 +1,34 @@
+//! Making and revoking tokens.
+
+use super::{Answer, Shared};
+use crate::app::Lane;
+use crate::auth::Admin;
+use crate::body::{Message, Named};
+use axum::Json;
+use axum::extract::State;
+use reprise_farm_api::{NewToken, TokenInfo};
+use reprise_farm_record::Record;
+
+pub(super) async fn create(
+    State(app): Shared,
+    Admin(admin): Admin,
+    Message(token, _room): Message<NewToken>,
+) -> Answer<TokenInfo> {
+    let made = app.ask(Lane::Write, move |record| record.create_token(&token)).await?;
+    tracing::info!(by = admin.name, token = made.id, name = made.name, role = %made.role, "token made");
+    Ok(Json(made))
+}
+
+pub(super) async fn list(State(app): Shared, _: Admin) -> Answer<Vec<TokenInfo>> {
+    app.ask(Lane::Read, Record::tokens).await.map(Json)
+}
+
+pub(super) async fn revoke(
+    State(app): Shared,
+    Admin(admin): Admin,
+    Named(id): Named<u32>,
+) -> Answer<()> {
+    app.ask(Lane::Write, move |record| record.revoke_token(id)).await?;
+    tracing::info!(by = admin.name, token = id, "token revoked");
+    Ok(Json(()))
+}

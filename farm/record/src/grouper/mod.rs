@@ -1,0 +1,142 @@
+//! Turns failures into findings, chooses what to shrink, and finishes campaigns.
+//!
+//! The sorting is done between turns, so a flood never holds up a report. What a grouper keeps in
+//! memory is only a copy of the record, and any other can take over by reading that again.
+
+mod publish;
+mod sorter;
+
+pub(crate) use publish::from_gaps;
+
+use crate::sql::{Json, values};
+use crate::state::{Chore, Claim, Progress};
+use crate::turn::Turn;
+use crate::{Error, Record, read};
+use reprise_farm_api::FarmId;
+use reprise_plan::Seed;
+use sorter::Sorter;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// How long a grouper that has fallen silent keeps others from a campaign.
+const CLAIM_LIFE: i64 = 6_000;
+/// Beyond this many failures in memory, campaigns wait for room. One may have this many alone.
+const HELD_MAX: u64 = 1_000_000;
+
+/// One coordinator's part in grouping.
+pub struct Grouper {
+    record: Record,
+    id: u64,
+    sorters: BTreeMap<FarmId, Sorter>,
+}
+
+/// A campaign as a turn saw it. That turn has committed, so no failover can take any of it back.
+struct Snapshot {
+    id: FarmId,
+    progress: Progress,
+    shrinking: Vec<Seed>,
+    /// Whether no more results can come, unless more is shrunk.
+    is_quiet: bool,
+    cores: u64,
+    /// Whether this grouper had it all along.
+    is_kept: bool,
+}
+
+impl Grouper {
+    /// A grouper that has claimed nothing yet.
+    pub fn new(record: Record) -> Grouper {
+        Grouper { record, id: fastrand::u64(..), sorters: BTreeMap::new() }
+    }
+
+    /// Does what there is to do. Call it a few times a second.
+    pub fn step(&mut self) -> Result<(), Error> {
+        let snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
+        let mut sorters = std::mem::take(&mut self.sorters);
+        sorters.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
+        let mut held: u64 = sorters.values().map(Sorter::held).sum();
+        let mut result = Ok(());
+        for snapshot in snapshots {
+            let sorter = sorters.remove(&snapshot.id);
+            held -= sorter.as_ref().map_or(0, Sorter::held);
+            let failures = snapshot.progress.seeds_failed;
+            if held > 0 && held + failures > HELD_MAX && failures > read::PAGE {
+                continue;
+            }
+            // What a build says is hostile, and must not stop other campaigns from being grouped.
+            let attended = catch_unwind(AssertUnwindSafe(|| self.attend(sorter, &snapshot)));
+            let panicked = |_| Err(Error::Inconsistent(format!("cannot group {}", snapshot.id)));
+            match attended.unwrap_or_else(panicked) {
+                Ok(sorter) => {
+                    held += sorter.held();
+                    self.sorters.insert(snapshot.id, sorter);
+                }
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    fn attend(&self, sorter: Option<Sorter>, snapshot: &Snapshot) -> Result<Sorter, Error> {
+        let mut sorter = sorter.map_or_else(|| Sorter::new(&self.record, snapshot), Ok)?;
+        if sorter.catch_up(&self.record, snapshot)? {
+            let conclusion = sorter.conclude(snapshot)?;
+            if !conclusion.is_empty() {
+                self.record.turn(|turn| publish::publish(turn, self.id, snapshot, conclusion))?;
+            }
+        }
+        Ok(sorter)
+    }
+
+    fn wants(&self, progress: &Progress, now: i64) -> bool {
+        progress.finished.is_none()
+            && (progress.seeds_failed > 0 || progress.ending.is_some())
+            && progress.claim.is_none_or(|claim| claim.grouper == self.id || claim.until < now)
+    }
+
+    /// Looks without taking a turn, since mostly there is none.
+    fn has_work(&self) -> Result<bool, Error> {
+        self.record.database.read(|sql| {
+            let (_, now) = read::farm(sql)?;
+            let open = sql.rows("SELECT state FROM progress WHERE open = 1", values![])?;
+            Ok(open.iter().any(|Json(progress)| self.wants(progress, now)))
+        })
+    }
+
+    fn claim(&self) -> Result<Vec<Snapshot>, Error> {
+        self.record.turn(|turn| {
+            let wanted = turn.campaigns.iter().filter(|(_, it)| self.wants(it, turn.now));
+            let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
+            Ok(wanted.into_iter().map(|id| self.claim_one(turn, id)).collect())
+        })
+    }
+
+    fn claim_one(&self, turn: &mut Turn<'_>, id: FarmId) -> Snapshot {
+        let progress = turn.campaigns.row(id);
+        let kept = progress.claim.filter(|claim| claim.grouper == self.id);
+        if kept.is_none_or(|claim| claim.until - turn.now < CLAIM_LIFE * 3 / 4) {
+            progress.claim = Some(Claim { grouper: self.id, until: turn.now + CLAIM_LIFE });
+        }
+        let chores = turn.jobs.values().filter(|job| job.campaign == id).map(|job| &job.chore);
+        let shrinking =
+            chores.filter_map(|it| if let Chore::Shrink(seed) = it { Some(*seed) } else { None });
+        Snapshot {
+            id,
+            progress: progress.clone(),
+            shrinking: shrinking.collect(),
+            is_quiet: is_quiet(turn, id),
+            cores: turn.cores(),
+            is_kept: kept.is_some(),
+        }
+    }
+}
+
+fn is_quiet(turn: &Turn<'_>, id: FarmId) -> bool {
+    let progress = &turn.campaigns[&id];
+    let (mut jobs, mut job_leases) = (turn.jobs.values().filter(|job| job.campaign == id), 0);
+    let none_awaited = jobs.all(|job| {
+        job_leases += usize::from(job.leased);
+        !job.is_awaited()
+    });
+    progress.ending.is_some() && none_awaited && progress.leases == job_leases
+}

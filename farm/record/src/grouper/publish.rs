@@ -1,0 +1,108 @@
+//! Writes what a grouper has concluded.
+
+use super::{Snapshot, is_quiet};
+use crate::sql::{Json, Packed, values};
+use crate::state::Chore;
+use crate::turn::Turn;
+use crate::{Error, upkeep};
+use reprise_campaign::Finding;
+use reprise_farm_api::{FarmId, Priority, Standing};
+use reprise_plan::Seed;
+
+/// A page takes some hundreds of kilobytes.
+const DIAGRAMS_MAX: usize = 32;
+
+pub(super) struct Conclusion {
+    /// The findings with their seeds, if they are to be replaced.
+    pub findings: Option<Vec<(Finding, Vec<Seed>)>>,
+    pub to_shrink: Vec<Seed>,
+    /// Whether these findings are the campaign's last word.
+    pub is_final: bool,
+}
+
+impl Conclusion {
+    pub fn is_empty(&self) -> bool {
+        self.findings.is_none() && self.to_shrink.is_empty()
+    }
+}
+
+pub(super) fn publish(
+    turn: &mut Turn<'_>,
+    grouper: u64,
+    snapshot: &Snapshot,
+    conclusion: Conclusion,
+) -> Result<(), Error> {
+    let id = snapshot.id;
+    let Some(progress) = turn.campaigns.get(&id) else { return Ok(()) };
+    if progress.finished.is_some() || progress.claim.is_none_or(|claim| claim.grouper != grouper) {
+        return Ok(());
+    }
+    let is_final = conclusion.is_final && is_quiet(turn, id);
+    let wants_jobs = !progress.is_abandoned() && progress.priority != Priority::Canary;
+    for seed in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
+        turn.add_job(id, Chore::Shrink(seed), None, &());
+    }
+    let Some(findings) = conclusion.findings else { return Ok(()) };
+    replace_findings(turn, id, &findings);
+    for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && (it.shrunk || is_final)) {
+        let drawn = &mut turn.campaigns.row(id).drawn;
+        if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
+            turn.add_job(id, Chore::Diagram(finding.example_seed), None, finding);
+        }
+    }
+    if is_final {
+        upkeep::compact(turn.sql, id)?;
+        let progress = turn.campaigns.row(id);
+        (progress.finished, progress.claim) = (Some(turn.now), None);
+        let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
+        tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
+    }
+    Ok(())
+}
+
+fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+    let progress = turn.campaigns.row(campaign);
+    progress.findings = findings.len();
+    progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
+    turn.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
+    for (place, (finding, seeds)) in findings.iter().enumerate() {
+        let standing = Standing {
+            id: finding.id.clone(),
+            label: finding.label,
+            campaign,
+            kind: finding.failure.kind,
+            property: finding.failure.property.clone(),
+            summary: finding.failure.summary.chars().take(1000).collect(),
+            seeds: finding.seeds,
+            shrunk: finding.shrunk,
+        };
+        turn.sql.change(
+            "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+            values![
+                campaign,
+                &*finding.id.0,
+                place,
+                &*progress.system,
+                Json(standing),
+                Json(&finding.cause),
+                finding.example_seed,
+                Json(finding),
+                Packed(to_gaps(seeds)),
+            ],
+        );
+    }
+}
+
+/// Sorted seeds as the differences between them, which compress to a byte or less each.
+fn to_gaps(seeds: &[Seed]) -> Vec<u64> {
+    let gap = |last: &mut u64, &Seed(seed): &Seed| Some(seed - std::mem::replace(last, seed));
+    seeds.iter().scan(0, gap).collect()
+}
+
+pub(crate) fn from_gaps(gaps: Vec<u64>) -> Vec<Seed> {
+    let seed = |last: &mut u64, gap| {
+        *last += gap;
+        Some(Seed(*last))
+    };
+    gaps.into_iter().scan(0, seed).collect()
+}

@@ -1,0 +1,93 @@
+//! Answers to questions. Each is read from one moment of the record, without taking a turn.
+
+mod audit;
+mod overview;
+mod results;
+
+use crate::Error;
+use crate::sql::{Json, Packed, Sql, values};
+use crate::state::{Farm, Lease, Progress, Work};
+use reprise_campaign::Tally;
+use reprise_farm_api::{FarmId, Status};
+use reprise_plan::Seed;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Failures are read this many at a time, so that no one statement is long.
+pub(crate) const PAGE: u64 = 50_000;
+/// A build that keeps inventing stats must not make a tally grow for ever.
+const NAMES_MAX: usize = 4096;
+const SPREADS_MAX: usize = 200_000;
+
+/// The farm, and its time.
+pub(crate) fn farm(sql: &mut Sql) -> Result<(Farm, i64), Error> {
+    let (Json(farm), clock): (Json<Farm>, _) =
+        sql.one("SELECT state, NOW_MS FROM farm", values![])?;
+    let now = farm.time(clock);
+    Ok((farm, now))
+}
+
+fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {
+    let row = sql.maybe("SELECT state FROM progress WHERE campaign = $1", values![id])?;
+    row.map(|Json(progress)| progress).ok_or_else(|| Error::Unknown(format!("campaign {id}")))
+}
+
+pub(crate) fn status(sql: &mut Sql, id: FarmId) -> Result<Status, Error> {
+    let progress = progress(sql, id)?;
+    let Json(goal) = sql.one("SELECT goal FROM campaigns WHERE id = $1", values![id])?;
+    Ok(progress.status(id, goal, farm(sql)?.1))
+}
+
+pub(crate) fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
+    let mut sum = Tally::default();
+    for Packed(tally) in sql.rows("SELECT tally FROM tallies WHERE campaign = $1", values![id])? {
+        sum.add(&tally);
+    }
+    for counts in [&mut sum.totals.stats, &mut sum.totals.faults] {
+        *counts = std::mem::take(counts).into_iter().take(NAMES_MAX).collect();
+    }
+    let mut size = 0;
+    sum.spreads.retain(|_, spread: &mut BTreeMap<_, _>| {
+        size += spread.len() + 1;
+        size <= SPREADS_MAX
+    });
+    Ok(sum)
+}
+
+/// The ranges that closed leases have checked, in order.
+pub(crate) fn checked(sql: &mut Sql, id: FarmId) -> Result<Vec<Range<u64>>, Error> {
+    let rows = sql.rows("SELECT start, until FROM checked WHERE campaign = $1", values![id])?;
+    let mut ranges: Vec<_> = rows.into_iter().map(|(start, until)| start..until).collect();
+    ranges.sort_unstable_by_key(|range| range.start);
+    Ok(ranges)
+}
+
+type Ranges = Vec<Range<u64>>;
+
+/// The ranges that have results, open leases' included, and those that are out on lease.
+fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
+    let (mut checked, mut leased) = (checked(sql, id)?, Vec::new());
+    let query = "SELECT state FROM leases WHERE campaign = $1";
+    for Json(lease) in sql.rows::<Json<Lease>>(query, values![id])? {
+        if let Work::Seeds { start, next, until } = lease.work {
+            checked.extend((start < next).then_some(start..next));
+            leased.push(next..until);
+        }
+    }
+    Ok((checked, leased))
+}
+
+/// The seed of every failure's row, in order.
+fn failing(sql: &mut Sql, id: FarmId) -> Result<Vec<Seed>, Error> {
+    let query = "SELECT seed, number FROM failures WHERE campaign = $1 AND number >= $2
+                 ORDER BY number LIMIT $3";
+    let (mut seeds, mut from) = (Vec::new(), 0);
+    loop {
+        let page: Vec<(Seed, u64)> = sql.rows(query, values![id, from, PAGE])?;
+        let Some(&(_, last)) = page.last() else { break };
+        seeds.extend(page.into_iter().map(|(seed, _)| seed));
+        from = last + 1;
+    }
+    seeds.sort_unstable();
+    Ok(seeds)
+}

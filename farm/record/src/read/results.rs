@@ -1,0 +1,105 @@
+//! What one campaign has found.
+
+use super::{accounted, failing, progress, status, tally};
+use crate::sql::{Json, Packed, Sql, values};
+use crate::{Error, Record};
+use rangemap::RangeSet;
+use reprise_campaign::{Finding, Import, Label, Recheck, SeedRange, Tally};
+use reprise_farm_api::{Confirmation, FarmId, FindingView, Results, Status};
+use reprise_plan::{Catalog, Seed};
+use reprise_triage::FindingId;
+
+impl Record {
+    /// How a campaign stands.
+    pub fn status(&self, id: FarmId) -> Result<Status, Error> {
+        self.database.read(|sql| status(sql, id))
+    }
+
+    /// Every seed of a campaign that has failed so far, in order.
+    pub fn failing_seeds(&self, id: FarmId) -> Result<Vec<Seed>, Error> {
+        self.database.read(|sql| progress(sql, id).and_then(|_| failing(sql, id)))
+    }
+
+    /// What a campaign has found so far.
+    pub fn results(&self, id: FarmId) -> Result<Results, Error> {
+        self.database.read(|sql| {
+            let (status, catalog, tally) = outline(sql, id)?;
+            let query = "SELECT example FROM classes WHERE campaign = $1 ORDER BY number";
+            let examples = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
+            let query = "SELECT finding FROM findings WHERE campaign = $1 ORDER BY place";
+            let mut findings = Vec::new();
+            for Json(finding) in sql.rows::<Json<Finding>>(query, values![id])? {
+                findings.push(view(sql, id, finding.label, finding)?);
+            }
+            let query = "SELECT seen_in, still_fails, findings.finding FROM rechecks
+                         JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
+                         WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place";
+            let earlier: Vec<(FarmId, bool, Json<Finding>)> = sql.rows(query, values![id])?;
+            for (seen_in, still_fails, Json(finding)) in earlier {
+                if findings.iter().all(|view| view.finding.id != finding.id) {
+                    let label = if still_fails { Label::Known } else { Label::Gone };
+                    findings.push(view(sql, seen_in, label, finding)?);
+                }
+            }
+            Ok(Results { status, catalog, totals: tally.totals, examples, findings })
+        })
+    }
+
+    /// A campaign, as a state directory takes it. Until it finishes, its findings may lag a little.
+    pub fn export(&self, id: FarmId) -> Result<Import, Error> {
+        self.database.read(|sql| {
+            let (status, catalog, tally) = outline(sql, id)?;
+            let query = "SELECT finding, members FROM findings WHERE campaign = $1 ORDER BY place";
+            let mut findings = Vec::new();
+            for (Json(finding), Packed(gaps)) in sql.rows(query, values![id])? {
+                let finding = view(sql, id, Label::New, finding)?.finding;
+                findings.push((finding, crate::grouper::from_gaps(gaps)));
+            }
+            let query = "SELECT finding, still_fails FROM rechecks WHERE campaign = $1";
+            let recheck = |(id, still_fails)| Recheck { id: FindingId(id), still_fails };
+            let rechecks = sql.rows(query, values![id])?.into_iter().map(recheck).collect();
+            let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
+            let Status { build_id, goal, .. } = status;
+            Ok(Import { build_id, catalog, goal, checked, tally, findings, rechecks })
+        })
+    }
+
+    /// The page that a worker drew for a finding, if there is one yet. Its text comes from a build.
+    pub fn diagram(&self, id: FarmId, finding: &FindingId) -> Result<Option<String>, Error> {
+        let query = "SELECT page FROM findings JOIN diagrams USING (campaign, seed)
+                     WHERE campaign = $1 AND id = $2";
+        let page = self.database.read(|sql| sql.maybe(query, values![id, &*finding.0]))?;
+        Ok(page.map(|Packed(page)| page))
+    }
+}
+
+pub(super) fn listed(seeds: &RangeSet<u64>) -> Vec<SeedRange> {
+    seeds.iter().filter_map(|range| SeedRange::new(range.start, range.end).ok()).collect()
+}
+
+fn outline(sql: &mut Sql, id: FarmId) -> Result<(Status, Catalog, Tally), Error> {
+    let status = status(sql, id)?;
+    let Json(catalog) = sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![id])?;
+    let mut tally = tally(sql, id)?;
+    // Pieces count the time on their own cores, which overlap.
+    tally.totals.elapsed = status.elapsed;
+    Ok((status, catalog, tally))
+}
+
+fn view(
+    sql: &mut Sql,
+    campaign: FarmId,
+    label: Label,
+    mut finding: Finding,
+) -> Result<FindingView, Error> {
+    let (build, Json(confirmation), has_diagram): (String, Json<Option<Confirmation>>, _) = sql.one(
+        "SELECT build,
+             coalesce((SELECT confirmation FROM confirmations WHERE campaign = $1 AND seed = $2), 'null'),
+             (SELECT count(*) FROM diagrams WHERE campaign = $1 AND seed = $2)
+         FROM campaigns WHERE id = $1",
+        values![campaign, finding.example_seed],
+    )?;
+    let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
+    finding.replayed &= confirmation.as_ref().is_none_or(|it| it.same);
+    Ok(FindingView { finding, label, campaign, build_id, confirmation, has_diagram })
+}

@@ -1,0 +1,169 @@
+-- One schema for PostgreSQL and SQLite. Times are milliseconds since 1970 by the database's clock.
+-- A seed is stored as the signed number with the same bits. `state` columns hold JSON.
+
+-- One row. Every writer updates it first, which makes writers take turns.
+CREATE TABLE farm (
+    layout BIGINT NOT NULL,
+    turns  BIGINT NOT NULL,
+    state  TEXT NOT NULL
+);
+
+CREATE TABLE tokens (
+    id      BIGINT PRIMARY KEY,
+    hash    BYTEA NOT NULL UNIQUE,
+    name    TEXT NOT NULL,
+    role    TEXT NOT NULL,
+    created BIGINT NOT NULL,
+    revoked BIGINT NOT NULL
+);
+
+CREATE TABLE builds (
+    id    TEXT PRIMARY KEY,
+    bytes BIGINT NOT NULL,
+    used  BIGINT NOT NULL
+);
+
+CREATE TABLE chunks (
+    build  TEXT NOT NULL,
+    number BIGINT NOT NULL,
+    data   BYTEA NOT NULL,
+    PRIMARY KEY (build, number)
+);
+
+-- What never changes about a campaign. A canary's system is empty.
+CREATE TABLE campaigns (
+    id      BIGINT PRIMARY KEY,
+    owner   TEXT NOT NULL,
+    key     TEXT NOT NULL,
+    build   TEXT NOT NULL,
+    system  TEXT NOT NULL,
+    goal    TEXT NOT NULL,
+    catalog TEXT NOT NULL,
+    UNIQUE (owner, key)
+);
+CREATE INDEX campaigns_by_build ON campaigns (build);
+
+-- What does. It is open until it is finished and has no jobs left.
+CREATE TABLE progress (
+    campaign BIGINT PRIMARY KEY,
+    open     BIGINT NOT NULL,
+    state    TEXT NOT NULL
+);
+CREATE INDEX progress_by_open ON progress (open);
+
+CREATE TABLE workers (
+    id      BIGINT PRIMARY KEY,
+    seen    BIGINT NOT NULL,
+    name    TEXT NOT NULL,
+    machine TEXT NOT NULL,
+    cores   BIGINT NOT NULL,
+    seeds   BIGINT NOT NULL,
+    trouble TEXT NOT NULL
+);
+
+-- Only open leases have a row, and no number is used twice.
+CREATE TABLE leases (
+    id       BIGINT PRIMARY KEY,
+    worker   BIGINT NOT NULL,
+    campaign BIGINT NOT NULL,
+    renewed  BIGINT NOT NULL,
+    state    TEXT NOT NULL
+);
+CREATE INDEX leases_by_worker ON leases (worker);
+
+-- Work other than seeds, waiting or leased. `subject` is the plan or finding that it is about.
+CREATE TABLE jobs (
+    id      BIGINT PRIMARY KEY,
+    state   TEXT NOT NULL,
+    subject TEXT NOT NULL
+);
+
+-- Half-open ranges of seeds that have a result, from leases that have closed. Those with no row in
+-- `failures` passed. Ranges that touch are joined from time to time.
+CREATE TABLE checked (
+    campaign BIGINT NOT NULL,
+    start    BIGINT NOT NULL,
+    until    BIGINT NOT NULL,
+    PRIMARY KEY (campaign, start)
+) /* clustered */;
+
+-- Numbered in order of arrival, so that grouping can read on from where it was. `marks` has a
+-- bit for each mark in the campaign's alphabet.
+CREATE TABLE failures (
+    seed     BIGINT NOT NULL,
+    campaign INTEGER NOT NULL,
+    number   INTEGER NOT NULL,
+    class    SMALLINT NOT NULL,
+    marks    BYTEA NOT NULL,
+    PRIMARY KEY (campaign, number)
+) /* clustered */;
+
+-- Each way in which a campaign's seeds failed, with the first such failure in full.
+CREATE TABLE classes (
+    campaign BIGINT NOT NULL,
+    number   BIGINT NOT NULL,
+    class    TEXT NOT NULL,
+    example  TEXT NOT NULL,
+    plan     TEXT NOT NULL,
+    PRIMARY KEY (campaign, number)
+);
+
+-- A campaign's statistics are the sum of its rows, which are added up from time to time.
+CREATE TABLE tallies (
+    campaign BIGINT NOT NULL,
+    number   BIGINT NOT NULL,
+    tally    BYTEA NOT NULL,
+    PRIMARY KEY (campaign, number)
+);
+
+CREATE TABLE examinations (
+    campaign    BIGINT NOT NULL,
+    number      BIGINT NOT NULL,
+    examination TEXT NOT NULL,
+    PRIMARY KEY (campaign, number)
+);
+
+CREATE TABLE confirmations (
+    campaign     BIGINT NOT NULL,
+    seed         BIGINT NOT NULL,
+    confirmation TEXT NOT NULL,
+    PRIMARY KEY (campaign, seed)
+);
+
+-- Derived from failures and examinations, and replaced as groups split and merge.
+CREATE TABLE findings (
+    campaign BIGINT NOT NULL,
+    id       TEXT NOT NULL,
+    place    BIGINT NOT NULL,
+    system   TEXT NOT NULL,
+    standing TEXT NOT NULL,
+    cause    TEXT NOT NULL,
+    seed     BIGINT NOT NULL,
+    finding  TEXT NOT NULL,
+    members  BYTEA NOT NULL,
+    PRIMARY KEY (campaign, id)
+);
+CREATE INDEX findings_by_id ON findings (system, id, campaign);
+
+CREATE TABLE rechecks (
+    campaign    BIGINT NOT NULL,
+    finding     TEXT NOT NULL,
+    seen_in     BIGINT NOT NULL,
+    still_fails BIGINT NOT NULL,
+    PRIMARY KEY (campaign, finding)
+);
+CREATE INDEX rechecks_by_finding ON rechecks (finding, seen_in, campaign);
+
+CREATE TABLE diagrams (
+    campaign BIGINT NOT NULL,
+    seed     BIGINT NOT NULL,
+    page     BYTEA NOT NULL,
+    PRIMARY KEY (campaign, seed)
+);
+
+CREATE TABLE throughput (
+    start   BIGINT PRIMARY KEY,
+    checked BIGINT NOT NULL,
+    failed  BIGINT NOT NULL,
+    cpu     BIGINT NOT NULL
+);

@@ -1,0 +1,164 @@
+//! A thin layer over two databases, so that each statement is written once.
+//!
+//! Statements are in PostgreSQL's dialect, with `NOW_MS` for its clock. Changes are queued, and
+//! travel with the next query or the commit, so a transaction costs a few round trips however
+//! many rows it writes.
+
+mod postgres;
+mod sqlite;
+mod value;
+
+pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
+
+use crate::Error;
+use std::sync::{Mutex, PoisonError};
+
+pub(crate) struct Statement {
+    text: &'static str,
+    values: Vec<Value>,
+}
+
+/// One connection. Dropping it rolls back whatever it had begun.
+trait Connection: Send {
+    /// Runs statements in order, and gives the rows of the last.
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Row>, Error>;
+
+    /// Runs several statements that have no parameters.
+    fn script(&mut self, text: &str) -> Result<(), Error>;
+}
+
+/// What differs between the databases, beyond the wording of statements.
+trait Backend: Send + Sync {
+    fn connect(&self) -> Result<Box<dyn Connection>, Error>;
+
+    fn dialect(&self) -> &'static Dialect;
+}
+
+struct Dialect {
+    /// Begins a transaction that sees one moment throughout.
+    begin_reading: &'static str,
+    begin_writing: &'static str,
+    /// Keeps others from making the tables at the same time.
+    lock_schema: &'static str,
+    count_farm_tables: &'static str,
+    /// Frees the space of rows that were replaced, in the tables where that happens all the time.
+    vacuum: &'static str,
+}
+
+pub(crate) struct Database {
+    backend: Box<dyn Backend>,
+    idle: Mutex<Vec<Box<dyn Connection>>>,
+    /// Writers take turns in any case. This keeps all but one of a process's from polling for theirs.
+    writing: Mutex<()>,
+}
+
+/// A transaction.
+pub(crate) struct Sql {
+    connection: Box<dyn Connection>,
+    queued: Vec<Statement>,
+}
+
+impl Database {
+    pub fn new(location: &str) -> Result<Database, Error> {
+        let backend: Box<dyn Backend> = match location.split_once("://") {
+            Some(("postgres" | "postgresql", _)) => Box::new(postgres::Postgres::new(location)?),
+            Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
+            None => Box::new(sqlite::Sqlite::new(location)?),
+        };
+        Ok(Database { backend, idle: Mutex::default(), writing: Mutex::default() })
+    }
+
+    /// Makes the tables unless they are there, and tells `then` whether it did.
+    pub fn set_up<T>(
+        &self,
+        schema: &str,
+        then: impl FnOnce(&mut Sql, bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let dialect = self.backend.dialect();
+        self.write(|sql| {
+            sql.change(dialect.lock_schema, values![]);
+            let is_new = sql.one::<i64>(dialect.count_farm_tables, values![])? == 0;
+            if is_new {
+                sql.connection.script(schema)?;
+            }
+            then(sql, is_new)
+        })
+    }
+
+    pub fn read<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        self.transact(self.backend.dialect().begin_reading, work)
+    }
+
+    pub fn write<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        self.transact(self.backend.dialect().begin_writing, work)
+    }
+
+    pub fn vacuum(&self) -> Result<(), Error> {
+        self.connected(|sql| sql.connection.script(self.backend.dialect().vacuum))
+    }
+
+    fn transact<T>(
+        &self,
+        begin: &'static str,
+        work: impl FnOnce(&mut Sql) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.connected(|sql| {
+            sql.change(begin, values![]);
+            let result = work(sql);
+            match result {
+                Ok(_) => sql.change("COMMIT", values![]),
+                Err(Error::Unavailable(why)) => return Err(Error::Unavailable(why)),
+                Err(_) => sql.change("ROLLBACK", values![]),
+            }
+            sql.flush().map(|_| result)
+        })?
+    }
+
+    fn connected<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        let idle = || self.idle.lock().unwrap_or_else(PoisonError::into_inner);
+        let connection = idle().pop();
+        let connection = connection.map_or_else(|| self.backend.connect(), Ok)?;
+        let mut sql = Sql { connection, queued: Vec::new() };
+        let result = work(&mut sql);
+        match result {
+            Ok(_) => idle().push(sql.connection),
+            // The others lead to the same server, and each would cost a timeout to find out.
+            Err(_) => idle().clear(),
+        }
+        result
+    }
+}
+
+impl Sql {
+    /// Queues a statement. If it fails, so does the next query or the commit.
+    pub fn change(&mut self, text: &'static str, values: Vec<Value>) {
+        self.queued.push(Statement { text, values });
+    }
+
+    pub fn rows<T: Columns>(
+        &mut self,
+        text: &'static str,
+        values: Vec<Value>,
+    ) -> Result<Vec<T>, Error> {
+        self.change(text, values);
+        self.flush()?.into_iter().map(T::read_row).collect()
+    }
+
+    pub fn maybe<T: Columns>(
+        &mut self,
+        text: &'static str,
+        values: Vec<Value>,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.rows(text, values)?.pop())
+    }
+
+    pub fn one<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Result<T, Error> {
+        self.maybe(text, values)?.ok_or_else(|| Error::Inconsistent(format!("no row for {text}")))
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&mut self) -> Result<Vec<Row>, Error> {
+        self.connection.run(&std::mem::take(&mut self.queued))
+    }
+}

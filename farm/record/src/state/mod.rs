@@ -1,0 +1,26 @@
+//! What turns read and write, as plain data. Times and spans are milliseconds.
+
+mod alphabet;
+mod farm;
+mod progress;
+mod work;
+
+pub(crate) use alphabet::Alphabet;
+pub(crate) use farm::{Census, Farm};
+pub(crate) use progress::{Claim, Progress};
+pub(crate) use work::{Chore, Job, Lease, Origin, Work, Worker};
+
+use std::time::Duration;
+
+pub(crate) fn millis(span: Duration) -> i64 {
+    span.as_millis().min(1 << 50) as i64
+}
+
+pub(crate) fn span(millis: i64) -> Duration {
+    Duration::from_millis(millis.max(0).cast_unsigned())
+}
+
+/// A name for some bytes that nobody can make other bytes match.
+pub(crate) fn digest(bytes: &[u8]) -> i64 {
+    i64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32"))
+}

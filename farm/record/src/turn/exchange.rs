@@ -1,0 +1,179 @@
+//! Serves many workers' exchanges in one turn.
+
+use super::Turn;
+use crate::sql::{Json, values};
+use crate::state::{Chore, Work, Worker, digest, millis, span};
+use crate::{Error, Record};
+use reprise_campaign::{Goal, SeedRange};
+use reprise_farm_api::{Assignment, Exchange, FarmId, LeaseId, Orders, Priority, Task};
+use reprise_runner::Limits;
+use reprise_triage::Class;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Seeds that have been held this long were misjudged, or are stuck behind other work.
+const OVERDUE: i64 = 15_000;
+/// A lease or a worker that has only shown itself alive is written at most this often in the life
+/// of a lease.
+const RENEWALS: i64 = 5;
+
+impl Record {
+    /// Records what workers report, and gives each its orders. Each exchange comes with the number
+    /// of its token, and must have passed [`Exchange::check`].
+    pub fn exchange(&self, exchanges: &[(u32, &Exchange)]) -> Result<Vec<Orders>, Error> {
+        let identity =
+            |(token, it): &(u32, &Exchange)| digest(format!("{token} {}", it.key.0).as_bytes());
+        let ids: Vec<_> = exchanges.iter().map(identity).collect();
+        let callers = || ids.iter().copied().zip(exchanges.iter().map(|&(_, exchange)| exchange));
+        self.turn(|turn| {
+            turn.load_workers(&ids)?;
+            // All results come first, since they may end a campaign or make new work.
+            let workers: Vec<_> = callers().map(|(id, exchange)| turn.hear(id, exchange)).collect();
+            let mut answers = Vec::new();
+            for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
+                answers.push((turn.renew(worker, exchange), turn.supply(worker, exchange)));
+            }
+            let briefs = turn.briefs(answers.iter().flat_map(|(_, leases)| leases))?;
+            let complete = |(mut orders, leases): (Orders, Vec<LeaseId>)| {
+                for lease in leases {
+                    orders.assignments.push(turn.assignment(lease, &briefs)?);
+                }
+                Ok(orders)
+            };
+            answers.into_iter().map(complete).collect()
+        })
+    }
+}
+
+/// Each campaign's whole goal, and its classes of failure.
+type Briefs = BTreeMap<FarmId, (Goal, Vec<Class>)>;
+
+impl Turn<'_> {
+    fn load_workers(&mut self, ids: &[i64]) -> Result<(), Error> {
+        let query = "SELECT id, seen, name, machine, cores, seeds, trouble FROM workers
+                     WHERE id = ANY($1)";
+        let worker = |(id, seen, name, machine, cores, seeds_checked, trouble)| {
+            (id, Worker { id, seen, name, machine, cores, seeds_checked, trouble })
+        };
+        self.workers.load(self.sql.rows(query, values![ids.to_vec()])?.into_iter().map(worker));
+        let query = "SELECT id, state FROM leases WHERE worker = ANY($1)";
+        self.load_leases(query, values![ids.to_vec()]).map(drop)
+    }
+
+    fn is_due(&self, written: i64) -> bool {
+        self.now - written >= millis(self.settings.lease_life) / RENEWALS
+    }
+
+    fn hear(&mut self, id: i64, exchange: &Exchange) -> Worker {
+        let mut worker = self.workers.get(&id).cloned().unwrap_or_else(|| {
+            tracing::info!(worker = exchange.name, machine = exchange.machine, "worker joined");
+            // The next sweep counts exactly.
+            self.farm.census.workers += 1;
+            self.farm.census.cores += u64::from(exchange.cores);
+            Worker { id, ..Worker::default() }
+        });
+        (worker.name, worker.machine) = (exchange.name.clone(), exchange.machine.clone());
+        worker.cores = exchange.cores;
+        exchange.pieces.iter().for_each(|piece| self.take_piece(&mut worker, piece));
+        if self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
+            worker.seen = self.now;
+            self.workers.insert(id, worker.clone());
+        }
+        worker
+    }
+
+    fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> Orders {
+        // A small farm answers at once, and a large one hears about a thousand workers a second.
+        let pause = (self.farm.census.workers as i64).clamp(200, 2_000);
+        let pause = pause.min(millis(self.settings.lease_life) / RENEWALS);
+        let mut orders = Orders { again_in: span(pause), ..Orders::default() };
+        for &id in &exchange.holding {
+            let Some(lease) = self.leases.get(&id).filter(|lease| lease.worker == worker.id) else {
+                orders.withdrawn.push(id);
+                continue;
+            };
+            let (campaign, since) = (lease.campaign, self.now - lease.renewed);
+            let is_job = matches!(lease.work, Work::Job(_));
+            let is_over = self.campaigns[&campaign].ending.is_some();
+            if !is_job && (is_over || self.now - lease.granted > OVERDUE) {
+                orders.wind_up.push(id);
+            }
+            if self.is_due(lease.renewed) {
+                // A job reports only at its end, so its owner pays by the clock until then.
+                let running = if is_job { since.min(millis(self.settings.lease_life)) } else { 0 };
+                let lease = self.leases.row(id);
+                (lease.renewed, lease.prepaid) = (self.now, lease.prepaid + running);
+                self.charge(campaign, running);
+            }
+        }
+        orders
+    }
+
+    /// The leases that a worker is to be told of: first those that it never heard of, then new ones.
+    fn supply(&mut self, worker: &Worker, exchange: &Exchange) -> Vec<LeaseId> {
+        let unheard = self.leases.iter().filter(|(id, lease)| {
+            lease.worker == worker.id && lease.pieces == 0 && !exchange.holding.contains(id)
+        });
+        let mut leases: Vec<_> = unheard.map(|(&id, _)| id).take(exchange.want as usize).collect();
+        while leases.len() < exchange.want as usize
+            && let Some(lease) = self.grant(worker, &exchange.builds)
+        {
+            leases.push(lease);
+        }
+        leases
+    }
+
+    fn briefs<'a>(&mut self, leases: impl Iterator<Item = &'a LeaseId>) -> Result<Briefs, Error> {
+        let campaigns: BTreeSet<_> = leases.map(|id| self.leases[id].campaign).collect();
+        let ids: Vec<_> = campaigns.iter().map(|id| i64::from(id.0)).collect();
+        let mut briefs = Briefs::new();
+        if !ids.is_empty() {
+            let query = "SELECT id, goal FROM campaigns WHERE id = ANY($1)";
+            let goals = self.sql.rows(query, values![ids.clone()])?.into_iter();
+            briefs.extend(goals.map(|(id, Json(goal))| (id, (goal, Vec::new()))));
+        }
+        if campaigns.iter().any(|id| !self.campaigns[id].classes.is_empty()) {
+            let query = "SELECT campaign, class FROM classes WHERE campaign = ANY($1)";
+            for (id, Json(class)) in self.sql.rows(query, values![ids])? {
+                briefs.entry(id).and_modify(|(_, classes)| classes.push(class));
+            }
+        }
+        Ok(briefs)
+    }
+
+    fn assignment(&mut self, id: LeaseId, briefs: &Briefs) -> Result<Assignment, Error> {
+        let lease = self.leases[&id].clone();
+        let (goal, known) = &briefs[&lease.campaign];
+        let task = match lease.work {
+            Work::Seeds { next, until, .. } => {
+                let seeds = SeedRange::new(next, until).expect("a lease without pieces has seeds");
+                Task::Seeds { seeds, known: known.clone() }
+            }
+            Work::Job(job) => match self.jobs[&job].chore {
+                Chore::Shrink(seed) => Task::Shrink(seed),
+                Chore::Compare(witness, _) => Task::Repeat { witness, plan: None },
+                Chore::Confirm(witness, _) => Task::Repeat { witness, plan: self.subject(job)? },
+                Chore::Recheck(..) => Task::Recheck(self.subject(job)?),
+                Chore::Diagram(_) => Task::Diagram(self.subject(job)?),
+            },
+        };
+        let progress = &self.campaigns[&lease.campaign];
+        let mut limits = Limits::default();
+        if progress.priority == Priority::Canary {
+            limits.memory_bytes = 1;
+        }
+        Ok(Assignment {
+            lease: id,
+            campaign: lease.campaign,
+            build_id: progress.build.clone(),
+            goal: goal.clone(),
+            limits,
+            task,
+            expected: span(lease.prepaid),
+        })
+    }
+
+    fn subject<T: serde::de::DeserializeOwned>(&mut self, job: u64) -> Result<T, Error> {
+        let query = "SELECT subject FROM jobs WHERE id = $1";
+        self.sql.one(query, values![job]).map(|Json(subject)| subject)
+    }
+}

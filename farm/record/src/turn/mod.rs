@@ -1,0 +1,167 @@
+//! One writer's turn: lock, read what is open, decide in memory, write back what changed.
+//!
+//! Every turn writes the `farm` row, even one that finds nothing to do. So its commit waits for
+//! the standby, and a repeated request is never acknowledged on the strength of a first attempt
+//! that only the primary has seen.
+
+mod campaigns;
+mod exchange;
+mod jobs;
+mod leases;
+mod results;
+mod schedule;
+mod sweep;
+mod table;
+
+use crate::sql::{Json, Packed, Sql, values};
+use crate::state::{Farm, Job, Lease, Progress, Worker, millis};
+use crate::{Error, Record, Settings};
+use reprise_campaign::Tally;
+use reprise_farm_api::{FarmId, Interval, LeaseId, Priority};
+use std::collections::{BTreeMap, BTreeSet};
+use table::Table;
+
+pub(crate) struct Turn<'a> {
+    pub sql: &'a mut Sql,
+    pub now: i64,
+    pub farm: Farm,
+    settings: Settings,
+    /// Every open campaign.
+    pub campaigns: Table<FarmId, Progress>,
+    /// Every job.
+    pub jobs: Table<u64, Job>,
+    /// Only the leases and workers that the turn is about.
+    leases: Table<LeaseId, Lease>,
+    workers: Table<i64, Worker>,
+    /// What this turn's results add to each campaign's statistics.
+    tallies: BTreeMap<FarmId, Tally>,
+}
+
+impl Record {
+    pub(crate) fn turn<T>(
+        &self,
+        work: impl FnOnce(&mut Turn<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.database.write(|sql| {
+            let mut turn = Turn::begin(sql, self.settings)?;
+            let result = work(&mut turn)?;
+            turn.save();
+            Ok(result)
+        })
+    }
+}
+
+impl Turn<'_> {
+    fn begin(sql: &mut Sql, settings: Settings) -> Result<Turn<'_>, Error> {
+        let lock = "UPDATE farm SET turns = turns + 1 RETURNING state, NOW_MS";
+        let (Json(mut farm), clock): (Json<Farm>, i64) = sql.one(lock, values![])?;
+        let (mut campaigns, mut jobs) = (Table::new(), Table::new());
+        let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
+        campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
+        let all = sql.rows("SELECT id, state FROM jobs", values![])?;
+        jobs.load(all.into_iter().map(|(id, Json(job))| (id, job)));
+        Ok(Turn {
+            sql,
+            now: farm.tick(clock),
+            farm,
+            settings,
+            campaigns,
+            jobs,
+            leases: Table::new(),
+            workers: Table::new(),
+            tallies: BTreeMap::new(),
+        })
+    }
+
+    /// Charges a campaign and its owner for some core time, or refunds it.
+    fn charge(&mut self, campaign: FarmId, time: i64) {
+        let progress = self.campaigns.row(campaign);
+        progress.used += time;
+        self.farm.shares[progress.tier()].charge(&progress.owner, time);
+    }
+
+    fn save(mut self) {
+        self.save_tallies();
+        self.save_campaigns();
+        let Turn { sql, leases, workers, jobs, farm, .. } = self;
+        for (id, job) in jobs.changed() {
+            sql.change("UPDATE jobs SET state = $2 WHERE id = $1", values![id, Json(job)]);
+        }
+        for (id, _) in jobs.removed() {
+            sql.change("DELETE FROM jobs WHERE id = $1", values![id]);
+        }
+        for (id, lease) in leases.changed() {
+            sql.change(
+                "INSERT INTO leases VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id)
+                 DO UPDATE SET renewed = excluded.renewed, state = excluded.state",
+                values![id, lease.worker, lease.campaign, lease.renewed, Json(lease)],
+            );
+        }
+        let closed: Vec<_> = leases.removed().map(|(id, _)| id.0.cast_signed()).collect();
+        if !closed.is_empty() {
+            sql.change("DELETE FROM leases WHERE id = ANY($1)", values![closed]);
+        }
+        for (id, it) in workers.changed() {
+            sql.change(
+                "INSERT INTO workers VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (id)
+                 DO UPDATE SET seen = $2, name = $3, machine = $4, cores = $5, seeds = $6,
+                               trouble = $7",
+                values![
+                    id,
+                    it.seen,
+                    &*it.name,
+                    &*it.machine,
+                    it.cores,
+                    it.seeds_checked,
+                    &*it.trouble
+                ],
+            );
+        }
+        sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
+    }
+
+    fn save_campaigns(&mut self) {
+        for progress in self.campaigns.values_mut() {
+            progress.settle(self.now);
+            progress.shrinking = 0;
+        }
+        for job in self.jobs.values().filter(|job| job.is_long()) {
+            self.campaigns.row(job.campaign).shrinking += 1;
+        }
+        let with_jobs: BTreeSet<_> = self.jobs.values().map(|job| job.campaign).collect();
+        for (&id, progress) in self.campaigns.iter() {
+            let open = progress.finished.is_none() || with_jobs.contains(&id);
+            if !open || self.campaigns.has_changed(id) {
+                self.sql.change(
+                    "INSERT INTO progress VALUES ($1, $2, $3)
+                     ON CONFLICT (campaign) DO UPDATE SET open = $2, state = $3",
+                    values![id, open, Json(progress)],
+                );
+            }
+        }
+    }
+
+    fn save_tallies(&mut self) {
+        let (mut checked, mut failed, mut cpu) = (0, 0, 0);
+        for (&campaign, tally) in &self.tallies {
+            let row = values![campaign, self.farm.next_serial(), Packed(tally)];
+            self.sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", row);
+            if self.campaigns[&campaign].priority != Priority::Canary {
+                checked += tally.totals.seeds_checked;
+                failed += tally.totals.seeds_failed;
+                cpu += millis(tally.totals.cpu);
+            }
+        }
+        self.farm.seeds_checked += checked;
+        self.farm.seeds_failed += failed;
+        if !self.tallies.is_empty() {
+            let start = self.now - self.now % (Interval::SECONDS * 1000);
+            self.sql.change(
+                "INSERT INTO throughput VALUES ($1, $2, $3, $4) ON CONFLICT (start) DO UPDATE
+                 SET checked = throughput.checked + $2, failed = throughput.failed + $3,
+                     cpu = throughput.cpu + $4",
+                values![start, checked, failed, cpu],
+            );
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Keeps the tables small. None of it changes what they say.
+
+use crate::sql::{Packed, Sql, values};
+use crate::state::millis;
+use crate::{Error, Record, read};
+use reprise_farm_api::FarmId;
+
+const EVERY: i64 = 5_000;
+const KEEP_WORKERS: i64 = 3_600_000;
+const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
+
+impl Record {
+    /// Joins ranges, adds up tallies, and drops old workers and builds. It does nothing if some
+    /// coordinator has done so in the last few seconds.
+    pub fn tidy(&self) -> Result<(), Error> {
+        let open = self.turn(|turn| {
+            if turn.now - turn.farm.tidied < EVERY {
+                return Ok(None);
+            }
+            turn.farm.tidied = turn.now;
+            let (sql, now) = (&mut *turn.sql, turn.now);
+            sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
+            sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
+            collect_builds(sql, now - millis(self.settings.keep_builds))?;
+            Ok(Some(turn.campaigns.keys().copied().collect::<Vec<_>>()))
+        })?;
+        let Some(open) = open else { return Ok(()) };
+        // A turn for each, so that workers' turns come between.
+        for campaign in open {
+            self.turn(|turn| compact(turn.sql, campaign))?;
+        }
+        self.database.vacuum()
+    }
+}
+
+/// Deletes a few builds that were last used before this time, and that nothing needs.
+fn collect_builds(sql: &mut Sql, before: i64) -> Result<(), Error> {
+    let unneeded: Vec<String> = sql.rows(
+        "SELECT id FROM builds WHERE used < $1 AND NOT EXISTS (
+             SELECT 1 FROM campaigns JOIN progress ON progress.campaign = campaigns.id
+             WHERE build = builds.id AND (open = 1 OR EXISTS (
+                 SELECT 1 FROM findings WHERE campaign = campaigns.id AND system <> '')))
+         LIMIT 4",
+        values![before],
+    )?;
+    for build in unneeded {
+        tracing::info!(build, "build collected");
+        sql.change("DELETE FROM chunks WHERE build = $1", values![&*build]);
+        sql.change("DELETE FROM builds WHERE id = $1", values![&*build]);
+    }
+    Ok(())
+}
+
+pub(crate) fn compact(sql: &mut Sql, campaign: FarmId) -> Result<(), Error> {
+    join_ranges(sql, campaign)?;
+    let query = "SELECT count(*), coalesce(max(number), 0) FROM tallies WHERE campaign = $1";
+    let (rows, last): (u64, u64) = sql.one(query, values![campaign])?;
+    if rows > 1 {
+        let sum = read::tally(sql, campaign)?;
+        sql.change("DELETE FROM tallies WHERE campaign = $1", values![campaign]);
+        sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", values![campaign, last, Packed(sum)]);
+    }
+    Ok(())
+}
+
+/// Only ranges that touch exactly are joined. An overlap would be left for the audit to find.
+fn join_ranges(sql: &mut Sql, campaign: FarmId) -> Result<(), Error> {
+    let ranges = read::checked(sql, campaign)?;
+    let mut absorbed = Vec::new();
+    for run in ranges.chunk_by(|a, b| a.end == b.start).filter(|run| run.len() > 1) {
+        let row = values![campaign, run[0].start, run[run.len() - 1].end];
+        sql.change("UPDATE checked SET until = $3 WHERE campaign = $1 AND start = $2", row);
+        absorbed.extend(run[1..].iter().map(|range| range.start.cast_signed()));
+    }
+    let delete = "DELETE FROM checked WHERE start = ANY($1) AND campaign = $2";
+    sql.change(delete, values![absorbed, campaign]);
+    Ok(())
+}
