@@ -1,6 +1,7 @@
 """Three members on this machine, and the things that can happen to them."""
 
 import contextlib
+import ctypes
 import os
 import pwd
 import shutil
@@ -15,6 +16,7 @@ from supervisor.settings import Member
 
 PASSWORD = "only for this check"
 DISK_MIB = 1500
+CLONE_NEWNET = 0x40000000
 PATIENCE_SECONDS = 240
 
 
@@ -36,6 +38,8 @@ class Machine:
         self.backup = directory / f"{member.name}.old"
         self.log = directory / f"{member.name}.log"
         self.process = None
+        # The firewall tells the members apart by their groups.
+        self.group = member.port
         self.disk.mkdir(parents=True)
         options = f"size={DISK_MIB}m,uid={pwd.getpwnam('postgres').pw_uid},mode=700"
         subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", self.disk], check=True)
@@ -45,7 +49,7 @@ class Machine:
         with self.log.open("a") as log:
             self.process = subprocess.Popen(
                 [*self.command, "--name", self.member.name, "--dir", self.disk], cwd=self.disk,
-                user="postgres", group="postgres", extra_groups=[], env=os.environ | secrets,
+                user="postgres", group=self.group, extra_groups=[], env=os.environ | secrets,
                 stdout=log, stderr=log)
 
     def processes(self):
@@ -76,6 +80,24 @@ class Machine:
         if self.process:
             self.process.wait()
 
+    def cut_off_from(self, *others):
+        """Clients can still reach it."""
+        pairs = [pair for other in others for pair in [(self, other), (other, self)]]
+        rules = "".join(
+            f"meta skgid {sender.group} tcp {end} {to.member.port}-{to.member.port + 4} drop;"
+            for sender, to in pairs for end in ("sport", "dport"))
+        table = f"table ip cut {{ chain out {{ type filter hook output priority 0; {rules} }}; }}"
+        subprocess.run(["nft", table], check=True)
+
+    def reconnect(self):
+        subprocess.run(["nft", "delete table ip cut"], check=True)
+
+    def kill_only(self, name):
+        for process in self.processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.name() == name:
+                    process.kill()
+
     def photograph_disk(self):
         self.freeze()
         subprocess.run(["cp", "-a", self.disk, self.backup], check=True)
@@ -102,21 +124,24 @@ class Machine:
         shutil.rmtree(self.backup, ignore_errors=True)
 
 
-class Cluster:
-    def __init__(self, program, directory, port):
-        members = [Member(name, "127.0.0.1", port + 5 * i) for i, name in enumerate("abc")]
-        names = ",".join(f"{member.name}={member.postgres}" for member in members)
-        self.machines = [Machine(m, [program, "--members", names], directory) for m in members]
+def assemble(program, directory):
+    """Three machines, on a new network to which this process moves."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "cannot make a network; is this root?"
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    members = [Member(name, "127.0.0.1", 21000 + 5 * i) for i, name in enumerate("abc")]
+    names = ",".join(f"{member.name}={member.postgres}" for member in members)
+    return [Machine(member, [program, "--members", names], directory) for member in members]
 
-    def settle(self):
-        """Waits for a primary with two synchronous standbys, and returns them, primary first."""
 
-        def settled():
-            for machine in self.machines:
-                if web.ask(machine.member.patroni, "/primary"):
-                    others = [other for other in self.machines if other is not machine]
-                    if all(web.ask(other.member.patroni, "/synchronous") for other in others):
-                        return [machine, *others]
-            return None
+def settle(machines):
+    """Waits for a primary with two synchronous standbys, and returns them, primary first."""
 
-        return wait_for("a primary and two synchronous standbys", settled)
+    def settled():
+        for machine in machines:
+            if web.ask(machine.member.patroni, "/primary"):
+                others = [other for other in machines if other is not machine]
+                if all(web.ask(other.member.patroni, "/synchronous") for other in others):
+                    return [machine, *others]
+        return None
+
+    return wait_for("a primary and two synchronous standbys", settled)

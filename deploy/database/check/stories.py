@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import wait_for
+from cluster import settle, wait_for
 from supervisor import web
 
 
@@ -28,6 +28,18 @@ def primary_is_frozen_and_returns(clients, primary, *_):
     primary.freeze()
     clients.progress()
     primary.thaw()
+
+
+def primary_is_cut_off_and_returns(clients, primary, *others):
+    primary.cut_off_from(*others)
+    clients.progress()
+    primary.reconnect()
+
+
+def parts_of_the_primary_are_killed(clients, *machines):
+    for program in ("postgres", "patroni", "etcd"):
+        settle(machines)[0].kill_only(program)
+        clients.progress()
 
 
 def standby_is_frozen_and_returns(clients, _, standby, __):
@@ -99,6 +111,8 @@ def every_disk_fills(_, *machines):
 ALL = [
     primary_is_killed,
     primary_is_frozen_and_returns,
+    primary_is_cut_off_and_returns,
+    parts_of_the_primary_are_killed,
     standby_is_frozen_and_returns,
     primary_is_back_at_once_with_an_empty_disk,
     primary_is_back_at_once_with_an_old_disk,

@@ -11,6 +11,7 @@ from . import child
 # Inside the data directory, so that it is copied with the data.
 GENERATION = "farm_generation"
 EMPTY = [-1, 0, 0]
+SEGMENT_BYTES = 16 << 20
 
 
 def position(settings):
@@ -19,13 +20,17 @@ def position(settings):
     if not (data / GENERATION).exists():
         return EMPTY
     generation = int((data / GENERATION).read_text())
-    segments = [path for path in (data / "pg_wal").glob("*") if re.fullmatch("[0-9A-F]{24}", path.name)]
+    segments = (data / "pg_wal").glob("[0-9A-F]" * 24)
     # The newest files are often recycled ones, with no valid record yet.
     for segment in sorted(segments, reverse=True):
-        dump = subprocess.run([settings.programs / "pg_waldump", segment], capture_output=True).stdout
+        timeline, high, low = (int(segment.name[at:at + 8], 16) for at in (0, 8, 16))
+        # From a place, and not of one file, or a record that runs into the next would be missed.
+        command = [settings.programs / "pg_waldump", f"--path={segment.parent}",
+                   f"--timeline={timeline}", f"--start={high:X}/{low * SEGMENT_BYTES:X}"]
+        dump = subprocess.run(command, capture_output=True).stdout
         if records := re.findall(rb"^rmgr: .*? lsn: (\w+)/(\w+),", dump, re.MULTILINE):
             high, low = (int(half, 16) for half in records[-1])
-            return [generation, int(segment.name[:8], 16), high << 32 | low]
+            return [generation, timeline, high << 32 | low]
     return EMPTY
 
 
@@ -35,6 +40,8 @@ def begin_generation(settings):
     Timelines cannot, since a number is used again if the only disk that knew it is away.
     """
     if position(settings) == EMPTY:
+        if any(settings.data.glob("*")):
+            raise OSError(f"no member has a readable log; to start afresh, remove {settings.data}")
         create(settings)
     file = settings.data / GENERATION
     generation = max(int(file.read_text()) + 1, int(time.time()))

@@ -14,6 +14,8 @@ from . import child, copy, etcd, patroni, web
 TICK_SECONDS = 0.5
 # Well over what Patroni needs for a failover, so that it always has the first try.
 LEADERLESS_SECONDS = 60
+# The leader of a cold start may have much log to replay.
+RECOVERY_SECONDS = 900
 # A standby that neither streams nor replays has diverged, or needs log that is gone.
 STUCK_SECONDS = 15
 STARTING_SECONDS = 120
@@ -70,10 +72,10 @@ class Life:
         self.become("waiting", position=copy.position(settings))
 
         if self.enter_etcd() == settings.me.name:
-            self.become("leading a cold start")
             copy.begin_generation(settings)
             while not etcd.configure_patroni(settings, patroni.rules()):
                 self.tick()
+            self.become("leading a cold start")
             self.serve()
         while True:
             self.catch_up()
@@ -133,11 +135,11 @@ class Life:
 
     def serve(self):
         """Leaves things to Patroni, until it ends or its copy cannot follow the primary."""
-        self.become("serving")
         self.patroni = patroni.start(self.settings)
         last_progress, last_place = time.monotonic(), None
         while self.patroni.poll() is None:
-            reign = self.tick()
+            if reign := self.tick():
+                self.become("serving")
             health = patroni.health(self.settings.me)
             place = health and health.get("xlog", {}).get("replayed_location")
             streaming = health and health.get("replication_state") == "streaming"
@@ -162,14 +164,23 @@ class Life:
             raise StartOver("the disk is nearly full")
         reign = self.reign()
         if reign is None:
-            # Leaving gives up a vote, which only helps if a cold start can follow.
-            others = [web.ask(member.status, "/") for member in self.settings.others]
-            all_waiting = all(status and status["state"] == "waiting" for status in others)
-            patience = 10 if all_waiting else LEADERLESS_SECONDS
-            ready = all(status and status["state"] != "out of disk" for status in others)
-            if ready and time.monotonic() - self.primary_seen > patience:
-                raise StartOver("there is no primary, and all three members are here")
+            self.consider_a_cold_start()
         return reign
+
+    def consider_a_cold_start(self):
+        statuses = [web.ask(member.status, "/") for member in self.settings.others]
+        others = {status and status["state"] for status in statuses}
+        # Leaving gives up a vote, which only helps if a cold start can follow.
+        if others & {None, "out of disk"}:
+            return
+        if others == {"waiting"}:
+            patience = 10
+        elif "leading a cold start" in others | {self.status["state"]}:
+            patience = RECOVERY_SECONDS
+        else:
+            patience = LEADERLESS_SECONDS
+        if time.monotonic() - self.primary_seen > patience:
+            raise StartOver("there is no primary, and all three members are here")
 
     def reign(self):
         """The holder of the leader key, if it is running as the primary."""
