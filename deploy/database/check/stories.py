@@ -32,6 +32,8 @@ def primary_is_frozen_and_returns(clients, primary, *_):
 
 def primary_is_cut_off_and_returns(clients, primary, *others):
     primary.cut_off_from(*others)
+    # Commits alone would not do: a wrongly configured primary goes on acknowledging them.
+    wait_for("a successor", lambda: any(web.ask(it.member.patroni, "/primary") for it in others))
     clients.progress()
     primary.reconnect()
 
