@@ -1,0 +1,52 @@
+# Database failover, and disks that cannot be trusted
+
+The farm must lose nothing acknowledged when its database's primary dies, and a member that returns
+with an old or empty disk must catch up before it leads or votes. Patroni in strict synchronous mode
+does the first. We doubted that it does the second, so `deploy/database/check` was run against it bare.
+
+## What bare Patroni did
+
+- **The primary, back at once with an old disk.** It still held the leader key, so it was promoted
+  again, on a timeline that forked before what both standbys had. Without `pg_rewind` they refused to
+  follow. With it they ended up stuck on the old log. Either way no commit got through in 240 s, and
+  the primary served a database with acknowledged rows missing.
+- **The synchronous standby, back with an old disk as the primary dies.** The cluster never had two
+  synchronous standbys again in 240 s.
+
+Nothing on a disk says that it is old, and etcd's disk has the same trouble: a voter that forgets.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Patroni's `pre_promote` hook, comparing logs with the others | It guards promotion alone. etcd still votes on an old disk, and the record of who is synchronous is in etcd. |
+| A counter kept in etcd and on the disk, to spot an old copy | A copy taken a second ago in the same run has the same counter. |
+| Keep the copy, and replace it only when it cannot follow | Quicker restarts, but an old primary's crash recovery writes a second history on the same timeline, and each such case needs its own argument. |
+| **Treat every start as an old disk** | |
+
+So a member that starts joins etcd as a new learner and takes a new base backup, and only then runs
+Patroni. With no primary it waits for all three, and the furthest log leads a new etcd. The prices: a
+restart costs a copy of the database, and two members down at once need the third to be started too,
+even empty. Commits wait for both standbys while both are there, so any one intact disk is then enough.
+
+## Figures
+
+Nine writers, three at each member, on one busy 32-core machine, with disks in memory. No story lost
+an acknowledged commit, in any run. The longest pause in writes, over all runs:
+
+PAUSES
+
+The 20 to 30 s is Patroni's shortest leader lease, 20 s. A restarted primary could give up its own key
+at once, but it cannot know that its former self is dead.
+
+## Wrong guesses
+
+- The story of a primary that is cut off could not fail at first. It reconnected after 2,000 more
+  commits, and a primary wrongly set to `synchronous_commit = local` supplied those by itself. It now
+  waits for a successor, and that setting loses 110,964 of 357,475 acknowledged commits.
+- Two mistakes were found by reading. Dumping one log file misses a last commit that runs into the
+  next file. And a limit of 60 s without a primary would have restarted a long recovery for ever.
+- A full disk need not stop PostgreSQL: it can fail every write while Patroni sees it as healthy.
+  So the member watches its free space, and leaves.
