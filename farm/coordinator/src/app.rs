@@ -1,5 +1,6 @@
 //! What a coordinator's requests share.
 
+use crate::metrics::Requests;
 use crate::recent::Recent;
 use crate::refusal::Refusal;
 use crate::shelf::Shelf;
@@ -23,6 +24,7 @@ pub(crate) struct App {
     pub shelf: Shelf,
     pub tokens: Recent<Tokens>,
     pub body_bytes: Arc<Semaphore>,
+    pub requests: Requests,
     /// When a write last succeeded.
     pub swept: Mutex<Instant>,
     overview: Recent<Overview>,
@@ -46,6 +48,7 @@ impl App {
             shelf: Shelf::default(),
             tokens: Recent::default(),
             body_bytes: Arc::new(Semaphore::new(BODY_BYTES)),
+            requests: Requests::default(),
             swept: Mutex::new(Instant::now()),
             overview: Recent::default(),
             lanes: [6, 2, 3].map(|width| Arc::new(Semaphore::new(width))),

@@ -9,6 +9,7 @@ mod auth;
 mod body;
 mod chores;
 mod listener;
+mod metrics;
 mod recent;
 mod refusal;
 mod routes;

@@ -15,9 +15,15 @@ fn hash(secret: &str) -> Vec<u8> {
 }
 
 impl Tokens {
-    /// The token with this secret, unless it has been revoked.
-    pub fn find(&self, secret: &str) -> Option<&TokenInfo> {
-        self.0.get(&hash(secret)).filter(|token| !token.revoked)
+    /// A name for a token that only its holder can work out, and that does not give its secret away.
+    pub fn digest(secret: &str) -> String {
+        blake3::hash(secret.as_bytes()).to_string()
+    }
+
+    /// The token with this digest, unless it has been revoked.
+    pub fn find(&self, digest: &str) -> Option<&TokenInfo> {
+        let hash = blake3::Hash::from_hex(digest).ok()?;
+        self.0.get(hash.as_slice()).filter(|token| !token.revoked)
     }
 }
 

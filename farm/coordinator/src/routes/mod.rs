@@ -3,14 +3,18 @@
 mod builds;
 mod campaigns;
 mod health;
+mod pages;
+mod sign_in;
 mod tokens;
 
 use crate::app::App;
 use crate::auth::{User, Worker};
 use crate::body::Message;
+use crate::metrics;
 use crate::refusal::Refusal;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -24,6 +28,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
     Router::new()
         .route("/healthz", get(health::alive))
         .route("/readyz", get(health::ready))
+        .route("/metrics", get(metrics::scrape))
         .route("/v1/builds/{id}", get(builds::download).put(builds::upload))
         .route("/v1/builds/{id}/size", get(builds::size))
         .route("/v1/campaigns", get(campaigns::list).post(campaigns::submit))
@@ -37,8 +42,10 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/overview", get(overview))
         .route("/v1/tokens", get(tokens::list).post(tokens::create))
         .route("/v1/tokens/{id}/revoke", post(tokens::revoke))
+        .merge(pages::router())
         .fallback(async || no_such_request(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(async || no_such_request(StatusCode::METHOD_NOT_ALLOWED))
+        .layer(from_fn_with_state(Arc::clone(&app), metrics::count))
         .with_state(app)
 }
 
