@@ -29,5 +29,5 @@ pub use hunt::{Progress, hunt};
 pub use pace::Pace;
 pub use range::{RangeError, SeedRange};
 pub use report::{Coverage, Firings, Report, Stat};
-pub use state::{Import, State};
+pub use state::{Import, Origin, State};
 pub use tally::{Count, Tally, Totals};

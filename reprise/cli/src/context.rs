@@ -2,7 +2,7 @@
 
 use crate::show::quoted;
 use anyhow::Context as _;
-use reprise_campaign::{Campaign, CampaignId, State};
+use reprise_campaign::State;
 use reprise_runner::BuildCache;
 use std::path::{Path, PathBuf};
 
@@ -29,6 +29,11 @@ impl Context {
         State::open(&self.state).context("--state")
     }
 
+    /// The state directory, which may not exist yet.
+    pub fn directory(&self) -> &Path {
+        &self.state
+    }
+
     /// The builds made so far.
     pub fn builds(&self) -> BuildCache {
         BuildCache::new(&self.state)
@@ -50,15 +55,5 @@ impl Context {
             command += &format!(" --state {}", quoted(&self.state));
         }
         command
-    }
-}
-
-/// The campaign with this name, or else the latest.
-pub fn campaign_or_latest(state: &State, id: Option<CampaignId>) -> anyhow::Result<Campaign> {
-    match id {
-        Some(id) => Ok(state.campaign(id)?),
-        None => state.campaigns()?.into_iter().next().with_context(|| {
-            format!("{} holds no campaign; `reprise hunt` starts one", state.directory().display())
-        }),
     }
 }

@@ -6,7 +6,8 @@ use reprise_triage::BuildOracle;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 /// The `--jobs` option.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -37,4 +38,11 @@ pub fn interrupted() -> Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
     }
     Ok(interrupted)
+}
+
+/// Waits until such a flag is set.
+pub fn wait_for(interrupted: &AtomicBool) {
+    while !interrupted.load(Ordering::Relaxed) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

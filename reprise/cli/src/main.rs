@@ -5,8 +5,10 @@
 
 mod answer;
 mod build_choice;
+mod campaign_choice;
 mod commands;
 mod context;
+mod farm;
 mod jobs;
 mod profile;
 mod show;
@@ -40,7 +42,7 @@ const COULD_NOT: u8 = 2;
 const BISECT_SKIP: u8 = 125;
 
 fn main() -> ExitCode {
-    reprise_farm_sandbox::launch_if_asked();
+    reprise_farm_worker::assist_if_asked();
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return refuse_arguments(&error),
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
     exit_on_panic(context.json);
     allow_more_open_files();
     match command.run(&context) {
+        Ok(answer) if answer.json.is_null() => ExitCode::SUCCESS,
         Ok(answer) => {
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
             match std::io::stdout().write_all(text.as_bytes()) {

@@ -1,11 +1,16 @@
 //! Campaigns that were run somewhere else.
 
-use super::State;
-use crate::{Batch, Campaign, Error, Example, Finding, Goal, Recheck, SeedRange, Tally};
+use super::column::Json;
+use super::{State, replace_file};
+use crate::{
+    Batch, Campaign, CampaignId, Error, Example, Finding, Goal, Recheck, SeedRange, Tally, Totals,
+};
 use reprise_plan::{Catalog, Seed};
 use reprise_runner::BuildId;
 use reprise_triage::{Class, Marks, Signature};
 use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::path::PathBuf;
 
 /// All that a state directory needs to report on a campaign, and to replay its findings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,9 +31,22 @@ pub struct Import {
     pub rechecks: Vec<Recheck>,
 }
 
+/// Where an imported campaign came from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its name there.
+    pub name: String,
+    /// When it began there. Two farms use the same names, and one farm has many addresses.
+    pub submitted: i64,
+    /// Where that is.
+    pub url: String,
+    /// How it stood when it was copied: running, stopped or finished.
+    pub status: String,
+}
+
 impl State {
-    /// Records a campaign that is over. It gets a name of this directory's own.
-    pub fn import(&self, import: Import) -> Result<Campaign, Error> {
+    /// Records a copy of a campaign, over any earlier copy. It gets a name of this directory's own.
+    pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
         let Import { build_id, catalog, goal, checked, tally, findings, rechecks } = import;
         let checked = checked.iter().map(SeedRange::numbers).collect();
         let mut batch = Batch { checked, tally, rechecks, ..Batch::default() };
@@ -41,10 +59,50 @@ impl State {
             batch.failures.extend(seeds.iter().map(|&seed| (seed, signature.clone())));
             batch.examples.insert(signature.class, example);
         }
-        let id = self.create_campaign(&build_id, &catalog, &goal)?.id;
+
+        let lock = self.directory.join("import.lock");
+        let _importing = File::create(&lock)
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(|error| Error::File(lock, error))?;
+        let is_copy = |campaign: &Campaign| {
+            let same = |it: Origin| it.name == origin.name && it.submitted == origin.submitted;
+            campaign.build_id == build_id && self.origin(campaign.id).is_some_and(same)
+        };
+        let id = match self.campaigns()?.into_iter().find(is_copy) {
+            Some(copy) => copy.id,
+            None => self.create_campaign(&build_id, &catalog, &goal)?.id,
+        };
+        // A copy is never resumed here. One that is cut short says so, until it is made again.
+        self.finish(id)?;
+        self.set_origin(id, &Origin { status: "stopped".into(), ..origin.clone() })?;
+        self.forget_results(id)?;
         self.record(id, &batch)?;
         self.replace_findings(id, &findings)?;
-        self.finish(id)?;
+        self.set_origin(id, origin)?;
         self.campaign(id)
+    }
+
+    /// Where a campaign came from, unless it was run here.
+    pub fn origin(&self, campaign: CampaignId) -> Option<Origin> {
+        serde_json::from_slice(&fs::read(self.origin_file(campaign)).ok()?).ok()
+    }
+
+    fn set_origin(&self, campaign: CampaignId, origin: &Origin) -> Result<(), Error> {
+        let text = serde_json::to_string(origin).expect("it is plain data");
+        replace_file(&self.origin_file(campaign), &text)
+    }
+
+    fn origin_file(&self, campaign: CampaignId) -> PathBuf {
+        self.folder(campaign).join("origin")
+    }
+
+    fn forget_results(&self, campaign: CampaignId) -> Result<(), Error> {
+        let transaction = self.write()?;
+        for table in ["checked", "failures", "classes", "spreads", "rechecks"] {
+            self.change(&format!("DELETE FROM {table} WHERE campaign = ?"), [campaign])?;
+        }
+        let nothing = Json(Totals::default());
+        self.change("UPDATE totals SET totals = ? WHERE campaign = ?", (nothing, campaign))?;
+        Ok(transaction.commit()?)
     }
 }

@@ -9,7 +9,7 @@ mod findings;
 mod import;
 mod results;
 
-pub use import::Import;
+pub use import::{Import, Origin};
 
 use crate::{CampaignId, Error};
 use rusqlite::{Connection, Params, Row, Transaction, TransactionBehavior};

@@ -1,14 +1,21 @@
 //! `reprise campaigns`
 
+use crate::farm::FarmChoice;
 use crate::show::{self, Table, grouped};
 use crate::{Answer, Context};
+use reprise_farm_api::Client;
 use serde_json::json;
-use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    farm: FarmChoice,
+}
 
-pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
+    if let Some(farm) = args.farm.connect()? {
+        return Ok(show::farm::campaigns(&farm.ask(Client::campaigns)?));
+    }
     let state = cx.state()?;
     let mut table = Table::new([
         "campaign",
@@ -23,12 +30,12 @@ pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
     let mut campaigns = Vec::new();
     for campaign in state.campaigns()?.iter().rev() {
         let (totals, findings) = (state.totals(campaign.id)?, state.findings(campaign.id)?.len());
-        let (status, profile) = (show::status(&state, campaign), show::profile_name(campaign));
-        let started = UNIX_EPOCH + Duration::from_secs(campaign.started.unsigned_abs());
+        let (status, profile) =
+            (show::status(&state, campaign), show::profile_name(&campaign.goal));
         table.row([
-            campaign.id.to_string(),
-            status.into(),
-            format!("{} ago", indicatif::HumanDuration(started.elapsed().unwrap_or_default())),
+            show::campaign_name(&state, campaign.id),
+            status.clone(),
+            show::ago(campaign.started),
             campaign.build_id.short().into(),
             profile.into(),
             grouped(totals.seeds_checked),
@@ -36,7 +43,7 @@ pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
             findings.to_string(),
         ]);
         campaigns.push(json!({
-            "campaign": campaign.id,
+            "campaign": show::campaign_name(&state, campaign.id),
             "status": status,
             "started": campaign.started,
             "build_id": campaign.build_id,

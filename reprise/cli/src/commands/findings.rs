@@ -1,14 +1,22 @@
 //! `reprise findings`
 
+use crate::farm::FarmChoice;
 use crate::show::{self, Table, grouped};
 use crate::{Answer, Context};
 use reprise_campaign::Label;
+use reprise_farm_api::Client;
 use serde_json::json;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    farm: FarmChoice,
+}
 
-pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
+    if let Some(farm) = args.farm.connect()? {
+        return Ok(show::farm::findings(cx, &farm.url, &farm.ask(Client::overview)?.findings));
+    }
     let state = cx.state()?;
     let mut table =
         Table::new(["finding", "label", "last seen", "on build", ">seeds", ">faults", "what"]);
@@ -19,13 +27,13 @@ pub fn run(cx: &Context, _: Args) -> anyhow::Result<Answer> {
         table.row([
             finding.id.to_string(),
             show::label(label),
-            sighting.campaign.to_string(),
+            show::campaign_name(&state, sighting.campaign),
             sighting.build_id.short().into(),
             grouped(finding.seeds),
             finding.plan.faults.len().to_string(),
             show::headline(&finding.failure),
         ]);
-        findings.push(show::finding_json(&sighting, label));
+        findings.push(show::finding_json(&state, &sighting, label));
     }
     let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
     Ok(Answer { found: false, text, json: json!({ "findings": findings }) })

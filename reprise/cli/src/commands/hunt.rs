@@ -1,13 +1,16 @@
 //! `reprise hunt`
 
 use crate::build_choice::BuildChoice;
+use crate::campaign_choice::find_local;
+use crate::farm::{Farm, FarmChoice, Follower, Stake};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
-use anyhow::{Context as _, Result};
-use reprise_campaign::{Campaign, CampaignId, Goal, Report, SeedRange, State};
-use reprise_plan::Seed;
+use anyhow::{Context as _, Result, bail};
+use reprise_campaign::{Campaign, Goal, Origin, Report, SeedRange, State};
+use reprise_farm_api::{Client, Key, Priority, Submission};
+use reprise_plan::{Catalog, Seed};
 use reprise_runner::{Build, Runner};
 use std::time::Duration;
 
@@ -33,21 +36,32 @@ pub struct Args {
     no_shrink: bool,
     #[command(flatten)]
     jobs: Jobs,
-    /// Carry on with a campaign that was stopped or killed [default: the latest such]
+    /// Carry on with a campaign that was stopped or killed, or follow one that is on a farm
+    /// [default: the latest such]
     #[arg(
         long,
+        alias = "attach",
         value_name = "CAMPAIGN",
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
+            "detach", "background",
         ]
     )]
-    resume: Option<Option<CampaignId>>,
+    resume: Option<Option<String>>,
     #[command(flatten)]
     profile: ProfileChoice,
     #[command(flatten)]
     build: BuildChoice,
     #[command(flatten)]
     detail: Detail,
+    #[command(flatten)]
+    farm: FarmChoice,
+    /// Submit to the farm, print the campaign's name, and leave it running
+    #[arg(long, requires = "farm")]
+    detach: bool,
+    /// Detach, and use only the farm's idle time; with no other limit, until it is cancelled
+    #[arg(long, requires = "farm")]
+    background: bool,
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {
@@ -57,14 +71,22 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let state = cx.state()?;
-    let (campaign, build) = match args.resume {
-        Some(id) => resume(cx, &state, id)?,
-        None => begin(cx, &state, &args)?,
+    if let Some(farm) = args.farm.connect()? {
+        return on_farm(cx, &state, &farm, &args);
+    }
+    let (campaign, build) = match &args.resume {
+        Some(name) => resume(cx, &state, name.as_deref())?,
+        None => {
+            let (goal, build, catalog) = prepare(cx, &args)?;
+            (state.create_campaign(build.id(), &catalog, &goal)?, build)
+        }
     };
     let jobs = args.jobs.count();
 
     let interrupted = interrupted()?;
-    let mut view = ProgressView::new(&campaign, jobs);
+    let (name, place) = (campaign.id.to_string(), show::counted(jobs as u64, "core"));
+    let mut view =
+        ProgressView::new(&name, &campaign.catalog.system, build.id(), &campaign.goal, &place);
     let hunted =
         reprise_campaign::hunt(&state, campaign.id, &build, jobs, &interrupted, |progress| {
             view.show(progress)
@@ -77,8 +99,28 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     show::summary(cx, &state, &Report::read(&state, campaign.id)?, args.detail)
 }
 
-fn begin(cx: &Context, state: &State, args: &Args) -> Result<(Campaign, Build)> {
-    let unlimited = args.seeds.is_none() && args.budget.is_none();
+fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
+    if let Some(name) = &args.resume {
+        let status = farm.campaign(name.as_deref())?;
+        return Follower::new(cx, farm, Stake::Watcher)?.follow(state, status, args.detail);
+    }
+    // A wrong address or token should not cost a compilation.
+    farm.ask(Client::campaigns)?;
+    let (goal, build, catalog) = prepare(cx, args)?;
+    let build_id = farm.upload(&build)?;
+    let priority = if args.background { Priority::Background } else { Priority::Normal };
+    let submission = Submission { key: Key::random(), build_id, catalog, goal, priority };
+    // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
+    let follower = Follower::new(cx, farm, Stake::Submitter)?;
+    let status = farm.ask(|client| client.submit(&submission))?;
+    if args.detach || args.background {
+        return Ok(show::farm::detached(cx, &farm.url, &status));
+    }
+    follower.follow(state, status, args.detail)
+}
+
+fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
+    let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         profile: args.profile.read()?,
@@ -94,7 +136,7 @@ fn begin(cx: &Context, state: &State, args: &Args) -> Result<(Campaign, Build)> 
         profile::expand(&build, Seed(goal.seeds.numbers().start), &goal.profile)?;
     }
     let catalog = Runner::new(&build).catalog()?;
-    Ok((state.create_campaign(build.id(), &catalog, &goal)?, build))
+    Ok((goal, build, catalog))
 }
 
 /// All the seeds from a random one on. Neighbouring seeds have nothing in common, and a range is
@@ -104,15 +146,18 @@ fn fresh_seeds() -> Result<SeedRange> {
     Ok(SeedRange::new(random >> 1, u64::MAX)?)
 }
 
-fn resume(cx: &Context, state: &State, id: Option<CampaignId>) -> Result<(Campaign, Build)> {
+fn resume(cx: &Context, state: &State, name: Option<&str>) -> Result<(Campaign, Build)> {
     let stopped = |campaign: &Campaign| !campaign.finished && !state.is_running(campaign.id);
-    let campaign = match id {
-        Some(id) => state.campaign(id)?,
+    let campaign = match name {
+        Some(name) => find_local(cx, state, name)?,
         None => state.campaigns()?.into_iter().find(stopped).with_context(|| {
             let list = cx.command("campaigns");
             format!("--resume: no campaign is waiting to be resumed; `{list}` lists them all")
         })?,
     };
+    if let Some(Origin { name, url, .. }) = state.origin(campaign.id) {
+        bail!("--resume: {name} is a farm's campaign; add --farm {url}");
+    }
     if campaign.finished {
         note(format_args!("note: {} had already finished", campaign.id));
     }

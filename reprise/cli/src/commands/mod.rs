@@ -3,6 +3,7 @@
 mod build;
 mod campaigns;
 mod explain;
+mod farm;
 mod findings;
 mod hunt;
 mod plan;
@@ -41,6 +42,9 @@ pub enum Command {
     Seeds(seeds::Args),
     /// Hunt each planted bug and table the cost, or check the bugs' directed plans
     Zoo(zoo::Args),
+    /// Run and look after a farm, which shares many machines among many users
+    #[command(subcommand)]
+    Farm(farm::Command),
 }
 
 impl Command {
@@ -58,6 +62,7 @@ impl Command {
             Command::Shrink(args) => shrink::run(cx, args),
             Command::Verify(args) => verify::run(cx, args),
             Command::Zoo(args) => zoo::run(cx, args),
+            Command::Farm(command) => command.run(cx),
         }
     }
 }

@@ -1,17 +1,16 @@
 //! `reprise seeds`
 
-use crate::context::campaign_or_latest;
-use crate::show::{note, quoted};
+use crate::campaign_choice::CampaignChoice;
+use crate::show::{campaign_name, note, quoted};
 use crate::{Answer, Context};
 use anyhow::ensure;
-use reprise_campaign::CampaignId;
 use reprise_triage::FindingId;
 use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The campaign [default: the latest]
-    campaign: Option<CampaignId>,
+    #[command(flatten)]
+    campaign: CampaignChoice,
     /// Only the seeds of this finding
     #[arg(long, value_name = "ID")]
     finding: Option<FindingId>,
@@ -19,18 +18,25 @@ pub struct Args {
 
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let state = cx.state()?;
-    let campaign = campaign_or_latest(&state, args.campaign)?;
+    let campaign = args.campaign.get(cx, &state)?;
+    let name = campaign_name(&state, campaign.id);
     let failing = match &args.finding {
-        None => state.failing_seeds(campaign.id)?,
+        None => match args.campaign.farm.connect()? {
+            // While it runs, the latest failures belong to no finding yet, and are not in a copy.
+            Some(farm) => {
+                farm.ask(|client| client.failing_seeds(name.parse().expect("it is a farm's")))?
+            }
+            None => state.failing_seeds(campaign.id)?,
+        },
         Some(finding) => {
             let seeds = state.seeds_of(campaign.id, finding)?;
-            ensure!(!seeds.is_empty(), "--finding: {} has no finding {finding}", campaign.id);
+            ensure!(!seeds.is_empty(), "--finding: {name} has no finding {finding}");
             seeds
         }
     };
     let profile = campaign.goal.profile.is_some().then(|| state.profile_file(campaign.id));
     if failing.is_empty() {
-        note(format_args!("No seed of {} failed.", campaign.id));
+        note(format_args!("No seed of {name} failed."));
     } else {
         let build = campaign.build_id.short();
         let profile = profile.as_ref().map(|path| format!(" --profile {}", quoted(path)));
@@ -41,7 +47,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         found: false,
         text: failing.iter().map(|seed| format!("{seed}\n")).collect(),
         json: json!({
-            "campaign": campaign.id,
+            "campaign": name,
             "build_id": campaign.build_id,
             "profile": profile.map(|path| path.display().to_string()),
             "failing": failing,

@@ -63,7 +63,7 @@ pub fn finding_text(
 }
 
 /// A finding for scripts.
-pub fn finding_json(sighting: &Sighting, label: Label) -> Value {
+pub fn finding_json(state: &State, sighting: &Sighting, label: Label) -> Value {
     let (finding, failure) = (&sighting.finding, &sighting.finding.failure);
     json!({
         "id": finding.id,
@@ -80,7 +80,7 @@ pub fn finding_json(sighting: &Sighting, label: Label) -> Value {
         "faults_after": finding.plan.faults.len(),
         "shrunk": finding.shrunk,
         "replayed": finding.replayed,
-        "campaign": sighting.campaign,
+        "campaign": super::campaign_name(state, sighting.campaign),
         "build_id": sighting.build_id,
     })
 }

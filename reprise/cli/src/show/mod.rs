@@ -1,6 +1,7 @@
 //! How things look, to people and to scripts.
 
 mod coverage;
+pub mod farm;
 mod finding;
 mod progress;
 mod summary;
@@ -9,9 +10,9 @@ mod words;
 
 pub use finding::{finding_json, headline, label};
 pub use progress::{ProgressView, spinner};
-pub use summary::{Detail, profile_name, status, summary};
+pub use summary::{Detail, campaign_name, profile_name, status, summary};
 pub use table::Table;
-pub use words::{counted, flow, grouped, paragraph, percent, quoted, time, width};
+pub use words::{ago, counted, flow, grouped, paragraph, percent, quoted, time, width};
 
 use std::io::Write;
 

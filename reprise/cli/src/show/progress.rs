@@ -4,7 +4,8 @@ use super::words::{counted, grouped};
 use super::{headline, note, profile_name};
 use console::style;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
-use reprise_campaign::{Campaign, News, Progress};
+use reprise_campaign::{Goal, News, Progress};
+use reprise_runner::BuildId;
 use std::time::Duration;
 
 const STEPS: u64 = 1_000;
@@ -18,22 +19,30 @@ pub struct ProgressView {
 }
 
 impl ProgressView {
-    /// Says what is about to happen.
-    pub fn new(campaign: &Campaign, jobs: usize) -> ProgressView {
+    /// Says what is about to happen, and where: on so many cores, or on a farm.
+    pub fn new(
+        name: &str,
+        system: &str,
+        build: &BuildId,
+        goal: &Goal,
+        place: &str,
+    ) -> ProgressView {
         note(format_args!(
-            "{:>12} {} with build {} and profile {}, on {}, as {}",
+            "{:>12} {system} with build {} and profile {}, on {place}, as {name}",
             style("Hunting").green().bold().for_stderr(),
-            campaign.catalog.system,
-            campaign.build_id.short(),
-            profile_name(campaign),
-            counted(jobs as u64, "core"),
-            campaign.id,
+            build.short(),
+            profile_name(goal),
         ));
         let look =
             ProgressStyle::with_template("{prefix:>12.cyan.bold} {bar:20.cyan/dim} {wide_msg}");
         let look = look.expect("the template is well formed").progress_chars("━╸─");
         let bar = ProgressBar::new(STEPS).with_style(look);
         ProgressView { bar, next_line: FIRST_LINE }
+    }
+
+    /// Prints something above the bar.
+    pub fn aside<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.bar.suspend(print)
     }
 
     /// Shows how things stand now.

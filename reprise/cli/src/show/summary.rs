@@ -7,7 +7,7 @@ use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context};
 use anyhow::Result;
 use console::style;
-use reprise_campaign::{Campaign, Label, Report, State, Totals};
+use reprise_campaign::{Campaign, CampaignId, Goal, Label, Report, State, Totals};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -20,23 +20,29 @@ pub struct Detail {
 }
 
 /// Where a campaign stands.
-pub fn status(state: &State, campaign: &Campaign) -> &'static str {
-    match campaign.finished {
-        true => "finished",
-        false if state.is_running(campaign.id) => "running",
-        false => "stopped",
+pub fn status(state: &State, campaign: &Campaign) -> String {
+    match state.origin(campaign.id) {
+        Some(origin) => origin.status,
+        None if campaign.finished => "finished".into(),
+        None if state.is_running(campaign.id) => "running".into(),
+        None => "stopped".into(),
     }
 }
 
+/// What a campaign is called: by its farm's name for it, if it ran on one.
+pub fn campaign_name(state: &State, campaign: CampaignId) -> String {
+    state.origin(campaign).map_or_else(|| campaign.to_string(), |origin| origin.name)
+}
+
 /// The name of a campaign's profile.
-pub fn profile_name(campaign: &Campaign) -> &str {
-    campaign.goal.profile.as_ref().map_or("reference", |profile| &profile.name)
+pub fn profile_name(goal: &Goal) -> &str {
+    goal.profile.as_ref().map_or("reference", |profile| &profile.name)
 }
 
 /// The report, both ways.
 pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> Result<Answer> {
     let status = status(state, &report.campaign);
-    let mut text = cost(report) + &work(report);
+    let mut text = cost(state, report) + &work(report);
     if report.totals.seeds_measured > 0 {
         text += &coverage_text(&report.coverage, detail.full);
     }
@@ -45,8 +51,12 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> 
         text += "\n";
         text += &finding_text(cx, state, sighting, report.totals.seeds_checked)?;
     }
-    text += &verdict(cx, report, status);
-    Ok(Answer { found: report.totals.seeds_failed > 0, text, json: to_json(report, status) })
+    text += &verdict(cx, state, report, &status);
+    Ok(Answer {
+        found: report.totals.seeds_failed > 0,
+        text,
+        json: to_json(state, report, &status),
+    })
 }
 
 /// What one checked seed costs, shrinking aside.
@@ -54,13 +64,13 @@ fn cpu_per_seed(totals: &Totals) -> Duration {
     totals.cpu.saturating_sub(totals.shrink_cpu).div_f64(totals.seeds_checked.max(1) as f64)
 }
 
-fn cost(Report { campaign, totals, .. }: &Report) -> String {
+fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
     let mut text = format!(
         "{}  {}, build {}, profile {}\n",
-        style(campaign.id).bold(),
+        style(campaign_name(state, campaign.id)).bold(),
         campaign.catalog.system,
         campaign.build_id.short(),
-        profile_name(campaign)
+        profile_name(&campaign.goal)
     );
     let mut line = |name: &str, value: String| {
         text += &format!("  {:13}{value}\n", style(name).dim());
@@ -110,7 +120,7 @@ fn earlier(cx: &Context, report: &Report) -> String {
     text + &format!("  One run proves little; {verify} tries many variations.\n")
 }
 
-fn verdict(cx: &Context, report: &Report, status: &str) -> String {
+fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String {
     let Report { campaign, totals, findings, .. } = report;
     let checked = counted(totals.seeds_checked, "checked seed");
     let lingers = report.earlier.iter().any(|(label, _)| *label == Label::Known);
@@ -118,15 +128,21 @@ fn verdict(cx: &Context, report: &Report, status: &str) -> String {
         style(format!("No failure in {checked}, but a known plan still fails.")).yellow()
     } else if totals.seeds_failed == 0 {
         let verdict = style(format!("No failure in {checked}."));
-        if campaign.finished { verdict.green() } else { verdict }
+        if status == "finished" { verdict.green() } else { verdict }
     } else {
         let (found, failed) =
             (counted(findings.len() as u64, "finding"), grouped(totals.seeds_failed));
         style(format!("{found} from {failed} of {checked}.")).red()
     };
-    let rest = match status {
-        "running" => " The hunt is still running.".into(),
-        "stopped" => {
+    let rest = match (status, state.origin(campaign.id)) {
+        ("running", Some(origin)) => {
+            let follow =
+                cx.command(format_args!("hunt --resume {} --farm {}", origin.name, origin.url));
+            format!(" The hunt was still running; to follow it:\n  {}", style(follow).cyan())
+        }
+        ("running", None) => " The hunt is still running.".into(),
+        ("stopped", Some(_)) => " The hunt was stopped early.".into(),
+        ("stopped", None) => {
             let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
             format!(" The hunt was stopped early; to go on:\n  {}", style(resume).cyan())
         }
@@ -135,16 +151,16 @@ fn verdict(cx: &Context, report: &Report, status: &str) -> String {
     format!("\n{}{rest}\n", verdict.bold())
 }
 
-fn to_json(report: &Report, status: &str) -> Value {
+fn to_json(state: &State, report: &Report, status: &str) -> Value {
     let Report { campaign, totals, findings, earlier, stats, coverage } = report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
-    let findings = findings.iter().map(|seen| finding_json(seen, seen.finding.label));
-    let earlier = earlier.iter().map(|(label, seen)| finding_json(seen, *label));
+    let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));
+    let earlier = earlier.iter().map(|(label, seen)| finding_json(state, seen, *label));
     json!({
-        "campaign": campaign.id,
+        "campaign": campaign_name(state, campaign.id),
         "status": status,
         "build_id": campaign.build_id,
-        "profile": profile_name(campaign),
+        "profile": profile_name(&campaign.goal),
         "first_seed": campaign.goal.seeds.numbers().start.to_string(),
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,

@@ -4,6 +4,12 @@ pub use reprise_campaign::figures::{abridged, counted, grouped, percent};
 use std::path::Path;
 use std::time::Duration;
 
+/// How long ago a time was, given in seconds since 1970.
+pub fn ago(then: i64) -> String {
+    let then = std::time::UNIX_EPOCH + Duration::from_secs(then.unsigned_abs());
+    format!("{} ago", indicatif::HumanDuration(then.elapsed().unwrap_or_default()))
+}
+
 /// A time, to about three digits.
 pub fn time(time: Duration) -> String {
     match time.as_secs_f64() {

@@ -1,0 +1,43 @@
+//! `reprise farm audit`
+
+use crate::Answer;
+use crate::farm::FarmChoice;
+use crate::show::{Table, grouped};
+use console::style;
+use reprise_farm_api::{Client, FarmId};
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The campaigns [default: all that `campaigns --farm` lists]
+    campaigns: Vec<FarmId>,
+    #[command(flatten)]
+    farm: FarmChoice,
+}
+
+pub fn run(mut args: Args) -> anyhow::Result<Answer> {
+    let farm = args.farm.require()?;
+    if args.campaigns.is_empty() {
+        args.campaigns.extend(farm.ask(Client::campaigns)?.iter().rev().map(|status| status.id));
+    }
+    let mut table = Table::new(["campaign", "", ">passed", ">failed", ">leased", ">not issued"]);
+    let (mut audits, mut problems) = (Vec::new(), Vec::new());
+    for id in args.campaigns {
+        let audit = farm.ask(|client| client.audit(id))?;
+        let standing = if audit.finished { "over" } else { "running" };
+        let [passed, failed, leased, unissued] =
+            [audit.passed, audit.failed, audit.leased, audit.unissued].map(grouped);
+        table.row([id.to_string(), standing.into(), passed, failed, leased, unissued]);
+        problems.extend(audit.problems.iter().map(|problem| format!("{id}: {problem}")));
+        audits.push(audit);
+    }
+    let verdict = match &problems[..] {
+        [] => style("Every seed is accounted for, and none has two results.".into()).green(),
+        _ => style(problems.join("\n")).red(),
+    };
+    Ok(Answer {
+        found: !problems.is_empty(),
+        text: format!("{table}\n{}\n", verdict.bold()),
+        json: json!({ "sound": problems.is_empty(), "problems": problems, "campaigns": audits }),
+    })
+}

@@ -1,0 +1,26 @@
+//! `reprise farm cancel`
+
+use crate::Answer;
+use crate::farm::FarmChoice;
+use crate::show::counted;
+use crate::show::farm::campaign_json;
+use reprise_farm_api::{Ending, FarmId};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The campaign, which must be yours unless you have an admin's token
+    campaign: FarmId,
+    #[command(flatten)]
+    farm: FarmChoice,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Answer> {
+    let status = args.farm.require()?.ask(|client| client.cancel(args.campaign))?;
+    let what = match status.ending {
+        Some(Ending::Cancelled) => "is cancelled",
+        _ => "had ended already",
+    };
+    let kept = counted(status.seeds_checked, "seed");
+    let text = format!("{} {what}; the results of {kept} are kept.\n", status.id);
+    Ok(Answer { found: false, text, json: campaign_json(&status) })
+}

@@ -1,0 +1,86 @@
+//! `reprise farm serve`
+
+use super::part::Tether;
+use crate::jobs::{interrupted, wait_for};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result};
+use reprise_farm_coordinator::{Config, Coordinator, Tls};
+use serde_json::json;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7700";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The address to serve on; port 0 is any that is free
+    #[arg(long, value_name = "ADDR", default_value = DEFAULT_ADDRESS, value_parser = address)]
+    listen: SocketAddr,
+    #[command(flatten)]
+    database: DatabaseChoice,
+    /// Serve over TLS, with this chain of certificates in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// Its private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tether: Tether,
+}
+
+/// Where a farm keeps its record.
+#[derive(clap::Args)]
+pub struct DatabaseChoice {
+    /// A postgres:// URL, or a SQLite file [default: the one in the state directory]
+    #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
+    database: Option<String>,
+}
+
+impl DatabaseChoice {
+    /// The one that was named, or else the state directory's if that exists.
+    pub fn existing(&self, cx: &Context) -> Option<String> {
+        let own = cx.directory().join("farm").join(RECORD);
+        self.database.clone().or_else(|| own.exists().then(|| own.display().to_string()))
+    }
+}
+
+/// The name of the default database, in [`farm_folder`].
+pub const RECORD: &str = "record.sqlite";
+
+/// The state directory's folder for a farm's own files, which is made if need be.
+pub fn farm_folder(cx: &Context) -> Result<PathBuf> {
+    let folder = std::path::absolute(cx.directory().join("farm"))?;
+    std::fs::create_dir_all(cx.directory())
+        .and_then(|()| std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder))
+        // Keeps tokens out of commits, and out of the copies that get patched.
+        .and_then(|()| std::fs::write(folder.join(".gitignore"), "*\n"))
+        .with_context(|| format!("--state: cannot use {}", folder.display()))?;
+    Ok(folder)
+}
+
+pub fn address(text: &str) -> Result<SocketAddr, &'static str> {
+    let found = text.to_socket_addrs().ok().and_then(|mut all| all.next());
+    found.ok_or("give a host and a port, such as 127.0.0.1:7700")
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let stop = interrupted()?;
+    args.tether.tie()?;
+    let database = match args.database.database {
+        Some(database) => database,
+        None => farm_folder(cx)?.join(RECORD).display().to_string(),
+    };
+    let tls =
+        args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
+    reprise_farm_coordinator::init_logging();
+    let coordinator =
+        Coordinator::start(Config { listen: args.listen, tls, ..Config::new(&database) })?;
+    let url = coordinator.url();
+    let ready =
+        Answer { found: false, text: format!("Serving on {url}\n"), json: json!({ "url": url }) };
+    let given = ready.give_early(cx);
+    wait_for(&stop);
+    coordinator.stop();
+    Ok(given)
+}

@@ -1,0 +1,102 @@
+//! `reprise farm token`
+
+use super::serve::DatabaseChoice;
+use crate::farm::{Farm, FarmChoice};
+use crate::show::{Table, ago, note};
+use crate::{Answer, Context};
+use anyhow::{Result, anyhow};
+use reprise_farm_api::{Client, NewToken, Role, TokenInfo};
+use reprise_farm_coordinator::Record;
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token, and print it. The farm keeps only its hash
+    Create {
+        /// Whose it is. Tokens with one name share one user's part of the farm
+        name: String,
+        /// user, worker or admin
+        #[arg(long, default_value = "user")]
+        role: Role,
+        #[command(flatten)]
+        way: Way,
+    },
+    /// List the tokens, without their secrets
+    List(Way),
+    /// Revoke a token
+    Revoke {
+        /// Its number in the list
+        id: u32,
+        #[command(flatten)]
+        way: Way,
+    },
+}
+
+/// Through a coordinator with an admin's token, or else straight to the database.
+#[derive(clap::Args)]
+struct Way {
+    #[command(flatten)]
+    farm: FarmChoice,
+    #[command(flatten)]
+    database: DatabaseChoice,
+}
+
+enum Keys {
+    Farm(Farm),
+    Record(Record),
+}
+
+impl Way {
+    fn open(&self, cx: &Context) -> Result<Keys> {
+        match self.database.existing(cx) {
+            Some(database) if self.farm.farm.is_none() => {
+                Ok(Keys::Record(Record::open(&database)?))
+            }
+            _ => Ok(Keys::Farm(self.farm.require()?)),
+        }
+    }
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    match args.action {
+        Action::Create { name, role, way } => {
+            let token = NewToken::new(&name, role);
+            token.check().map_err(|problem| anyhow!(problem))?;
+            let TokenInfo { id, .. } = match way.open(cx)? {
+                Keys::Farm(farm) => farm.ask(|client| client.create_token(&token))?,
+                Keys::Record(record) => record.create_token(&token)?,
+            };
+            note(format_args!("Token {id}, for {name} as {role}. It cannot be shown again."));
+            let secret = token.secret.0;
+            let json = json!({ "id": id, "name": name, "role": role, "token": secret });
+            Ok(Answer { found: false, text: format!("{secret}\n"), json })
+        }
+        Action::List(way) => Ok(list(&match way.open(cx)? {
+            Keys::Farm(farm) => farm.ask(Client::tokens)?,
+            Keys::Record(record) => record.tokens()?,
+        })),
+        Action::Revoke { id, way } => {
+            match way.open(cx)? {
+                Keys::Farm(farm) => farm.ask(|client| client.revoke_token(id))?,
+                Keys::Record(record) => record.revoke_token(id)?,
+            }
+            let text = format!("Token {id} is revoked.\n");
+            Ok(Answer { found: false, text, json: json!({ "revoked": id }) })
+        }
+    }
+}
+
+fn list(tokens: &[TokenInfo]) -> Answer {
+    let mut table = Table::new([">token", "name", "role", "made", ""]);
+    for TokenInfo { id, name, role, created, revoked } in tokens {
+        let standing = if *revoked { "revoked" } else { "" };
+        table.row([id.to_string(), name.clone(), role.to_string(), ago(*created), standing.into()]);
+    }
+    Answer { found: false, text: table.to_string(), json: json!({ "tokens": tokens }) }
+}

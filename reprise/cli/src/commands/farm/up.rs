@@ -1,0 +1,176 @@
+//! `reprise farm up`
+
+use super::part::{self, Part};
+use super::serve::{DEFAULT_ADDRESS, RECORD, address, farm_folder};
+use crate::jobs::interrupted;
+use crate::show::{counted, quoted};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result, bail};
+use console::style;
+use reprise_farm_api::{Client, Key, NewToken, Role};
+use reprise_farm_coordinator::Record;
+use serde_json::{Value, json};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, TcpListener};
+use std::num::NonZero;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const TICK: Duration = Duration::from_millis(50);
+/// An earlier farm on the same state may still be on its way out.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The address to serve on; port 0 is any that is free [default: as last time, or 127.0.0.1:7700, if that is free]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    listen: Option<SocketAddr>,
+    /// How many workers to start, of one core each [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<u16>,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let (stop, folder) = (interrupted()?, farm_folder(cx)?);
+    let lock = File::create(folder.join("lock"))?;
+    if !soon(|| lock.try_lock().is_ok()) {
+        bail!(
+            "a farm is already up in {}; stop it, or use another --state",
+            quoted(cx.directory())
+        );
+    }
+    let user = std::env::var("USER").ok().filter(|name| !name.is_empty());
+    let token = keep_token(&folder, "token", user.as_deref().unwrap_or("admin"), Role::Admin)?;
+    let worker_token = keep_token(&folder, "worker-token", "workers", Role::Worker)?;
+    let (mut coordinator, url) = start_coordinator(&folder, args.listen)?;
+
+    let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
+    let mut workers = (1..=args.workers.map_or_else(all_cores, usize::from))
+        .map(|number| Part::start(format!("worker {number}"), work(&folder, &url), &folder))
+        .collect::<Result<Vec<_>>>()?;
+    let answer = await_workers(&Client::new(&url, &token, None)?, &mut workers, &stop).map(|()| {
+        let json = json!({
+            "url": url,
+            "token": token,
+            "worker_token": worker_token,
+            "coordinator_pid": coordinator.child.id(),
+            "worker_pids": workers.iter().map(|worker| worker.child.id()).collect::<Vec<_>>(),
+        });
+        let text = welcome(cx, &folder, &url, &token, workers.len());
+        Answer { found: false, text, json }.give_early(cx)
+    });
+    while answer.is_ok() && !stop.load(Relaxed) {
+        workers.iter_mut().chain([&mut coordinator]).for_each(Part::revive);
+        std::thread::sleep(TICK);
+    }
+    // The workers first, so that they can give their leases back.
+    part::stop(&mut workers);
+    part::stop(&mut [coordinator]);
+    answer
+}
+
+fn soon(mut condition: impl FnMut() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() {
+        if began.elapsed() > PREDECESSOR_PATIENCE {
+            return false;
+        }
+        std::thread::sleep(TICK);
+    }
+    true
+}
+
+/// The token in `file`, which is made anew if it is missing or has been revoked.
+fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<String> {
+    let (record, path) =
+        (Record::open(&folder.join(RECORD).display().to_string())?, folder.join(file));
+    let kept = Key(fs::read_to_string(&path).unwrap_or_default().trim().into());
+    let mut token = NewToken { secret: kept, ..NewToken::new(name, role) };
+    // Making the same token again only finds it.
+    if token.check().is_err() || !record.create_token(&token).is_ok_and(|info| !info.revoked) {
+        token.secret = Key::random();
+        record.create_token(&token)?;
+        fs::write(&path, &token.secret.0)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(token.secret.0)
+}
+
+/// Returns once it is serving, with its URL.
+fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Part, String)> {
+    // Clients that are waiting for a farm to come back will look for it where it was.
+    let memo = folder.join("address");
+    let last = fs::read_to_string(&memo).ok().and_then(|text| text.parse::<SocketAddr>().ok());
+    let is_free = |address: &SocketAddr| TcpListener::bind(address).is_ok();
+    let last = last.filter(|last| listen.map_or(last.ip().is_loopback(), |it| it == *last));
+    let last = last.filter(|last| soon(|| is_free(last)));
+    let usual = address(DEFAULT_ADDRESS).expect("it is well formed");
+    let free = if is_free(&usual) { usual } else { SocketAddr::new(usual.ip(), 0) };
+    let mut listen = listen.or(last).unwrap_or(free);
+
+    let mut command = serve(folder, listen);
+    command.stdout(Stdio::piped());
+    let mut part = Part::start("coordinator".into(), command, folder)?;
+    let mut line = String::new();
+    BufReader::new(part.child.stdout.take().expect("it is piped")).read_line(&mut line)?;
+    let said: Value = serde_json::from_str(&line).unwrap_or_default();
+    let Some(url) = said["url"].as_str() else {
+        let why =
+            said["error"].as_str().map_or(format!("see {}", part.log.display()), String::from);
+        bail!("the coordinator did not start: {why}");
+    };
+    listen.set_port(url.rsplit(':').next().unwrap_or_default().parse()?);
+    fs::write(memo, listen.to_string())?;
+    part.restart_with(serve(folder, listen))?;
+    Ok((part, url.into()))
+}
+
+fn serve(folder: &Path, listen: SocketAddr) -> Command {
+    let mut command = Part::command("serve");
+    command
+        .args(["--json", "--listen", &listen.to_string(), "--database"])
+        .arg(folder.join(RECORD));
+    command
+}
+
+fn work(folder: &Path, url: &str) -> Command {
+    let mut command = Part::command("work");
+    command.args(["--jobs", "1", "--farm", url, "--state"]).arg(folder);
+    command.arg("--token-file").arg(folder.join("worker-token")).env_remove("REPRISE_TOKEN");
+    command
+}
+
+/// Returns once the farm has heard from each of them.
+fn await_workers(client: &Client, workers: &mut [Part], stop: &AtomicBool) -> Result<()> {
+    for worker in workers {
+        let ending = format!("/{}", worker.child.id());
+        while !client.overview()?.workers.iter().any(|seen| seen.name.ends_with(&ending)) {
+            if worker.has_ended() {
+                let log = fs::read_to_string(&worker.log).unwrap_or_default();
+                let why = log.lines().last().unwrap_or_default().trim_start_matches("error: ");
+                bail!("{} did not start: {why}", worker.name);
+            }
+            if stop.load(Relaxed) {
+                bail!("stopped before the farm was ready");
+            }
+            std::thread::sleep(TICK);
+        }
+    }
+    Ok(())
+}
+
+fn welcome(cx: &Context, folder: &Path, url: &str, token: &str, workers: usize) -> String {
+    let title = format!("The farm is up at {url}, with {}.", counted(workers as u64, "worker"));
+    let export = format!("export REPRISE_TOKEN={token}");
+    let hunt = cx.command(format_args!("hunt --farm {url}"));
+    format!(
+        "{}\n  {}\n  {}\nThat address is also its dashboard. Logs are in {}. Ctrl-C stops it.\n",
+        style(title).bold(),
+        style(export).cyan(),
+        style(hunt).cyan(),
+        quoted(folder),
+    )
+}

@@ -1,0 +1,52 @@
+//! `reprise farm work`
+
+use super::part::Tether;
+use crate::farm::FarmChoice;
+use crate::jobs::{Jobs, interrupted};
+use crate::{Answer, Context};
+use reprise_farm_worker::Config;
+use serde_json::json;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    farm: FarmChoice,
+    #[command(flatten)]
+    jobs: Jobs,
+    /// What to call this worker [default: its machine and process ID]
+    #[arg(long)]
+    name: Option<String>,
+    /// What to call its machine; failures are confirmed on another [default: the host's name]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// Give up on a build that takes longer than this over one run
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=900))]
+    run_limit: u64,
+    #[command(flatten)]
+    tether: Tether,
+}
+
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
+    let stop = interrupted()?;
+    args.tether.tie()?;
+    let machine = args.machine.map_or_else(host_name, Ok)?;
+    let name = args.name.unwrap_or_else(|| format!("{machine}/{}", std::process::id()));
+    let config = Config {
+        client: args.farm.require()?.client,
+        name: name.clone(),
+        machine,
+        cores: args.jobs.count() as u32,
+        state: cx.directory().into(),
+        // This very program, even if its file is replaced meanwhile.
+        program: "/proc/self/exe".into(),
+        run_limit: Duration::from_secs(args.run_limit),
+    };
+    reprise_farm_coordinator::init_logging();
+    reprise_farm_worker::work(config, &stop)?;
+    Ok(Answer { found: false, text: String::new(), json: json!({ "stopped": name }) })
+}
+
+fn host_name() -> anyhow::Result<String> {
+    Ok(nix::unistd::gethostname()?.to_string_lossy().into())
+}

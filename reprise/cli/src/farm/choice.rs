@@ -1,0 +1,44 @@
+//! Which farm, and with what token.
+
+use super::Farm;
+use anyhow::{Context as _, Result, ensure};
+use reprise_farm_api::Client;
+use std::path::PathBuf;
+
+/// The options that name a farm.
+#[derive(Clone, Debug, clap::Args)]
+pub struct FarmChoice {
+    /// Use this farm. Give all its coordinators, with commas between. The token is $REPRISE_TOKEN
+    #[arg(long, value_name = "URL")]
+    pub farm: Option<String>,
+    /// Read the token from this file instead
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Trust this certificate authority, instead of the public ones
+    #[arg(long, value_name = "FILE", env = "REPRISE_FARM_CA")]
+    farm_ca: Option<PathBuf>,
+}
+
+impl FarmChoice {
+    /// The farm, if `--farm` was given. Nothing is sent yet.
+    pub fn connect(&self) -> Result<Option<Farm>> {
+        self.farm.as_deref().map(|url| self.connect_to(url)).transpose()
+    }
+
+    /// For a command that can only be about a farm, and so also looks at `$REPRISE_FARM`.
+    pub fn require(&self) -> Result<Farm> {
+        let url = self.farm.clone().or_else(|| std::env::var("REPRISE_FARM").ok());
+        self.connect_to(&url.context("say which farm, with --farm URL or $REPRISE_FARM")?)
+    }
+
+    fn connect_to(&self, url: &str) -> Result<Farm> {
+        let token = match &self.token_file {
+            Some(path) => std::fs::read_to_string(path)
+                .with_context(|| format!("--token-file: cannot read {}", path.display()))?,
+            None => std::env::var("REPRISE_TOKEN").unwrap_or_default(),
+        };
+        let advice = "`reprise farm up` prints one, and `reprise farm token create` makes more";
+        ensure!(!token.trim().is_empty(), "a farm needs a token, in $REPRISE_TOKEN; {advice}");
+        Ok(Farm::new(url, Client::new(url, token.trim(), self.farm_ca.as_deref())?))
+    }
+}

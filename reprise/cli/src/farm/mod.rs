@@ -1,0 +1,9 @@
+//! Using a farm from the command line.
+
+mod choice;
+mod connection;
+mod follower;
+
+pub use choice::FarmChoice;
+pub use connection::{Farm, standing};
+pub use follower::{Follower, Stake};

@@ -1,0 +1,88 @@
+//! What is on a farm.
+
+use super::{Table, ago, grouped, label, profile_name};
+use crate::farm::standing;
+use crate::{Answer, Context};
+use console::style;
+use reprise_farm_api::{Priority, Standing, Status};
+use serde_json::{Value, json};
+
+/// A campaign that has been left to run.
+pub fn detached(cx: &Context, url: &str, status: &Status) -> Answer {
+    let mut text = format!("{} is on the farm.\n", style(status.id).bold());
+    for (why, verb) in
+        [("follow it", "hunt --resume"), ("results so far", "report"), ("stop it", "farm cancel")]
+    {
+        let command = cx.command(format_args!("{verb} {} --farm {url}", status.id));
+        text += &format!("  {:16}{}\n", style(why).dim(), style(command).cyan());
+    }
+    Answer { found: false, text, json: campaign_json(status) }
+}
+
+/// Campaigns, given the latest first and listed the latest last.
+pub fn campaigns(statuses: &[Status]) -> Answer {
+    let mut table = Table::new([
+        "campaign",
+        "owner",
+        "status",
+        "started",
+        "build",
+        ">checked",
+        ">failed",
+        ">findings",
+    ]);
+    for status in statuses.iter().rev() {
+        let is_soaking = !status.finished && status.priority == Priority::Background;
+        table.row([
+            status.id.to_string(),
+            status.owner.clone(),
+            if is_soaking { "background" } else { standing(status) }.into(),
+            ago(status.submitted),
+            status.build_id.short().into(),
+            grouped(status.seeds_checked),
+            grouped(status.seeds_failed),
+            status.findings.to_string(),
+        ]);
+    }
+    let text = if statuses.is_empty() { "No campaigns.\n".into() } else { table.to_string() };
+    let campaigns: Vec<_> = statuses.iter().rev().map(campaign_json).collect();
+    Answer { found: false, text, json: json!({ "campaigns": campaigns }) }
+}
+
+/// A campaign for scripts, with the fields of a local one and a few more.
+pub fn campaign_json(status: &Status) -> Value {
+    json!({
+        "campaign": status.id,
+        "status": standing(status),
+        "started": status.submitted,
+        "build_id": status.build_id,
+        "profile": profile_name(&status.goal),
+        "seeds_checked": status.seeds_checked,
+        "seeds_failed": status.seeds_failed,
+        "cpu_seconds": status.cpu.as_secs_f64(),
+        "findings": status.findings,
+        "owner": status.owner,
+        "priority": status.priority,
+        "ending": status.ending.as_ref().map(ToString::to_string),
+    })
+}
+
+/// The farm's recent findings.
+pub fn findings(cx: &Context, url: &str, findings: &[Standing]) -> Answer {
+    let mut table = Table::new(["finding", "label", "last seen", ">seeds", "what"]);
+    for finding in findings {
+        table.row([
+            finding.id.to_string(),
+            label(finding.label),
+            finding.campaign.to_string(),
+            grouped(finding.seeds),
+            format!("{} ({})", finding.property, finding.kind),
+        ]);
+    }
+    let copy = style(cx.command(format_args!("report CAMPAIGN --farm {url}"))).cyan();
+    let text = match findings {
+        [] => "No findings.\n".into(),
+        _ => format!("{table}\nTo explain or replay one, first copy its campaign:\n  {copy}\n"),
+    };
+    Answer { found: false, text, json: json!({ "findings": findings }) }
+}
