@@ -51,8 +51,8 @@ impl Desk {
         self.write(name, &format!("[settings]\n{settings}"));
     }
 
-    /// Starts `reprise` with these words, among which `CLEAN` and `BUGGY` stand for those builds.
-    pub fn start(&self, words: &str) -> Running {
+    /// `reprise` with these words, among which `CLEAN` and `BUGGY` stand for those builds.
+    pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(REPRISE);
         command.args(words.split_whitespace().map(|word| match word {
             "CLEAN" => &*CLEAN,
@@ -60,8 +60,12 @@ impl Desk {
             word => word,
         }));
         command.current_dir(self.0.path()).env_clear().env("PATH", self.0.path());
-        command.stdin(Stdio::null());
-        Running(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn start(&self, words: &str) -> Running {
+        Running::start(&mut self.command(words))
     }
 
     pub fn run(&self, words: &str) -> Reply {
@@ -84,9 +88,13 @@ impl Desk {
 }
 
 /// A driver that is killed if its test ends first.
-pub struct Running(Option<Child>);
+pub struct Running(pub Option<Child>);
 
 impl Running {
+    pub fn start(command: &mut Command) -> Running {
+        Running(Some(command.spawn().unwrap()))
+    }
+
     pub fn signal(&self, signal: nix::sys::signal::Signal) {
         let pid = self.0.as_ref().unwrap().id().cast_signed();
         nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid), signal).unwrap();

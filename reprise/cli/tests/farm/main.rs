@@ -1,7 +1,24 @@
 //! The farm as its users and operators meet it, against real builds of the testbed.
 
+/// Makes two tests of each story, one for each database.
+macro_rules! on_both_databases {
+    ($($story:ident),* $(,)?) => {
+        mod sqlite {
+            $(#[test] fn $story() { super::$story(crate::rig::Rig::on_sqlite()) })*
+        }
+        mod postgres {
+            $(#[test] fn $story() { super::$story(crate::rig::Rig::on_postgres()) })*
+        }
+    };
+}
+
 #[path = "../driver/desk.rs"]
 #[expect(dead_code, reason = "it also serves the driver's tests")]
 mod desk;
 mod hostile;
+mod hunting;
+mod one_machine;
+mod outages;
+mod rig;
 mod sandbox;
+mod strangers;

@@ -1,0 +1,105 @@
+//! Hunts on a healthy farm.
+
+use crate::desk::{list, number, text, wait_until};
+use crate::rig::{ENDLESS, Rig, descendants, process_id};
+use nix::sys::signal::Signal::SIGINT;
+use reprise_farm_api::Client;
+
+on_both_databases! {
+    a_hunt_on_a_farm_ends_like_a_local_one,
+    a_campaign_can_be_left_looked_at_followed_and_cancelled,
+    ctrl_c_stops_a_hunt_as_it_does_a_local_one,
+    crashes_and_leaks_are_findings_on_a_farm_too,
+}
+
+fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
+    let _workers = [rig.work("east"), rig.work("west")];
+    let hunt = "--build BUGGY --seeds 0..300";
+    let summary = rig.json(1, &format!("hunt {hunt}"));
+    rig.assert_matches_local(&summary, hunt);
+    let fields = |summary: &serde_json::Value| Vec::from_iter(summary.as_object().unwrap().keys().cloned());
+    assert_eq!(fields(&summary), fields(&rig.desk.json(0, "report --state local")));
+
+    let (name, finding) = (text(&summary["campaign"]), &summary["findings"][0]);
+    assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding}");
+    assert!(std::path::Path::new(text(&finding["plan"])).is_file());
+    assert_eq!(list(&rig.desk.json(0, &format!("seeds {name}"))["failing"]).len() as u64, number(&summary["seeds_failed"]));
+
+    // A colleague has only the campaign's name.
+    let id = text(&finding["id"]);
+    rig.json(0, &format!("report {name} --state colleague"));
+    let [mine, theirs] = ["", "--state colleague"].map(|state| {
+        rig.desk.json(1, &format!("explain {id} {state}"));
+        rig.desk.json(1, &format!("replay {id} {state}"))
+    });
+    assert_eq!(mine["trace_hash"], theirs["trace_hash"]);
+    assert_eq!(mine["violation"]["property"], finding["property"]);
+    assert_eq!(rig.desk.json(0, &format!("verify {id} --build CLEAN -j2"))["fixed"], true);
+    assert!(list(&rig.json(0, "findings")["findings"]).iter().any(|seen| seen["id"] == id));
+
+    // The farm has it confirmed on the other machine, and draws it.
+    let client = Client::new(&rig.url, &rig.token, None).unwrap();
+    let seen = || client.results(name.parse().unwrap()).unwrap().findings.remove(0);
+    wait_until(|| seen().has_diagram && seen().confirmation.is_some());
+    assert!(seen().confirmation.is_some_and(|it| it.same && it.first != it.second));
+
+    let fixed = rig.json(0, "hunt --build CLEAN --seeds 0..20");
+    assert!(list(&fixed["earlier_findings"]).iter().any(|it| it["id"] == id && it["label"] == "gone"), "{fixed}");
+}
+
+fn a_campaign_can_be_left_looked_at_followed_and_cancelled(rig: Rig) {
+    let worker = rig.work("east");
+    let soak = rig.json(0, "hunt --build BUGGY --background");
+    let name = text(&soak["campaign"]);
+    wait_until(|| rig.latest()["findings"] != 0);
+
+    let early = rig.json(0, &format!("report {name}"));
+    assert_eq!(early["status"], "running");
+    rig.desk.json(1, &format!("replay {}", text(&early["findings"][0]["id"])));
+
+    // Only looking, so Ctrl-C leaves it running.
+    let mut watcher = rig.start(&format!("hunt --resume {name}"));
+    let errors = watcher.0.as_mut().unwrap().stderr.as_mut().unwrap();
+    std::io::Read::read_exact(errors, &mut [0]).unwrap();
+    watcher.signal(SIGINT);
+    assert_eq!(watcher.finish().json(1)["status"], "running");
+    rig.await_progress();
+
+    let stranger = rig.make_token("stranger", "user");
+    rig.start_as(&stranger, &format!("farm cancel {name}")).finish().json(2);
+    rig.json(0, &format!("farm cancel {name}"));
+    let last = rig.json(1, &format!("hunt --resume {name}"));
+    assert_eq!(last["status"], "stopped");
+    assert!(number(&last["seeds_checked"]) > number(&early["seeds_checked"]));
+    assert_eq!(list(&rig.desk.json(0, "campaigns")["campaigns"]).len(), 1);
+    wait_until(|| descendants(process_id(&worker)).is_empty());
+    rig.json(0, "farm audit");
+}
+
+fn ctrl_c_stops_a_hunt_as_it_does_a_local_one(rig: Rig) {
+    let _worker = rig.work("east");
+    let words = format!("hunt --build CLEAN --seeds {ENDLESS}");
+    let hunt = rig.start(&words);
+    rig.await_progress();
+    hunt.signal(SIGINT);
+    let summary = hunt.finish().json(0);
+    assert!(summary["status"] == "stopped" && number(&summary["seeds_checked"]) > 0);
+    assert_eq!(rig.latest()["status"], "stopped");
+
+    // Cancelled from elsewhere, it has not done its job.
+    let hunt = rig.start(&words);
+    wait_until(|| rig.latest()["status"] == "running");
+    rig.json(0, &format!("farm cancel {}", text(&rig.latest()["campaign"])));
+    assert!(text(&hunt.finish().json(2)["error"]).contains("was cancelled"));
+}
+
+fn crashes_and_leaks_are_findings_on_a_farm_too(rig: Rig) {
+    let _worker = rig.work("east");
+    for (switch, kind) in [("die_by_panic", "crash"), ("leak_static_counter", "nondeterminism")] {
+        rig.desk.profile("mishap.toml", &[switch]);
+        let summary = rig.json(1, "hunt --build CLEAN --profile mishap.toml --first");
+        let finding = &summary["findings"][0];
+        assert_eq!(finding["kind"], kind);
+        assert!(text(&finding["summary"]).contains("mishaps"), "{finding}");
+    }
+}

@@ -1,0 +1,149 @@
+//! Workers and coordinators that stop, and disks that fail.
+
+use crate::desk::{Running, text, wait_until};
+use crate::rig::{ENDLESS, Rig, descendants, is_alive, process_id};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use serde_json::Value;
+use std::fs;
+use std::path::PathBuf;
+
+on_both_databases! {
+    failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm,
+    a_hunt_moves_to_another_coordinator,
+    a_worker_that_wakes_after_its_lease_changes_nothing,
+    a_worker_that_is_told_to_stop_gives_its_leases_back,
+    a_worker_with_no_disk_or_a_rotten_one_still_works,
+}
+
+const HUNT: &str = "--build BUGGY --seeds 0..2500";
+
+fn submit(rig: &Rig) -> String {
+    rig.detach(&format!("{HUNT} --no-shrink"))
+}
+
+fn finish(rig: &Rig, name: &str) {
+    rig.assert_matches_local(&rig.json(1, &format!("hunt --resume {name}")), HUNT);
+}
+
+fn files(rig: &Rig, folder: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(rig.desk.path(folder)).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).collect()
+}
+
+/// The failing seeds in a worker's spool, and the text that holds them.
+fn spooled(rig: &Rig) -> Option<(Vec<Value>, String)> {
+    let is_whole = |path: &PathBuf| path.extension().is_some_and(|it| it == "json");
+    let text = fs::read_to_string(files(rig, "east/workers/0/spool").into_iter().find(is_whole)?).ok()?;
+    let spool: Value = serde_json::from_str(&text).ok()?;
+    let pieces = spool["pieces"].as_array()?.iter();
+    let failures = pieces.flat_map(|piece| piece["batch"]["failures"].as_array().unwrap());
+    let seeds: Vec<_> = failures.map(|failure| failure[0].clone()).collect();
+    (!seeds.is_empty()).then_some((seeds, text))
+}
+
+fn failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm(mut rig: Rig) {
+    // Every seed fails, so that whatever the worker holds when the farm goes has failures in it.
+    rig.desk.profile("panic.toml", &["die_by_panic"]);
+    let name = rig.detach(&format!("--build CLEAN --profile panic.toml --seeds {ENDLESS} --no-shrink"));
+    let worker = rig.work("east");
+    rig.await_progress();
+    rig.coordinator = None;
+    wait_until(|| rig.desk.read("east.log").contains("trying again") && spooled(&rig).is_some());
+    let family = descendants(process_id(&worker));
+    worker.signal(SIGKILL);
+    worker.finish();
+    wait_until(|| !family.iter().copied().any(is_alive));
+    let (seeds, spool) = spooled(&rig).unwrap();
+
+    // The campaign is cancelled as soon as the spool is delivered, before a lease could expire.
+    rig.serve_again();
+    let deliver = || {
+        let _successor = rig.work("east");
+        wait_until(|| rig.desk.read("east.log").contains("delivered an earlier life's spool"));
+    };
+    deliver();
+    rig.json(0, &format!("farm cancel {name}"));
+    wait_until(|| rig.latest()["status"] == "stopped");
+    let failing = rig.json(0, &format!("seeds {name}"))["failing"].clone();
+    assert!(seeds.iter().all(|seed| failing.as_array().unwrap().contains(seed)));
+
+    rig.desk.write("east/workers/0/spool/old.json", &spool);
+    rig.desk.write("east/workers/0/spool/torn.json", &spool[..spool.len() / 2]);
+    deliver();
+    assert_eq!(rig.json(0, &format!("seeds {name}"))["failing"], failing);
+    rig.json(0, "farm audit");
+}
+
+fn a_hunt_moves_to_another_coordinator(mut rig: Rig) {
+    let (first, (second, other)) = (rig.url.clone(), rig.serve("127.0.0.1:0"));
+    rig.url = format!("{first},{other}");
+    let _worker = rig.work("east");
+    let hunt = rig.start(&format!("hunt {HUNT} --no-shrink"));
+    rig.await_progress();
+
+    // Whichever each was using, it has to move, and for a moment there is neither.
+    rig.coordinator = None;
+    rig.json(0, "farm status");
+    drop(second);
+    rig.coordinator = Some(rig.serve(first.trim_start_matches("http://")).0);
+    rig.assert_matches_local(&hunt.finish().json(1), HUNT);
+}
+
+/// Freezes a worker at a moment when it holds a lease.
+fn freeze_at_work(rig: &Rig, worker: &Running, name: &str) {
+    wait_until(|| {
+        worker.signal(SIGSTOP);
+        let audit = rig.json(0, &format!("farm audit {name}"));
+        let is_at_work = audit["campaigns"][0]["leased"] != 0 && !descendants(process_id(worker)).is_empty();
+        if !is_at_work {
+            worker.signal(SIGCONT);
+        }
+        is_at_work
+    });
+}
+
+fn a_worker_that_wakes_after_its_lease_changes_nothing(rig: Rig) {
+    let (name, sleeper) = (submit(&rig), rig.work("east"));
+    rig.await_progress();
+    freeze_at_work(&rig, &sleeper, &name);
+    let other = rig.work("west");
+    wait_until(|| rig.json(0, "farm status")["leases_expired"] != 0);
+    sleeper.signal(SIGCONT);
+    finish(&rig, &name);
+
+    // And it goes back to work.
+    other.signal(SIGTERM);
+    other.finish();
+    rig.json(0, "hunt --build CLEAN --seeds 0..10");
+}
+
+fn a_worker_that_is_told_to_stop_gives_its_leases_back(rig: Rig) {
+    let (name, worker) = (submit(&rig), rig.work("east"));
+    rig.await_progress();
+    worker.signal(SIGTERM);
+    worker.finish().json(0);
+    assert_eq!(rig.json(0, &format!("farm audit {name}"))["campaigns"][0]["leased"], 0);
+    assert_eq!(files(&rig, "east/workers/0/spool"), Vec::<PathBuf>::new());
+    let _worker = rig.work("east");
+    finish(&rig, &name);
+}
+
+fn a_worker_with_no_disk_or_a_rotten_one_still_works(rig: Rig) {
+    let build = text(&rig.desk.json(0, "build --build BUGGY")["build_id"]).to_owned();
+    // Every write to this cache and this spool fails, as it would on a full disk.
+    fs::create_dir_all(rig.desk.path("full/workers/0/builds")).unwrap();
+    rig.desk.write("full/workers/0/spool", "");
+    fs::create_dir(rig.desk.path(&format!("full/workers/0/builds/{build}"))).unwrap();
+    rig.desk.write("missing", "not a folder");
+    fs::create_dir_all(rig.desk.path("rotten/workers/0/builds")).unwrap();
+    rig.desk.write(&format!("rotten/workers/0/builds/{build}"), "rot");
+
+    let hunt = "--build BUGGY --seeds 0..100";
+    for (disk, logged) in [("full", "cannot cache"), ("missing", "without a spool"), ("rotten", "fetched")] {
+        let worker = rig.work(disk);
+        rig.assert_matches_local(&rig.json(1, &format!("hunt {hunt} --no-shrink")), hunt);
+        assert!(rig.desk.read(&format!("{disk}.log")).contains(logged));
+        worker.signal(SIGTERM);
+        worker.finish().json(0);
+    }
+}

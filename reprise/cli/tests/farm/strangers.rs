@@ -1,0 +1,64 @@
+//! Requests without the right token, and builds that mean harm.
+
+use crate::desk::{CLEAN, list, text};
+use crate::hostile;
+use crate::rig::Rig;
+use reprise_campaign::Goal;
+use reprise_farm_api::{Client, Key, Priority, Submission};
+use reprise_runner::{BuildCache, Runner};
+
+on_both_databases! {
+    only_the_right_token_gets_anywhere,
+    a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on,
+}
+
+fn only_the_right_token_gets_anywhere(rig: Rig) {
+    let refusal = |token: &str, words: &str| {
+        text(&rig.start_as(token, words).finish().json(2)["error"]).to_owned()
+    };
+    let (hunt, worker_token) = ("hunt --build CLEAN --seeds 0..1", rig.desk.read("worker-token"));
+    assert!(refusal("", hunt).contains("REPRISE_TOKEN"));
+    for token in ["guess", &worker_token] {
+        assert!(refusal(token, hunt).contains("the farm refused"));
+    }
+    assert!(refusal(&rig.token, "farm work -j1").contains("--role worker"));
+    assert!(refusal(&rig.token, "farm token create me --role admin").contains("the farm refused"));
+    assert!(rig.latest().is_null());
+
+    // A worker whose token is revoked stops, and says why.
+    let (admin, worker) = (rig.make_token("operator", "admin"), rig.work("east"));
+    rig.json(0, hunt);
+    let tokens = rig.start_as(&admin, "farm token list").finish().json(0);
+    assert!(!tokens.to_string().contains(&worker_token));
+    let id = &list(&tokens["tokens"]).iter().find(|token| token["role"] == "worker").unwrap()["id"];
+    rig.start_as(&admin, &format!("farm token revoke {id}")).finish().json(0);
+    assert!(text(&worker.finish().json(2)["error"]).contains("the farm refused"));
+}
+
+/// The command line would not submit these, since it first asks a build for its catalog.
+fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(rig: Rig) {
+    let _worker = rig.work("east");
+    let client = Client::new(&rig.url, &rig.token, None).unwrap();
+    let testbed = BuildCache::new(rig.desk.path("cache")).import(CLEAN.as_ref()).unwrap();
+    let catalog = Runner::new(&testbed).catalog().unwrap();
+    let error_of = |executable: &[u8]| {
+        let submission = Submission {
+            key: Key::random(),
+            build_id: client.upload(executable).unwrap(),
+            catalog: catalog.clone(),
+            goal: Goal::new("0..1000".parse().unwrap()),
+            priority: Priority::Normal,
+        };
+        let name = client.submit(&submission).unwrap().id;
+        text(&rig.json(2, &format!("hunt --resume {name}"))["error"]).to_owned()
+    };
+    let hostile = |mischief| std::fs::read(hostile::compile(&rig.desk.path(""), &[mischief])).unwrap();
+
+    rig.desk.write("token", "secret");
+    let attacks = error_of(&hostile("MISCHIEF=reach_out"));
+    assert!(attacks.contains("-read") && !attacks.contains('+'), "{attacks}");
+    assert!(error_of(&hostile("MISCHIEF=threads")).contains("threads of its own"));
+    assert!(error_of(&hostile("MISCHIEF=endless_line")).contains("over 8 MiB"));
+    assert!(error_of(b"prose").contains("not a static executable"));
+    rig.json(0, "hunt --build CLEAN --seeds 0..10");
+}
