@@ -157,6 +157,8 @@ impl Parcel {
     fn merge(&mut self, Parcel { piece: more, bytes }: Parcel) {
         self.piece.batch.append(more.batch);
         self.piece.plans.extend(more.plans);
+        let examples = &self.piece.batch.examples;
+        self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
         self.piece.witness = self.piece.witness.or(more.witness);
         self.piece.end = more.end;
         self.bytes += bytes;

@@ -8,7 +8,9 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// A lease that no core has taken by then is given back, since another worker may be idle.
-const WAITING_MAX: Duration = Duration::from_secs(10);
+const WAITING_MAX: Duration = Duration::from_secs(6);
+/// A lease that is this late may be stuck, and no other should be lined up behind it.
+const OVERDUE: Duration = Duration::from_secs(3);
 /// A hand limits each of its build's runs. This is for a build that has hung the hand itself.
 const SILENCE_MAX: Duration = Duration::from_secs(1800);
 /// The rest of a request is left for its list of leases.
@@ -47,7 +49,7 @@ impl Ledger {
     /// How many more leases it takes for no core to be idle within `lead`.
     pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
         let horizon = Instant::now() + lead;
-        let lasts = |it: &&Lease| !it.has_ended() && it.due.is_none_or(|due| due > horizon);
+        let lasts = |it: &&Lease| !it.has_ended() && it.due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE);
         cores.saturating_sub(self.leases().values().filter(lasts).count() as u32)
     }
 

@@ -6,7 +6,6 @@ use reprise_farm_api::Witness;
 use reprise_plan::{Failure, Seed};
 use reprise_runner::Runner;
 use reprise_triage::Class;
-use std::collections::BTreeSet;
 
 /// A panic's message may hold a whole data structure. A replay shows all of it.
 const EVIDENCE_LINES_MAX: usize = 100;
@@ -20,13 +19,12 @@ pub fn check(
     report: &mut Report,
 ) -> Result<(), Trouble> {
     let catalog = runner.catalog()?;
-    let mut planned: BTreeSet<_> = known.iter().cloned().collect();
     for seed in seeds.numbers().map(Seed).take_while(|_| !is_winding_up()) {
         let mut run = goal.check(runner, seed).map_err(|error| format!("seed {seed}: {error}"))?;
         match &mut run.failure {
             Some(failure) => {
                 abridge(failure);
-                if planned.insert(Class::of(failure)) {
+                if !known.contains(&Class::of(failure)) {
                     report.piece.plans.insert(seed, goal.plan(runner, seed)?);
                 }
             }
