@@ -49,7 +49,9 @@ impl Ledger {
     /// How many more leases it takes for no core to be idle within `lead`.
     pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
         let horizon = Instant::now() + lead;
-        let lasts = |it: &&Lease| !it.has_ended() && it.due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE);
+        let lasts = |it: &&Lease| {
+            !it.has_ended() && it.due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE)
+        };
         cores.saturating_sub(self.leases().values().filter(lasts).count() as u32)
     }
 

@@ -17,13 +17,17 @@ fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
     let hunt = "--build BUGGY --seeds 0..300";
     let summary = rig.json(1, &format!("hunt {hunt}"));
     rig.assert_matches_local(&summary, hunt);
-    let fields = |summary: &serde_json::Value| Vec::from_iter(summary.as_object().unwrap().keys().cloned());
+    let fields =
+        |summary: &serde_json::Value| Vec::from_iter(summary.as_object().unwrap().keys().cloned());
     assert_eq!(fields(&summary), fields(&rig.desk.json(0, "report --state local")));
 
     let (name, finding) = (text(&summary["campaign"]), &summary["findings"][0]);
     assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding}");
     assert!(std::path::Path::new(text(&finding["plan"])).is_file());
-    assert_eq!(list(&rig.desk.json(0, &format!("seeds {name}"))["failing"]).len() as u64, number(&summary["seeds_failed"]));
+    assert_eq!(
+        list(&rig.desk.json(0, &format!("seeds {name}"))["failing"]).len() as u64,
+        number(&summary["seeds_failed"])
+    );
 
     // A colleague has only the campaign's name.
     let id = text(&finding["id"]);
@@ -44,7 +48,10 @@ fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
     assert!(seen().confirmation.is_some_and(|it| it.same && it.first != it.second));
 
     let fixed = rig.json(0, "hunt --build CLEAN --seeds 0..20");
-    assert!(list(&fixed["earlier_findings"]).iter().any(|it| it["id"] == id && it["label"] == "gone"), "{fixed}");
+    assert!(
+        list(&fixed["earlier_findings"]).iter().any(|it| it["id"] == id && it["label"] == "gone"),
+        "{fixed}"
+    );
 }
 
 fn a_campaign_can_be_left_looked_at_followed_and_cancelled(rig: Rig) {

@@ -38,7 +38,12 @@ fn nothing_outlives_a_farm_that_is_killed() {
     let desk = Desk::new();
     let (up, farm) = start_service(&desk, "farm up --workers 1 --listen 127.0.0.1:0");
     desk.profile("spin.toml", &["die_by_spin"]);
-    ask(&desk, &farm, 0, &format!("hunt --build CLEAN --profile spin.toml --seeds {ENDLESS} --detach"));
+    ask(
+        &desk,
+        &farm,
+        0,
+        &format!("hunt --build CLEAN --profile spin.toml --seeds {ENDLESS} --detach"),
+    );
     // A coordinator, a worker, its hand and a build.
     wait_until(|| descendants(process_id(&up)).len() >= 4);
     let family = descendants(process_id(&up));

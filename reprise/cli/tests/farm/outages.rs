@@ -33,7 +33,8 @@ fn files(rig: &Rig, folder: &str) -> Vec<PathBuf> {
 /// The failing seeds in a worker's spool, and the text that holds them.
 fn spooled(rig: &Rig) -> Option<(Vec<Value>, String)> {
     let is_whole = |path: &PathBuf| path.extension().is_some_and(|it| it == "json");
-    let text = fs::read_to_string(files(rig, "east/workers/0/spool").into_iter().find(is_whole)?).ok()?;
+    let text =
+        fs::read_to_string(files(rig, "east/workers/0/spool").into_iter().find(is_whole)?).ok()?;
     let spool: Value = serde_json::from_str(&text).ok()?;
     let pieces = spool["pieces"].as_array()?.iter();
     let failures = pieces.flat_map(|piece| piece["batch"]["failures"].as_array().unwrap());
@@ -44,7 +45,8 @@ fn spooled(rig: &Rig) -> Option<(Vec<Value>, String)> {
 fn failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm(mut rig: Rig) {
     // Every seed fails, so that whatever the worker holds when the farm goes has failures in it.
     rig.desk.profile("panic.toml", &["die_by_panic"]);
-    let name = rig.detach(&format!("--build CLEAN --profile panic.toml --seeds {ENDLESS} --no-shrink"));
+    let name =
+        rig.detach(&format!("--build CLEAN --profile panic.toml --seeds {ENDLESS} --no-shrink"));
     let worker = rig.work("east");
     rig.await_progress();
     rig.coordinator = None;
@@ -94,7 +96,8 @@ fn freeze_at_work(rig: &Rig, worker: &Running, name: &str) {
     wait_until(|| {
         worker.signal(SIGSTOP);
         let audit = rig.json(0, &format!("farm audit {name}"));
-        let is_at_work = audit["campaigns"][0]["leased"] != 0 && !descendants(process_id(worker)).is_empty();
+        let is_at_work =
+            audit["campaigns"][0]["leased"] != 0 && !descendants(process_id(worker)).is_empty();
         if !is_at_work {
             worker.signal(SIGCONT);
         }
@@ -139,7 +142,9 @@ fn a_worker_with_no_disk_or_a_rotten_one_still_works(rig: Rig) {
     rig.desk.write(&format!("rotten/workers/0/builds/{build}"), "rot");
 
     let hunt = "--build BUGGY --seeds 0..100";
-    for (disk, logged) in [("full", "cannot cache"), ("missing", "without a spool"), ("rotten", "fetched")] {
+    for (disk, logged) in
+        [("full", "cannot cache"), ("missing", "without a spool"), ("rotten", "fetched")]
+    {
         let worker = rig.work(disk);
         rig.assert_matches_local(&rig.json(1, &format!("hunt {hunt} --no-shrink")), hunt);
         assert!(rig.desk.read(&format!("{disk}.log")).contains(logged));

@@ -26,7 +26,7 @@ impl Rig {
 
     pub fn on_postgres() -> Rig {
         let server = Postgres::start();
-        Rig::new(server.url().into(), Some(server))
+        Rig::new(server.url(), Some(server))
     }
 
     fn new(database: String, _server: Option<Postgres>) -> Rig {
@@ -90,7 +90,12 @@ impl Rig {
 
     /// The latest campaign, as the farm lists it. Null if there is none.
     pub fn latest(&self) -> Value {
-        self.json(0, "campaigns")["campaigns"].as_array().unwrap().last().cloned().unwrap_or_default()
+        self.json(0, "campaigns")["campaigns"]
+            .as_array()
+            .unwrap()
+            .last()
+            .cloned()
+            .unwrap_or_default()
     }
 
     /// Waits until the latest campaign has more results than it has now.
@@ -122,7 +127,8 @@ pub fn start_service(desk: &Desk, words: &str) -> (Running, Value) {
     let mut line = String::new();
     let output = service.0.as_mut().unwrap().stdout.as_mut().unwrap();
     BufReader::new(output).read_line(&mut line).unwrap();
-    let ready: Value = serde_json::from_str(&line).unwrap_or_else(|_| panic!("{}", desk.read("services.log")));
+    let ready: Value =
+        serde_json::from_str(&line).unwrap_or_else(|_| panic!("{}", desk.read("services.log")));
     assert!(ready["error"].is_null(), "{ready}");
     (service, ready)
 }

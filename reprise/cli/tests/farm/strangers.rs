@@ -52,7 +52,8 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(rig: Rig) {
         let name = client.submit(&submission).unwrap().id;
         text(&rig.json(2, &format!("hunt --resume {name}"))["error"]).to_owned()
     };
-    let hostile = |mischief| std::fs::read(hostile::compile(&rig.desk.path(""), &[mischief])).unwrap();
+    let hostile =
+        |mischief| std::fs::read(hostile::compile(&rig.desk.path(""), &[mischief])).unwrap();
 
     rig.desk.write("token", "secret");
     let attacks = error_of(&hostile("MISCHIEF=reach_out"));

@@ -4,13 +4,15 @@ use super::part::Tether;
 use crate::jobs::{interrupted, wait_for};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
-use reprise_farm_coordinator::{Config, Coordinator, Tls};
+use reprise_farm_coordinator::{Config, Coordinator, Settings, Tls};
 use serde_json::json;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7700";
+const DAY: u64 = 24 * 3600;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,6 +27,25 @@ pub struct Args {
     /// Its private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// Give a worker's leases to others once it has been silent this long
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = Settings::default().lease_life.as_secs(),
+        value_parser = clap::value_parser!(u64).range(1..=3600)
+    )]
+    lease_life: u64,
+    /// Keep a build this long after its last use, or for as long as a finding needs it
+    #[arg(long, value_name = "DAYS", default_value_t = (Settings::default().keep_builds.as_secs() / DAY) as u16)]
+    keep_builds: u16,
+    /// Run a campaign that must fail this often; 0 is never
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = Settings::default().canary_every.map_or(0, |every| every.as_secs()),
+        value_parser = clap::value_parser!(u64).range(0..=365 * DAY)
+    )]
+    canary_every: u64,
     #[command(flatten)]
     tether: Tether,
 }
@@ -74,8 +95,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let tls =
         args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
     reprise_farm_coordinator::init_logging();
-    let coordinator =
-        Coordinator::start(Config { listen: args.listen, tls, ..Config::new(&database) })?;
+    let settings = Settings {
+        lease_life: Duration::from_secs(args.lease_life),
+        keep_builds: Duration::from_secs(u64::from(args.keep_builds) * DAY),
+        canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
+    };
+    let coordinator = Coordinator::start(Config { database, listen: args.listen, tls, settings })?;
     let url = coordinator.url();
     let ready =
         Answer { found: false, text: format!("Serving on {url}\n"), json: json!({ "url": url }) };

@@ -7,7 +7,7 @@ use crate::show::{counted, quoted};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_farm_api::{Client, Key, NewToken, Role};
+use reprise_farm_api::{Client, NewToken, Role};
 use reprise_farm_coordinator::Record;
 use serde_json::{Value, json};
 use std::fs::{self, File};
@@ -87,15 +87,14 @@ fn soon(mut condition: impl FnMut() -> bool) -> bool {
 fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<String> {
     let (record, path) =
         (Record::open(&folder.join(RECORD).display().to_string())?, folder.join(file));
-    let kept = Key(fs::read_to_string(&path).unwrap_or_default().trim().into());
-    let mut token = NewToken { secret: kept, ..NewToken::new(name, role) };
-    // Making the same token again only finds it.
-    if token.check().is_err() || !record.create_token(&token).is_ok_and(|info| !info.revoked) {
-        token.secret = Key::random();
-        record.create_token(&token)?;
-        fs::write(&path, &token.secret.0)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+    let kept = fs::read_to_string(&path).unwrap_or_default();
+    if record.tokens_by_secret()?.find(kept.trim()).is_some() {
+        return Ok(kept.trim().into());
     }
+    let token = NewToken::new(name, role);
+    record.create_token(&token)?;
+    fs::write(&path, &token.secret.0)
+        .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(token.secret.0)
 }
 
