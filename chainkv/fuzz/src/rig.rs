@@ -106,7 +106,9 @@ impl Rig {
 
     /// Sends, and hears whatever comes at once.
     pub fn ask(&mut self, conn: ConnId, text: &str) -> String {
-        self.send(conn, text.as_bytes());
+        if !text.is_empty() {
+            self.send(conn, text.as_bytes());
+        }
         String::from_utf8_lossy(&self.hear(conn)).into()
     }
 
@@ -199,6 +201,10 @@ impl Host for World {
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
         self.client(conn).output.extend(bytes);
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.client(conn).output.len()
     }
 
     fn set_reading(&mut self, conn: ConnId, reading: bool) {

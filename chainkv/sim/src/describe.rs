@@ -138,6 +138,7 @@ fn replies(bytes: &[u8]) -> String {
         Reply::Array(count) => format!("{count} values"),
         Reply::NotAnInteger => "not an integer".into(),
         Reply::Overflow => "overflow".into(),
+        Reply::Partial(count) => format!("only {count}"),
         Reply::TooMuchRead => "too much read".into(),
     }))
 }

@@ -28,6 +28,12 @@ pub trait Host: Instruments {
     /// Queues bytes for a client. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
+    /// How much of that is still queued. Where clients always read at once, as simulated ones do,
+    /// nothing is. The answer for a connection that is gone may be anything.
+    fn unsent(&mut self, _conn: ConnId) -> usize {
+        0
+    }
+
     /// Stops or resumes the flow of [`Event::Received`](crate::Event::Received), to push back on
     /// a client that sends faster than it can be served.
     fn set_reading(&mut self, conn: ConnId, reading: bool);

@@ -15,7 +15,7 @@ use std::time::Duration;
 /// clients send a whole pipeline before they read any of it.
 const PAUSE_BYTES: usize = 16 << 20;
 /// Beyond this much unsent output in all, the client with the most is cut off.
-const TOTAL_BYTES: usize = 256 << 20;
+const TOTAL_BYTES: usize = 128 << 20;
 /// A client that takes none of its output for this long is cut off.
 const STALL: Span = Span::secs(30);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
@@ -161,6 +161,11 @@ impl Clients {
             let worst = self.open.iter().max_by_key(|(_, client)| client.output.len());
             self.cut_off(*worst.expect("the output is someone's").0);
         }
+    }
+
+    /// A client that has been cut off must not look like one that is keeping up.
+    pub fn unsent(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(usize::MAX, |client| client.output.len())
     }
 
     pub fn set_reading(&mut self, conn: ConnId, reading: bool) {

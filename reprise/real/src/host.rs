@@ -61,6 +61,10 @@ impl Host for RealHost {
         self.clients.write(conn, bytes);
     }
 
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.clients.unsent(conn)
+    }
+
     fn set_reading(&mut self, conn: ConnId, reading: bool) {
         self.clients.set_reading(conn, reading);
     }

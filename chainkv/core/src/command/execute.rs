@@ -6,8 +6,13 @@ use crate::engine::StorageError;
 use alloc::vec::Vec;
 use serde_bytes::Bytes as Slice;
 
-/// Reads in a logged request stop here, since every replica keeps its replies for a retry.
-pub(crate) const LOGGED_REPLY_BYTES_MAX: usize = 1 << 20;
+/// A request's reads stop once their replies are this long. A few bytes can ask for a long value,
+/// and a node that is busy copying those seems dead.
+pub(crate) const REPLIES_BYTES: usize = 1 << 20;
+/// Replies of this size are long, and are rationed.
+pub(crate) const LONG_BYTES: usize = REPLIES_BYTES / 2;
+/// One command cannot be answered in parts, so it is allowed more.
+pub(crate) const VALUES_BYTES_MAX: usize = 4 << 20;
 
 /// Keys and their values.
 pub(crate) trait Keyspace {
@@ -18,12 +23,31 @@ pub(crate) trait Keyspace {
     fn put(&mut self, key: &[u8], value: Option<&[u8]>);
 }
 
-/// Appends the reply to a command that only reads. Any other command gets none.
-pub(crate) fn read(
+/// The replies to the first of these reads, and to as many more as begin within `limit` bytes.
+pub(crate) fn read_some(
+    keys: &impl Keyspace,
+    commands: &[u8],
+    limit: usize,
+) -> Result<Vec<u8>, StorageError> {
+    let (mut replies, mut fitted) = (Vec::with_capacity(64), true);
+    for (answered, command) in (0..).zip(Command::decode_all(commands)) {
+        if replies.len() > limit || !fitted {
+            let mut marked = Vec::new();
+            codec::encode(&Reply::Partial(answered), &mut marked);
+            return Ok([marked, replies].concat());
+        }
+        fitted = read(keys, &command, &mut replies)?;
+    }
+    Ok(replies)
+}
+
+/// Appends the reply to a command that only reads. Any other command gets none. Answers
+/// false if the reply is a refusal of too much.
+fn read(
     keys: &impl Keyspace,
     command: &Command<'_>,
     replies: &mut Vec<u8>,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
     let reply_with_value = |key: &[u8], replies: &mut Vec<u8>| {
         keys.get(key, |value| {
             codec::encode(&value.map_or(Reply::Nil, |value| Reply::Value(value.into())), replies);
@@ -32,9 +56,15 @@ pub(crate) fn read(
     match command {
         Command::Get(key) => reply_with_value(key, replies)?,
         Command::GetMany(wanted) => {
+            let before = replies.len();
             codec::encode(&Reply::Array(wanted.len() as u32), replies);
             for key in wanted {
                 reply_with_value(key, replies)?;
+                if replies.len() - before > VALUES_BYTES_MAX {
+                    replies.truncate(before);
+                    codec::encode(&Reply::TooMuchRead, replies);
+                    return Ok(false);
+                }
             }
         }
         Command::Exists(wanted) => {
@@ -46,7 +76,7 @@ pub(crate) fn read(
         }
         _ => {}
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Executes a logged request's commands in order, and appends their replies.
@@ -77,8 +107,9 @@ pub(crate) fn write(
             Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {
                 let before = replies.len();
-                read(keys, &command, replies)?;
-                may_read = replies.len() <= LOGGED_REPLY_BYTES_MAX;
+                let fitted = read(keys, &command, replies)?;
+                // Every replica keeps these replies for a retry, and cannot answer in parts.
+                may_read = fitted && replies.len() <= REPLIES_BYTES;
                 if may_read {
                     continue;
                 }

@@ -2,7 +2,9 @@
 
 mod execute;
 
-pub(crate) use execute::{Keyspace, LOGGED_REPLY_BYTES_MAX, integer, read, write};
+pub(crate) use execute::{
+    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, read_some, write,
+};
 
 use crate::codec;
 use alloc::vec::Vec;
@@ -61,8 +63,10 @@ pub enum Reply<'a> {
     NotAnInteger,
     /// The result would not fit in 64 bits. Nothing changed.
     Overflow,
-    /// The read is part of a logged request, whose replies have grown too large to remember.
+    /// The values are too long for one reply, or for a logged request's replies to be remembered.
     TooMuchRead,
+    /// Not a reply, but comes before them: only so many of a request's reads are answered.
+    Partial(u32),
 }
 
 impl<'a> Command<'a> {
@@ -87,6 +91,14 @@ impl<'a> Command<'a> {
 }
 
 impl<'a> Reply<'a> {
+    /// Moves past a [`Reply::Partial`], if there is one, and gives its count.
+    pub(crate) fn take_partial(bytes: &mut &'a [u8]) -> Option<u32> {
+        let mut rest = *bytes;
+        let Reply::Partial(answered) = codec::take(&mut rest)? else { return None };
+        *bytes = rest;
+        Some(answered)
+    }
+
     /// The parts of a request's replies.
     pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Reply<'a>> {
         core::iter::from_fn(move || codec::take(&mut bytes))

@@ -43,13 +43,18 @@ impl Gateway {
     /// half a request frees nothing until more of it is read.
     pub(super) fn shed(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         while self.metrics.held_bytes > self.settings.client_bytes {
-            let sizes = self.connections.iter().map(|(&conn, it)| (it.unsent_bytes(), conn));
+            let sizes = self.connections.iter().map(|(&conn, it)| (it.input_bytes(), conn));
             let Some((1.., conn)) = sizes.max() else { return };
             self.evict(io, protocol, conn, Eviction::Overload);
         }
     }
 
-    pub(super) fn evict_slow(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+    /// Goes on with clients that were behind with their reading, and sends away the slow.
+    pub(super) fn tend_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+        let clogged = self.connections.iter().filter(|(_, connection)| connection.is_clogged);
+        for conn in clogged.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.serve(io, protocol, conn, |_, _| {});
+        }
         let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {
             (connection.has_dawdled_for(now) >= PATIENCE).then_some(conn)
         };

@@ -3,7 +3,7 @@
 
 use super::resp::REQUEST_BYTES_MAX;
 use crate::io::TICK;
-use crate::{Message, ReadMode, Settings};
+use crate::{Command, Message, ReadMode, Settings, codec};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant};
@@ -69,6 +69,12 @@ impl Run {
             load: Load::default(),
             deadline,
         }
+    }
+
+    pub(super) fn add(&mut self, command: &Command<'_>) {
+        codec::encode(command, &mut self.load.commands);
+        self.load.keys += command.key_count();
+        self.origin.count += 1;
     }
 }
 

@@ -8,6 +8,7 @@ mod access;
 mod connection;
 mod crowd;
 mod lanes;
+mod long_reads;
 mod metrics;
 mod request;
 mod resp;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 use connection::{Connection, Context};
 use crowd::Eviction;
 use lanes::{Flight, Lanes, Origin, Path};
+use long_reads::Pace;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
@@ -50,6 +52,7 @@ pub(crate) struct Gateway {
     connections: BTreeMap<ConnId, Connection>,
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
+    pace: Pace,
     route: Option<Route>,
     session: Option<u64>,
     /// Numbers requests, so that they rise on every lane.
@@ -67,6 +70,7 @@ impl Gateway {
             secrets: config.secrets.clone(),
             connections: BTreeMap::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
+            pace: Pace::default(),
             route: None,
             session: None,
             requests: 0,
@@ -131,6 +135,7 @@ impl Gateway {
         update(connection, output);
         let context = &mut Context { protocol, settings, secrets, metrics };
         if connection.waiting.is_none()
+            && !connection.check_clogged(io)
             && let Some(run) = connection.next_run(io, context, output)
         {
             sometimes!(io.host, run.origin.count > 1, "client.pipelined");
@@ -157,6 +162,9 @@ impl Gateway {
         for path in Path::ALL {
             while let Some(lane) = self.paths[path.index()].ready_lane() {
                 if path == Path::Write && self.session.is_none() {
+                    break;
+                }
+                if path != Path::Write && !self.pace.allows(&self.paths[path.index()]) {
                     break;
                 }
                 self.launch(io, route, path, lane);
@@ -214,7 +222,8 @@ impl Gateway {
 
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         let now = io.host.now();
-        self.evict_slow(io, protocol, now);
+        self.tend_clients(io, protocol, now);
+        self.pace.tick();
         for path in Path::ALL {
             let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
@@ -275,9 +284,14 @@ impl Gateway {
         protocol: &mut Protocol,
         read: ReadId,
         (index, leased): (u64, bool),
-        replies: &[u8],
+        mut replies: &[u8],
     ) {
-        let Some(flight) = self.land_read(read) else { return };
+        let Some(mut flight) = self.land_read(read) else { return };
+        self.pace.answered(replies.len());
+        if let Some(answered) = Reply::take_partial(&mut replies) {
+            sometimes!(io.host, "read.answered_in_part");
+            self.requeue_after(answered, &mut flight);
+        }
         for &Origin { conn, first_command, count } in &flight.origins {
             announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
         }
@@ -324,7 +338,7 @@ impl Gateway {
                 }
                 Some(part)
             });
-            self.finish(io, protocol, origin.conn, |writer, is_transaction| {
+            self.finish(io, protocol, origin, |writer, is_transaction| {
                 if is_transaction {
                     writer.reply(Reply::Array(origin.count));
                 }
@@ -343,7 +357,7 @@ impl Gateway {
         };
         self.count(io, origins, outcome);
         for origin in origins {
-            self.finish(io, protocol, origin.conn, |writer, is_transaction| {
+            self.finish(io, protocol, origin, |writer, is_transaction| {
                 (0..if is_transaction { 1 } else { origin.count }).for_each(|_| writer.error(why))
             });
         }
@@ -365,17 +379,19 @@ impl Gateway {
         }
     }
 
-    /// Ends a connection's run with what `write` writes, once told whether it is a transaction.
+    /// Answers these commands with what `write` writes, once told whether they are a transaction.
     fn finish(
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
-        conn: ConnId,
+        origin: &Origin,
         write: impl FnOnce(&mut Writer<'_>, bool),
     ) {
-        self.serve(io, protocol, conn, |connection, output| {
-            let run = connection.waiting.take().expect("a run is answered once");
+        self.serve(io, protocol, origin.conn, |connection, output| {
+            let run = connection.waiting.as_mut().expect("a command is answered once");
             write(&mut Writer { output, dialect: connection.dialect }, run.is_transaction);
+            run.unanswered -= origin.count;
+            connection.waiting.take_if(|run| run.unanswered == 0);
         });
     }
 }

@@ -8,7 +8,6 @@ use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 use serde_bytes::Bytes as Slice;
 
-/// With [`KEYS_MAX`], this bounds the size of a reply.
 const VALUE_BYTES_MAX: usize = 64 << 10;
 const KEYS_MAX: usize = 512;
 

@@ -2,7 +2,7 @@
 //! nesting to be attacked through, and borrows everything from the connection's buffer.
 
 use crate::Reply;
-use crate::command::{LOGGED_REPLY_BYTES_MAX, integer};
+use crate::command::{REPLIES_BYTES, VALUES_BYTES_MAX, integer};
 use alloc::format;
 use alloc::vec::Vec;
 use core::fmt::Display;
@@ -109,8 +109,10 @@ impl Writer<'_> {
             Reply::NotAnInteger => self.error(NOT_AN_INTEGER),
             Reply::Overflow => self.error(OVERFLOW),
             Reply::TooMuchRead => self.error(format_args!(
-                "ERR a transaction may read {LOGGED_REPLY_BYTES_MAX} bytes; only this read failed"
+                "ERR a command may read {VALUES_BYTES_MAX} bytes, and a transaction \
+                 {REPLIES_BYTES}; only this read failed"
             )),
+            Reply::Partial(_) => unreachable!("the gateway has taken it off"),
         }
     }
 

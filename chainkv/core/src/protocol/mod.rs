@@ -59,6 +59,8 @@ pub(crate) struct Protocol {
     copier: Copier,
     lender: Lender,
     ticks: u64,
+    /// The size of the long answers to reads since the last tick.
+    long_bytes: usize,
     /// The log batch that was syncing at the last tick, and since when.
     slow_sync: Option<(u64, Instant)>,
 }
@@ -90,6 +92,7 @@ impl Protocol {
             copier: Copier::default(),
             lender: Lender::default(),
             ticks: 0,
+            long_bytes: 0,
             slow_sync: None,
         }
     }
@@ -138,6 +141,7 @@ impl Protocol {
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
         self.ticks += 1;
+        self.long_bytes = 0;
         self.slow_sync = self.store.log.syncing().map(|batch| match self.slow_sync {
             Some(slow) if slow.0 == batch => slow,
             _ => (batch, now),

@@ -4,6 +4,7 @@
 use super::Protocol;
 use super::lease::Moment;
 use super::replication::{Membership, within};
+use crate::command::LONG_BYTES;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
@@ -14,6 +15,10 @@ use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
 const WAITING_MAX: usize = 1_024;
+
+/// The same goes for all reads once long answers have reached this size in one tick. Gateways pace
+/// themselves, but only after the first such answer.
+const LONG_BYTES_MAX: usize = 64 << 20;
 
 pub(super) struct Read {
     pub(super) from: NodeId,
@@ -56,6 +61,9 @@ impl Protocol {
             sometimes!(io.host, "read.sent_to_wrong_node");
             return Ok(());
         }
+        if self.long_bytes >= LONG_BYTES_MAX {
+            return Ok(());
+        }
         announce!(io.host, Fact::ReadArrived(read.id));
         let skip_lease = mode == ReadMode::Auto && buggify!(io.host, "read.skip_lease");
         if mode != ReadMode::ClockFree && !skip_lease {
@@ -84,7 +92,7 @@ impl Protocol {
         read: &Read,
     ) -> Result<Result<(), Refusal>, StorageError> {
         // Values first and clocks second: a pause after the clocks are read is then harmless.
-        let replies = self.store.read(&read.commands)?;
+        let replies = self.store.read(io.host, &read.commands)?;
         let lease = &mut self.serving_tail().expect("only the tail reads").lease;
         let was_held = lease.refusal().is_none();
         let verdict = lease.check(Moment::now(io.host));
@@ -100,7 +108,10 @@ impl Protocol {
         Ok(verdict)
     }
 
-    fn answer_read(&self, io: &mut Io<'_>, read: &Read, replies: Vec<u8>, leased: bool) {
+    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, replies: Vec<u8>, leased: bool) {
+        if replies.len() >= LONG_BYTES {
+            self.long_bytes += replies.len();
+        }
         announce!(io.host, Fact::ReadServed { read: read.id, leased });
         let (index, replies) = (self.store.applied().index, replies.into());
         io.send(read.from, Message::ReadDone { read: read.id, index, leased, replies });
@@ -163,7 +174,8 @@ impl Protocol {
         }
         let more_are_waiting = !tail.reads.next_round.is_empty();
         for read in mem::take(&mut tail.reads.this_round) {
-            self.answer_read(io, &read, self.store.read(&read.commands)?, false);
+            let replies = self.store.read(io.host, &read.commands)?;
+            self.answer_read(io, &read, replies, false);
         }
         if more_are_waiting {
             self.probe(io);

@@ -21,7 +21,7 @@ pub(crate) use table::Checkpointed;
 
 use crate::engine::StorageError;
 use crate::io::{info, warning};
-use crate::{Chain, Command, Config, Fact, Member, Position, command};
+use crate::{Chain, Config, Fact, Member, Position, command};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
@@ -169,13 +169,14 @@ impl Store {
         Ok(Applied::Written { request, replies: Some(&lane.replies) })
     }
 
-    /// The encoded replies to encoded reads, from the applied state.
-    pub(crate) fn read(&self, commands: &[u8]) -> Result<Vec<u8>, StorageError> {
-        let mut replies = Vec::with_capacity(64);
-        for command in Command::decode_all(commands) {
-            command::read(&self.table, &command, &mut replies)?;
-        }
-        Ok(replies)
+    /// The encoded replies to encoded reads, or to the first of them, from the applied state.
+    pub(crate) fn read(
+        &self,
+        host: &mut dyn Host,
+        commands: &[u8],
+    ) -> Result<Vec<u8>, StorageError> {
+        let limit = if buggify!(host, "read.answer_in_part") { 16 } else { command::REPLIES_BYTES };
+        command::read_some(&self.table, commands, limit)
     }
 
     /// Starts to make the log's changes durable.

@@ -123,6 +123,24 @@ fn a_transaction_is_whole_or_nothing_and_bounded() {
 }
 
 #[test]
+fn long_values_come_in_order_and_no_faster_than_they_are_read() {
+    let mut rig = usual();
+    let conn = rig.log_in();
+    rig.ask(conn, &(set("a", 60_000) + &set("b", 1)));
+    let refusal = rig.ask(conn, &format!("MGET{}\nGET b\n", " a".repeat(100)));
+    assert!(refusal.ends_with("only this read failed\r\n$1\r\nv\r\n"), "{refusal}");
+
+    let expected = rig.ask(conn, "GET a\nMGET b a\n").repeat(1_000);
+    let mut heard = rig.ask(conn, &"GET a\nMGET b a\n".repeat(1_000));
+    assert!(heard.len() < expected.len() / 3);
+    for _ in 0..10 {
+        rig.wait(Span::secs(1));
+        heard += &rig.ask(conn, "");
+    }
+    assert!(heard == expected);
+}
+
+#[test]
 fn metrics_need_a_secret_and_count_what_happened() {
     let mut rig = usual();
     let stranger = rig.connect();

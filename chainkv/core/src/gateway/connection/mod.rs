@@ -12,13 +12,17 @@ use super::scrape;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
 use crate::protocol::Protocol;
-use crate::{ReadMode, Reply, Settings, codec};
+use crate::{ReadMode, Reply, Settings};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 
 /// Before it has logged in, a client may send so many commands, and leave so much unfinished.
 const STRANGER_COMMANDS_MAX: u64 = 16;
 const STRANGER_BYTES_MAX: usize = 4 << 10;
+
+/// A few bytes can ask for a long value, so commands wait while this much output does. The limit
+/// is generous because some clients send a whole pipeline before they read any of it.
+const UNREAD_BYTES_MAX: usize = 16 << 20;
 
 /// A drained buffer that grew beyond this gives its memory back.
 const IDLE_INPUT_BYTES: usize = 4 << 10;
@@ -44,6 +48,8 @@ pub(super) struct Connection {
     /// The run in flight.
     pub(super) waiting: Option<Waiting>,
     reading: bool,
+    /// Its next commands wait until it has read more of its replies.
+    pub(super) is_clogged: bool,
     transaction: Option<Transaction>,
     /// The tick since which it has owed a login, or the rest of a request.
     dawdling_since: Option<Instant>,
@@ -56,6 +62,7 @@ pub(super) struct Connection {
 #[derive(Clone, Copy)]
 pub(super) struct Waiting {
     bytes: usize,
+    pub(super) unanswered: u32,
     pub(super) deadline: Instant,
     /// If so, its replies go out as one array, and a failure as one error.
     pub(super) is_transaction: bool,
@@ -73,6 +80,7 @@ impl Connection {
             dialect: Dialect::Resp2,
             waiting: None,
             reading: true,
+            is_clogged: false,
             transaction: None,
             dawdling_since: None,
             eviction: None,
@@ -95,18 +103,27 @@ impl Connection {
     }
 
     /// The memory that an eviction would free.
-    pub(super) fn unsent_bytes(&self) -> usize {
+    pub(super) fn input_bytes(&self) -> usize {
         let input = if self.backlog() > 0 { self.input.capacity() } else { 0 };
         input + self.transaction.as_ref().map_or(0, Transaction::bytes)
     }
 
     pub(super) fn held_bytes(&self) -> u64 {
-        (self.unsent_bytes() + self.waiting.map_or(0, |run| run.bytes)) as u64
+        (self.input_bytes() + self.waiting.map_or(0, |run| run.bytes)) as u64
+    }
+
+    fn is_held_up(&self) -> bool {
+        self.waiting.is_some() || self.is_clogged
+    }
+
+    pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
+        self.is_clogged = self.backlog() > 0 && io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
+        self.is_clogged
     }
 
     /// To be asked at each tick.
     pub(super) fn has_dawdled_for(&mut self, now: Instant) -> Span {
-        let owes = self.is_stranger || (self.waiting.is_none() && self.backlog() > 0);
+        let owes = self.is_stranger || (!self.is_held_up() && self.backlog() > 0);
         self.dawdling_since = owes.then(|| self.dawdling_since.unwrap_or(now));
         self.dawdling_since.map_or(Span::ZERO, |since| now.since(since))
     }
@@ -122,7 +139,7 @@ impl Connection {
         let backlog = self.backlog();
         let is_far_ahead = backlog >= REQUEST_BYTES_MAX
             || (backlog > 0 && (is_pressed || buggify!(io.host, "client.push_back")));
-        let reading = !(self.waiting.is_some() && is_far_ahead);
+        let reading = !(self.is_held_up() && is_far_ahead);
         if reading != self.reading {
             self.reading = reading;
             io.host.set_reading(self.id, reading);
@@ -195,9 +212,7 @@ impl Connection {
                     }
                     let run = run.get_or_insert_with(|| self.begin_run(io, settings, path));
                     run.load.commands.reserve(size);
-                    codec::encode(&command, &mut run.load.commands);
-                    run.load.keys += keys;
-                    run.origin.count += 1;
+                    run.add(&command);
                 }
                 // Its answer has to wait for those of the run.
                 _ if run.is_some() => break,
@@ -217,8 +232,9 @@ impl Connection {
         } else {
             self.consumed = 0;
         }
-        self.waiting = run.as_ref().map(|&Run { ref load, deadline, .. }| Waiting {
+        self.waiting = run.as_ref().map(|&Run { ref load, deadline, origin, .. }| Waiting {
             bytes: load.commands.capacity(),
+            unanswered: origin.count,
             deadline,
             is_transaction,
         });
