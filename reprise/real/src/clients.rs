@@ -212,6 +212,11 @@ impl Clients {
         }
     }
 
+    /// Ends every connection in good order, as the kernel would by itself if there were no TLS.
+    pub fn shut_down(&mut self) {
+        self.open.values_mut().for_each(|client| client.stream.shut_down());
+    }
+
     /// Drops the connections whose time is up.
     pub fn sweep(&mut self, now: Instant) {
         let overdue = |client: &Client| match client.output.is_empty() {

@@ -89,6 +89,7 @@ impl Host for RealHost {
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
         self.flush();
+        self.clients.shut_down();
         self.log.warn(format_args!("exiting: {reason}"));
         std::process::exit(EXIT_TO_RESTART);
     }

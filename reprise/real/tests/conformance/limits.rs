@@ -1,27 +1,28 @@
 //! What only the real host meets: strangers, rivals, and others that do not read.
 
 use crate::real::{CLUSTER, Cluster};
+use crate::tls;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
 
 pub const TESTS: &[(&str, fn())] = &[
     ("a_directory_in_use_is_refused", a_directory_in_use_is_refused),
     ("strangers_at_the_peer_port_are_turned_away", strangers_at_the_peer_port_are_turned_away),
+    ("a_peer_must_show_its_own_certificate", a_peer_must_show_its_own_certificate),
     ("a_peer_that_does_not_read_costs_bounded_memory", a_peer_that_does_not_read),
     ("a_client_that_does_not_read_is_cut_off", a_client_that_does_not_read_is_cut_off),
 ];
 
-struct Client(BufReader<TcpStream>);
+struct Client(BufReader<Box<dyn tls::Channel>>);
 
 impl Client {
     fn listening_to(cluster: &Cluster, node: u8) -> Client {
-        let mut client = Client(BufReader::new(cluster.connect(node, false)));
+        let mut client = Client(BufReader::new(cluster.channel(node, false)));
         client.tell("listen");
         client
     }
 
     fn tell(&mut self, line: &str) {
-        self.0.get_ref().write_all(format!("{line}\n").as_bytes()).unwrap();
+        self.0.get_mut().write_all(format!("{line}\n").as_bytes()).unwrap();
         assert_eq!(self.hear(), "ok");
     }
 
@@ -37,14 +38,15 @@ fn a_directory_in_use_is_refused() {
     assert!(String::from_utf8_lossy(&rival.stderr).contains("is in use by another process"));
 }
 
+fn greeting(version: u16, cluster: u64, nodes: [u8; 2], length: u32) -> Vec<u8> {
+    let (version, cluster) = (version.to_le_bytes(), cluster.to_le_bytes());
+    [&b"reprise\0"[..], &version, &cluster, &nodes, &length.to_le_bytes()].concat()
+}
+
 fn strangers_at_the_peer_port_are_turned_away() {
     let cluster = Cluster::start();
     let mut watcher = Client::listening_to(&cluster, 0);
-    let greeting = |version: u16, cluster: u64, nodes: [u8; 2], length: u32| {
-        let (version, cluster) = (version.to_le_bytes(), cluster.to_le_bytes());
-        [&b"reprise\0"[..], &version, &cluster, &nodes, &length.to_le_bytes()].concat()
-    };
-    let _silent: Vec<_> = (0..100).map(|_| cluster.connect(0, true)).collect();
+    let _silent: Vec<_> = (0..300).map(|_| cluster.connect(0, true)).collect();
     for bytes in [
         b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".to_vec(),
         greeting(2, CLUSTER, [1, 0], 0),
@@ -59,6 +61,23 @@ fn strangers_at_the_peer_port_are_turned_away() {
         assert_eq!(stranger.read(&mut [0]).unwrap(), 0);
     }
     let mut friend = cluster.connect(0, true);
+    friend.write_all(&[greeting(1, CLUSTER, [1, 0], 2), vec![0, 1]].concat()).unwrap();
+    assert_eq!(watcher.hear(), "2 bytes from n1");
+}
+
+fn a_peer_must_show_its_own_certificate() {
+    let cluster = Cluster::start_with_tls();
+    let mut watcher = Client::listening_to(&cluster, 0);
+    let folder = cluster.directory.path();
+    let as_node = |node| tls::channel_as(folder, node, cluster.connect(0, true));
+    let message = |size| [greeting(1, CLUSTER, [1, 0], size), vec![0; size as usize]].concat();
+    let plain = Box::new(cluster.connect(0, true));
+    for mut stranger in [plain, cluster.channel(0, true), as_node(0)] {
+        stranger.write_all(&message(1)).unwrap();
+        let ending = stranger.read_to_end(&mut Vec::new());
+        assert!(!ending.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+    }
+    let mut friend = as_node(1);
     friend.write_all(&[greeting(1, CLUSTER, [1, 0], 2), vec![0, 1]].concat()).unwrap();
     assert_eq!(watcher.hear(), "2 bytes from n1");
 }

@@ -1,4 +1,5 @@
-//! One node and one set of stories, played on the real host and on the simulated one.
+//! One node and one set of stories, played on the real host, with and without TLS, and
+//! on the simulated one.
 
 mod limits;
 mod node;
@@ -6,6 +7,7 @@ mod real;
 mod script;
 mod simulated;
 mod stories;
+mod tls;
 
 use libtest_mimic::{Arguments, Trial};
 use script::Script;
@@ -24,7 +26,11 @@ fn main() {
         real::be_a_node(node, host, directory);
     }
     let mut trials = Vec::new();
-    for (host, play) in [("real", real::play as fn(&Script)), ("simulated", simulated::play)] {
+    for (host, play) in [
+        ("real", real::play as fn(&Script)),
+        ("tls", real::play_with_tls),
+        ("simulated", simulated::play),
+    ] {
         for (name, story) in stories::STORIES {
             let mut script = Script::default();
             story(&mut script);

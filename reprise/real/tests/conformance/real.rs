@@ -2,10 +2,12 @@
 
 use crate::node::Puppet;
 use crate::script::{NODES, Script, Step, mismatch};
+use crate::tls::{self, Channel};
 use reprise_host::NodeId;
 use reprise_real::{Addresses, EXIT_TO_RESTART, Setup};
 use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
@@ -27,7 +29,7 @@ pub fn be_a_node(node: &str, host: &str, directory: &str) -> ! {
         cluster: CLUSTER,
         peers: Addresses::new((0..NODES).map(|node| Some(address(host, node, true)))),
         peer_listen: address(host, node, true),
-        tls: None,
+        tls: tls::load(Path::new(directory).parent().unwrap(), node),
         listen: address(host, node, false),
         directory: directory.into(),
     };
@@ -38,16 +40,26 @@ pub fn be_a_node(node: &str, host: &str, directory: &str) -> ! {
 
 pub struct Cluster {
     host: String,
-    directory: TempDir,
+    pub directory: TempDir,
     processes: Vec<Child>,
 }
 
 impl Cluster {
     pub fn start() -> Cluster {
+        Cluster::start_in(TempDir::new().unwrap())
+    }
+
+    pub fn start_with_tls() -> Cluster {
+        let directory = TempDir::new().unwrap();
+        tls::write_certificates(directory.path());
+        Cluster::start_in(directory)
+    }
+
+    fn start_in(directory: TempDir) -> Cluster {
         static STARTED: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = std::process::id().to_le_bytes();
         let host = format!("127.{}.{low}.{}", high | 1, STARTED.fetch_add(1, Ordering::Relaxed));
-        let mut cluster = Cluster { host, directory: TempDir::new().unwrap(), processes: vec![] };
+        let mut cluster = Cluster { host, directory, processes: vec![] };
         cluster.processes = (0..NODES).map(|node| cluster.spawn(node)).collect();
         cluster
     }
@@ -68,6 +80,10 @@ impl Cluster {
             }
             std::thread::sleep(Duration::from_millis(5));
         }
+    }
+
+    pub fn channel(&self, node: u8, as_peer: bool) -> Box<dyn Channel> {
+        tls::channel(self.directory.path(), node, self.connect(node, as_peer))
     }
 
     pub fn kill(&mut self, node: u8) {
@@ -102,21 +118,30 @@ impl Drop for Cluster {
 }
 
 pub fn play(script: &Script) {
-    let mut cluster = Cluster::start();
+    play_on(Cluster::start(), script);
+}
+
+pub fn play_with_tls(script: &Script) {
+    play_on(Cluster::start_with_tls(), script);
+}
+
+fn play_on(mut cluster: Cluster, script: &Script) {
     let mut streams = Vec::new();
     for (number, step) in script.steps.iter().enumerate() {
-        let receive = |stream: &TcpStream, most: usize, expected: &[u8]| {
+        let receive = |stream: &mut Box<dyn Channel>, most: usize, expected: &[u8]| {
             let mut found = Vec::new();
             let ending = stream.take(most as u64).read_to_end(&mut found);
             assert!(found == expected, "{}", mismatch(number, expected, &found));
             ending.unwrap();
         };
         match step {
-            Step::Connect(node) => streams.push(cluster.connect(node.0, false)),
-            Step::Send(conn, bytes) => streams[conn.0].write_all(bytes).unwrap(),
-            Step::Expect(conn, bytes) => receive(&streams[conn.0], bytes.len(), bytes),
-            Step::ExpectEnd(conn) => receive(&streams[conn.0], 1, b""),
-            Step::Close(conn) => streams[conn.0].shutdown(Shutdown::Write).unwrap(),
+            Step::Connect(node) => streams.push(cluster.channel(node.0, false)),
+            Step::Send(conn, bytes) => {
+                streams[conn.0].write_all(bytes).and_then(|()| streams[conn.0].flush()).unwrap()
+            }
+            Step::Expect(conn, bytes) => receive(&mut streams[conn.0], bytes.len(), bytes),
+            Step::ExpectEnd(conn) => receive(&mut streams[conn.0], 1, b""),
+            Step::Close(conn) => streams[conn.0].stop_sending(),
             Step::Wait(span) => std::thread::sleep(Duration::from_micros(span.as_micros())),
             Step::Restart(node) => {
                 let status = cluster.processes[node.index()].wait().unwrap();
