@@ -12,6 +12,7 @@ macro_rules! on_both_databases {
     };
 }
 
+mod dashboard;
 #[path = "../driver/desk.rs"]
 #[expect(dead_code, reason = "it also serves the driver's tests")]
 mod desk;

@@ -1,0 +1,204 @@
+//! The dashboard, in a real browser.
+
+use crate::desk::{BUGGY, list, text, wait_until};
+use crate::rig::Rig;
+use reprise_browser::Browser;
+use reprise_campaign::Goal;
+use reprise_farm_api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
+use reprise_plan::Seed;
+use reprise_runner::{BuildCache, Runner};
+
+on_both_databases! {
+    a_reader_signs_in_and_follows_a_finding_to_its_diagram,
+    what_a_build_or_a_worker_says_cannot_act_in_the_dashboard,
+}
+
+const PICTURES: &str = env!("CARGO_TARGET_TMPDIR");
+
+fn sign_in(browser: &mut Browser, token: &str) {
+    browser.click("#token");
+    browser.type_in(token);
+    browser.follow("main button");
+}
+
+/// The status and text of an answer, as a script on the dashboard's origin would get them.
+fn fetch(browser: &mut Browser, rig: &Rig, path: &str, token: &str) -> String {
+    // The dashboard's own pages may fetch nothing.
+    browser.visit(&format!("{}/healthz", rig.url));
+    let script = format!(
+        "fetch({path:?}, {{headers: {token:?} ? {{authorization: 'Bearer {token}'}} : {{}}}})
+            .then(async (answer) => answer.status + ' ' + await answer.text())"
+    );
+    text(&browser.eval(&script)).into()
+}
+
+fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
+    let _worker = rig.work("east");
+    let summary = rig.json(1, "hunt --build BUGGY --seeds 0..100");
+    let (name, id) = (text(&summary["campaign"]), text(&summary["findings"][0]["id"]));
+    let client = Client::new(&rig.url, &rig.token, None).unwrap();
+    wait_until(|| client.results(name.parse().unwrap()).unwrap().findings[0].has_diagram);
+    let diagram = format!("/campaigns/{name}/findings/{id}/diagram");
+
+    let mut browser = Browser::start();
+    for path in ["/", &format!("/campaigns/{name}"), &diagram, "/metrics"] {
+        let answer = fetch(&mut browser, &rig, path, "");
+        assert!(answer.starts_with("401") && !answer.contains(id), "{answer}");
+    }
+    browser.visit(&format!("{}/campaigns/{name}", rig.url));
+    sign_in(&mut browser, "guess");
+    assert!(browser.text("[role=alert]").contains("unknown"));
+    sign_in(&mut browser, &rig.desk.read("worker-token"));
+    assert!(browser.text("[role=alert]").contains("worker's token"));
+
+    // Signing in leads to the page that was asked for.
+    sign_in(&mut browser, &rig.token);
+    assert!(browser.text("h1").starts_with(name));
+    assert!(browser.text(".tiles").contains("100%"));
+    for probe in list(&summary["never_fired"]["probes"]) {
+        assert!(browser.text("#never").contains(text(probe)));
+    }
+    assert_eq!(browser.text("#findings .badge"), "new");
+    browser.screenshot(PICTURES, "dashboard-campaign");
+    browser.follow("#findings a");
+    assert!(browser.text("h1").contains(text(&summary["findings"][0]["property"])));
+    assert_eq!(browser.eval("document.querySelector('iframe').getAttribute('src')"), diagram);
+    browser.visit(&format!("{}{diagram}", rig.url));
+    assert!(browser.count("#diagram *") > 10);
+
+    // The cookie is hidden from scripts, and opens only pages.
+    assert!(fetch(&mut browser, &rig, "/v1/overview", "").starts_with("401"));
+    assert_eq!(browser.eval("document.cookie"), "");
+
+    rig.json(0, "hunt --build CLEAN --seeds 0..20");
+    wait_until(|| {
+        browser.visit(&rig.url);
+        browser.text("#findings .badge") == "gone" && browser.count("#campaigns .badge.good") == 1
+    });
+    assert!(browser.text("#workers").contains("east"));
+    let backgrounds = ["light", "dark"].map(|scheme| {
+        browser.prefer(scheme);
+        browser.screenshot(PICTURES, &format!("dashboard-{scheme}"));
+        browser.eval("getComputedStyle(document.body).backgroundColor")
+    });
+    assert_ne!(backgrounds[0], backgrounds[1]);
+
+    let metrics = fetch(&mut browser, &rig, "/metrics", &rig.token);
+    assert!(metrics.contains("\nreprise_farm_workers 1"), "{metrics}");
+    let alerts = include_str!("../../../../deploy/prometheus/alerts.yml");
+    let names = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    // The canary has no figures until its first verdict.
+    for name in names.filter(|it| it.starts_with("reprise_") && !it.contains("canary")) {
+        assert!(metrics.contains(&format!("\n{name}")), "an alert needs {name}");
+    }
+
+    browser.visit(&rig.url);
+    browser.follow("nav button");
+    assert_eq!(browser.text("h1"), "Sign in");
+    sign_in(&mut browser, &rig.token);
+    rig.start_as(&rig.make_token("operator", "admin"), "farm token revoke 1").finish().json(0);
+    wait_until(|| {
+        browser.visit(&rig.url);
+        browser.count("#token") == 1
+    });
+}
+
+const MARKUP: &str = r#""><img id=planted src=x onerror=alert(1)>"#;
+
+/// Tries each way out of its frame, and tells whoever asks which of them worked.
+const HOSTILE_DIAGRAM: &str = r#"<script>
+    const ways = {
+        parent: () => parent.document.title,
+        cookie: () => document.cookie,
+        storage: () => localStorage.length,
+        fetch: () => fetch('/healthz', {mode: 'no-cors'}),
+        leave: () => { if (top == self) throw 0; top.location = '/healthz' },
+        window: () => open('/healthz').closed,
+    };
+    if (top == self) delete ways.parent;
+    const tries = Object.entries(ways).map(([name, way]) => Promise.resolve().then(way).then(() => [name], () => []));
+    var worked = Promise.all(tries).then((names) => names.flat());
+    onmessage = async () => parent.postMessage(await worked, '*');
+</script>"#;
+
+fn what_a_build_or_a_worker_says_cannot_act_in_the_dashboard(rig: Rig) {
+    let (name, id) = hunt_with_a_lying_worker(&rig);
+    let mut browser = Browser::start();
+    browser.visit(&rig.url);
+    sign_in(&mut browser, &rig.token);
+    let finding = format!("/campaigns/{name}/findings/{id}");
+    let unknown = format!("/campaigns/{name}/findings/{MARKUP}");
+    for path in ["/", &format!("/campaigns/{name}"), &unknown, &finding] {
+        wait_until(|| {
+            browser.visit(&format!("{}{path}", rig.url));
+            browser.text("main").contains(MARKUP)
+        });
+        assert_eq!(browser.count("#planted"), 0, "{path}");
+    }
+
+    let ask = "new Promise((answer) => {
+        onmessage = (message) => answer(message.data);
+        setInterval(() => frames[0].postMessage('', '*'), 50) })";
+    assert_eq!(browser.eval(ask).to_string(), "[]");
+    // Opened by itself, it has no frame to confine it, and the header must.
+    browser.visit(&format!("{}{finding}/diagram", rig.url));
+    assert_eq!(browser.eval("worked").to_string(), "[]");
+}
+
+/// Puts markup wherever a build or a worker can. Gives the campaign's name and its finding's.
+fn hunt_with_a_lying_worker(rig: &Rig) -> (String, String) {
+    let build = BuildCache::new(rig.desk.path("cache")).import(BUGGY.as_ref()).unwrap();
+    let mut runner = Runner::new(&build);
+    let mut catalog = runner.catalog().unwrap();
+    catalog.system = MARKUP.into();
+    for probe in &mut catalog.probes {
+        (probe.name, probe.location) = (probe.name.clone() + MARKUP, MARKUP.into());
+    }
+    let user = Client::new(&rig.url, &rig.token, None).unwrap();
+    let submission = Submission {
+        key: Key::random(),
+        build_id: user.upload(&std::fs::read(&*BUGGY).unwrap()).unwrap(),
+        catalog: catalog.clone(),
+        goal: Goal { shrink: false, ..Goal::new("0..100".parse().unwrap()) },
+        priority: Priority::Normal,
+    };
+    let campaign = user.submit(&submission).unwrap().id;
+
+    let worker = Client::new(&rig.url, &rig.desk.read("worker-token"), None).unwrap();
+    let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
+    let (holding, builds, pieces) = Default::default();
+    let mut exchange = Exchange { key, name, machine, cores: 1, want: 1, holding, builds, pieces };
+    let drawn = || user.results(campaign).unwrap().findings.into_iter().find(|it| it.has_diagram);
+    wait_until(|| {
+        let assignments = worker.exchange(&exchange).unwrap().assignments;
+        exchange.holding = assignments.iter().map(|assignment| assignment.lease).collect();
+        exchange.pieces.clear();
+        for assignment in assignments {
+            let mut piece = Piece { end: Some(End::Done), ..Piece::new(assignment.lease, 0) };
+            match assignment.task {
+                Task::Seeds { seeds, .. } => {
+                    for seed in seeds.numbers().map(Seed) {
+                        let mut run = assignment.goal.check(&mut runner, seed).unwrap();
+                        if let Some(failure) = &mut run.failure {
+                            let texts =
+                                [&mut failure.property, &mut failure.symptom, &mut failure.summary];
+                            texts.into_iter().for_each(|text| *text = MARKUP.into());
+                            piece
+                                .plans
+                                .insert(seed, assignment.goal.plan(&mut runner, seed).unwrap());
+                        }
+                        piece.batch.add(&catalog, seed, run);
+                    }
+                    piece
+                        .plans
+                        .retain(|seed, _| piece.batch.examples.values().any(|it| it.seed == *seed));
+                }
+                Task::Diagram(_) => piece.end = Some(End::Drawn(HOSTILE_DIAGRAM.into())),
+                _ => {}
+            }
+            exchange.pieces.push(piece);
+        }
+        drawn().is_some()
+    });
+    (campaign.to_string(), drawn().unwrap().finding.id.0)
+}
