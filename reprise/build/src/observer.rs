@@ -3,7 +3,7 @@
 use crate::death::{self, die};
 use crate::recorder::Recorder;
 use crate::{channel, watchdog};
-use reprise_plan::protocol::{Cause, Tracing};
+use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 use reprise_sim::{Handler, Watcher};
 
@@ -27,8 +27,13 @@ pub struct Observer<'a> {
 }
 
 impl<'a> Observer<'a> {
-    pub fn new(plan: &Plan, tracing: Tracing, recorder: &'a mut Recorder) -> Observer<'a> {
-        let events_max = allowance(plan);
+    pub fn new(
+        plan: &Plan,
+        tracing: Tracing,
+        limits: Limits,
+        recorder: &'a mut Recorder,
+    ) -> Observer<'a> {
+        let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
         let stop_at = events_max;
         Observer { recorder, tracing, events_max, stop_at, now: Span::ZERO, first_of_now: 0 }
     }

@@ -122,7 +122,7 @@ impl Server {
         trial: Option<Trial>,
         set_back: &[Variable],
     ) -> Result<Reply<'static>, PlanError> {
-        let mut observer = Observer::new(plan, tracing, &mut self.recorder);
+        let mut observer = Observer::new(plan, tracing, limits, &mut self.recorder);
         if let Some(trial) = trial {
             observer.stop_after(trial.last_event);
             sys::begin_trial(trial);

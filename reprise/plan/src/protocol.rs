@@ -95,11 +95,18 @@ pub struct Limits {
     pub output_bytes: u64,
     /// CPU time within one handler.
     pub handler_cpu_ms: u64,
+    /// The share of the events that the build allows a plan of this length and load.
+    pub events_percent: u64,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { memory_bytes: 1 << 30, output_bytes: 64 << 20, handler_cpu_ms: 5_000 }
+        Limits {
+            memory_bytes: 1 << 30,
+            output_bytes: 64 << 20,
+            handler_cpu_ms: 5_000,
+            events_percent: 100,
+        }
     }
 }
 

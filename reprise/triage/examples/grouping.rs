@@ -1,12 +1,12 @@
 //! Plants several bugs together, groups the flood, and scores the findings against the truth.
 //!
 //! ```text
-//! cargo run --release -p reprise-triage --example grouping -- FAILURES SHRINKS JOBS PATCH...
+//! cargo run --release -p reprise-triage --example grouping -- FAILURES SHRINKS JOBS [PROFILE] PATCH...
 //! ```
 //!
 //! Seeds are run once each until FAILURES have failed. The first of each class is then examined,
 //! and SHRINKS more. A finding belongs to the bugs on whose single-bug builds its shrunk plan
-//! breaks the same property, and its first members are tried on those builds too.
+//! fails with the same symptom, and its first members are tried on those builds too.
 
 use reprise_plan::Seed;
 use reprise_runner::{Build, BuildCache, Input, Runner, Source};
@@ -16,14 +16,18 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-const USAGE: &str = "usage: grouping FAILURES SHRINKS JOBS PATCH...";
-const MEMBERS_TRIED: usize = 20;
+const USAGE: &str = "usage: grouping FAILURES SHRINKS JOBS [PROFILE.toml] PATCH...";
+const MEMBERS_TRIED: usize = 60;
 
 fn main() {
     let mut arguments = std::env::args().skip(1);
     let mut number = || arguments.next().and_then(|text| text.parse::<u64>().ok()).expect(USAGE);
     let (failures, shrinks, jobs) = (number(), number(), number());
-    let patches: Vec<PathBuf> = arguments.map(PathBuf::from).collect();
+    let mut files = arguments.peekable();
+    let profile = files.next_if(|file| file.ends_with(".toml")).map(std::fs::read_to_string);
+    let profile = profile.map(Result::unwrap);
+    let profile = profile.as_deref();
+    let patches: Vec<PathBuf> = files.map(PathBuf::from).collect();
     let together = build(&patches);
     let groups = Mutex::new(Groups::new(Vec::new()));
 
@@ -33,7 +37,7 @@ fn main() {
         let catalog = runner.catalog().unwrap();
         while failed.load(SeqCst) < failures {
             let seed = Seed(seeds.fetch_add(1, SeqCst));
-            let run = runner.run(&Input::seed(seed, None)).unwrap();
+            let run = runner.run(&Input::seed(seed, profile)).unwrap();
             if let Some(signature) = Signature::of(&catalog, &run) {
                 failed.fetch_add(1, SeqCst);
                 groups.lock().unwrap().add(seed, signature);
@@ -50,7 +54,7 @@ fn main() {
             groups.next_to_shrink(false).or_else(|| groups.next_to_shrink(spare()))
         };
         while let Some(seed) = next() {
-            let plan = Runner::new(&together).expand(seed, None).unwrap();
+            let plan = Runner::new(&together).expand(seed, profile).unwrap();
             let sample = examine(&oracle, &plan).unwrap();
             groups.lock().unwrap().add_sample(seed, sample);
         }
@@ -76,7 +80,7 @@ fn main() {
         let owners = finding.sample.map(|sample| blame(&Input::Plan(&sample.plan)));
         let mut members = BTreeMap::<_, u32>::new();
         for &seed in finding.seeds.iter().take(MEMBERS_TRIED) {
-            *members.entry(blame(&Input::seed(seed, None))).or_default() += 1;
+            *members.entry(blame(&Input::seed(seed, profile))).or_default() += 1;
         }
         println!("{} has {} seeds, and its plan is {owners:?}'s", finding.id, finding.seeds.len());
         finding.cause.classes.iter().for_each(|class| println!("    {class}"));

@@ -2,8 +2,9 @@
 
 use crate::incident::Incident;
 use crate::parallel::run_all;
+use crate::shrink::is_runaway;
 use crate::vary::vary;
-use crate::{Class, Oracle, Shrunk, TriageError, shrink};
+use crate::{Class, Marks, Oracle, Shrunk, TriageError, shrink};
 use reprise_plan::{Action, Failure, Plan};
 use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,9 @@ pub struct Sample {
     /// How variations of the plan ended.
     #[serde(default)]
     pub variations: Variations,
+    /// The marks of its run.
+    #[serde(default)]
+    pub marks: Marks,
     /// The number of faults before shrinking.
     pub faults_before: usize,
     /// Whether the failure was seen to vanish without any one of the remaining faults.
@@ -67,7 +71,8 @@ impl Cause {
 /// is what is known so far.
 pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> {
     let shrunk = shrink(oracle, plan)?;
-    let mut lab = Lab { oracle, cpu: shrunk.cpu, variations: Variations::default() };
+    let mut lab =
+        Lab { oracle, cpu: shrunk.cpu, variations: Variations::default(), marks: Marks::default() };
     let mut cause = Cause {
         classes: [Class::of(&shrunk.failure)].into(),
         probes: BTreeSet::new(),
@@ -80,6 +85,7 @@ pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<Sample, TriageError> 
     Ok(Sample {
         cause,
         variations: lab.variations,
+        marks: lab.marks,
         faults_before: plan.faults.len(),
         minimal: shrunk.minimal,
         cpu: lab.cpu,
@@ -92,17 +98,24 @@ struct Lab<'a> {
     oracle: &'a dyn Oracle,
     cpu: Duration,
     variations: Variations,
+    marks: Marks,
 }
 
 impl Lab<'_> {
     fn experiment(&mut self, shrunk: &Shrunk, cause: &mut Cause) -> Result<(), TriageError> {
         let (plan, own) = (&shrunk.sturdy, Class::of(&shrunk.failure));
+        // Each such run takes many seconds, and does not live to tell its probes.
+        if is_runaway(&own) {
+            return Ok(());
+        }
         let mut runs = self.run(&[
             Plan { faults: Vec::new(), ..plan.clone() },
             shrunk.plan.clone(),
             plan.clone(),
         ])?;
         let ordinary = self.probes(&runs.remove(0));
+        let catalog = self.oracle.catalog();
+        self.marks = Incident::of(&runs[0]).map(|it| Marks::of(catalog, it)).unwrap_or_default();
         // A plan that would not shrink is too costly to vary, and too cluttered to learn from.
         if plan.faults.len() <= FAULTS_MAX {
             let varied = self.vary(plan, 0..VARIATIONS)?;

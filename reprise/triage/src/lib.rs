@@ -20,6 +20,7 @@ mod signature;
 mod timeline;
 mod vary;
 mod verify;
+mod wording;
 
 pub use cause::{Cause, Sample, Variations, examine};
 pub use group::{Finding, FindingId, Groups};

@@ -13,6 +13,11 @@ pub trait Oracle: Sync {
     /// Runs a plan once.
     fn run(&self, plan: &Plan) -> Result<Run, TriageError>;
 
+    /// Runs a plan once, under tight limits if it can. See [`Runner::run_impatiently`].
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.run(plan)
+    }
+
     /// How many calls of [`Oracle::run`] may be in progress at once.
     fn jobs(&self) -> usize {
         1
@@ -63,6 +68,21 @@ impl BuildOracle {
     pub fn stopped_by(self, stop: Arc<AtomicBool>) -> BuildOracle {
         BuildOracle { stop, ..self }
     }
+
+    fn on_a_runner(
+        &self,
+        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
+    ) -> Result<Run, TriageError> {
+        if self.stop.load(Ordering::Relaxed) {
+            return Err(TriageError::Stopped);
+        }
+        let idle = || self.idle.lock().expect("nothing panics while holding the list");
+        let spare = idle().pop();
+        let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
+        let run = run(&mut runner);
+        idle().push(runner);
+        Ok(run?)
+    }
 }
 
 impl Oracle for BuildOracle {
@@ -71,15 +91,11 @@ impl Oracle for BuildOracle {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        if self.stop.load(Ordering::Relaxed) {
-            return Err(TriageError::Stopped);
-        }
-        let idle = || self.idle.lock().expect("nothing panics while holding the list");
-        let spare = idle().pop();
-        let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
-        let run = runner.run(&Input::Plan(plan));
-        idle().push(runner);
-        Ok(run?)
+        self.on_a_runner(|runner| runner.run(&Input::Plan(plan)))
+    }
+
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_runner(|runner| runner.run_impatiently(&Input::Plan(plan)))
     }
 
     fn jobs(&self) -> usize {

@@ -6,6 +6,13 @@ use reprise_runner::{Run, RunError};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+/// How much a run may use before it is stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Limits {
+    Real,
+    Tight,
+}
+
 /// The runs of some plans.
 pub(crate) struct Batch {
     /// In the plans' order. `None` where the build refused a plan.
@@ -16,7 +23,7 @@ pub(crate) struct Batch {
 
 /// Runs every plan.
 pub(crate) fn run_all(oracle: &dyn Oracle, plans: &[Plan]) -> Result<Batch, TriageError> {
-    run_until(oracle, plans, |_, _| false)
+    run_until(oracle, plans, Limits::Real, |_, _| false)
 }
 
 /// Runs plans up to and including the first whose run is `wanted`. Spare jobs run ahead, and what
@@ -24,6 +31,7 @@ pub(crate) fn run_all(oracle: &dyn Oracle, plans: &[Plan]) -> Result<Batch, Tria
 pub(crate) fn run_until(
     oracle: &dyn Oracle,
     plans: &[Plan],
+    limits: Limits,
     wanted: impl Fn(usize, &Run) -> bool + Sync,
 ) -> Result<Batch, TriageError> {
     let next = AtomicUsize::new(0);
@@ -35,7 +43,11 @@ pub(crate) fn run_until(
             if index >= end.load(Ordering::SeqCst) {
                 return done;
             }
-            let result = match oracle.run(&plans[index]) {
+            let result = match limits {
+                Limits::Real => oracle.run(&plans[index]),
+                Limits::Tight => oracle.run_impatiently(&plans[index]),
+            };
+            let result = match result {
                 Err(TriageError::Run(RunError::Invalid(_))) => Ok(None),
                 other => other.map(Some),
             };

@@ -1,7 +1,8 @@
 //! The cheap description that every failing seed gets on arrival.
 
 use crate::Class;
-use crate::incident::Incident;
+use crate::incident::{Incident, Sighting};
+use crate::wording::words;
 use reprise_plan::{Catalog, Span};
 use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
@@ -10,69 +11,119 @@ use std::fmt;
 use std::str::FromStr;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A probe is a mark if it came so close to the failure that coincidence, in thousandths, is
-/// less likely than this.
-const MARK_COINCIDENCE: u64 = 250;
-/// A fault is a mark if it had an effect this shortly before the failure.
-const MARK_FAULTS_WITHIN: Span = Span::secs(10);
-const MARKS_MAX: usize = 40;
+/// A probe is near if it came so close to the failure that coincidence, in thousandths, is less
+/// likely than this.
+const NEAR_COINCIDENCE: u64 = 250;
+/// A fault is near if it had an effect this shortly before the failure.
+const NEAR_FAULTS_WITHIN: Span = Span::secs(10);
+const EVIDENCE_LINES: usize = 8;
 
-/// A failure's class, and the probes and kinds of fault that came shortly before it. It is blind
-/// to keys, node numbers, times and addresses.
+/// A failure's class, how it was worded, and the probes and kinds of fault that came before it. It
+/// is blind to keys, node numbers, times and addresses.
 ///
 /// Many signatures share one class, so a store should keep `class` once and `marks` for each seed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature {
     /// What went wrong.
     pub class: Class,
-    /// What came before.
+    /// Its circumstances.
     pub marks: Marks,
 }
 
-/// Sorted hashes of names. As text they take at most 160 hex digits.
+/// Sorted hashes of names. As text they take at most 800 hex digits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Marks(pub(crate) Vec<Mark>);
 
-pub(crate) type Mark = u16;
+/// One thing that is true of a failing run: a [`Sort`] in two bits, and then the hash of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Mark(pub u16);
 
-pub(crate) fn mark(name: &str) -> Mark {
-    xxh3_64(name.as_bytes()) as Mark
+/// What a mark says of its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sort {
+    /// The probe or kind of fault came shortly before the failure.
+    Near,
+    /// It came at some time.
+    Ever,
+    /// The probe was hit at the very instant of the failure.
+    Instant,
+    /// The failure's summary or evidence has this word.
+    Word,
+}
+
+impl Mark {
+    const NAME_BITS: u16 = 14;
+
+    pub fn new(sort: Sort, name: &str) -> Mark {
+        Mark(xxh3_64(name.as_bytes()) as u16).with(sort)
+    }
+
+    pub fn sort(self) -> Sort {
+        [Sort::Near, Sort::Ever, Sort::Instant, Sort::Word][usize::from(self.0 >> Mark::NAME_BITS)]
+    }
+
+    /// What stands for this mark in a shrunk run, which is too short for anything to be far.
+    pub fn when_shrunk(self) -> Mark {
+        if self.sort() == Sort::Near { self.with(Sort::Ever) } else { self }
+    }
+
+    pub fn with(self, sort: Sort) -> Mark {
+        Mark((sort as u16) << Mark::NAME_BITS | self.0 & ((1 << Mark::NAME_BITS) - 1))
+    }
 }
 
 impl Signature {
     /// The signature of a run, or `None` for a pass.
     pub fn of(catalog: &Catalog, run: &Run) -> Option<Signature> {
         let incident = Incident::of(run)?;
-        let at = incident.at();
-        let mut probes: Vec<_> = incident
-            .sightings()
-            .map(|sighting| (sighting.coincidence(at), sighting.probe))
-            .filter(|&(coincidence, _)| coincidence < MARK_COINCIDENCE)
-            .collect();
-        probes.sort_unstable();
-        let probes = probes.into_iter().map(|(_, probe)| &catalog.probes[probe].name);
-        let faults = incident.effects().iter().filter_map(|effect| {
-            let (first, last) = effect.between?;
-            (first <= at && at <= last + MARK_FAULTS_WITHIN).then_some(&effect.kind)
-        });
-        let marks: BTreeSet<_> =
-            probes.chain(faults).take(MARKS_MAX).map(|name| mark(name)).collect();
-        Some(Signature { class: incident.class(), marks: Marks(marks.into_iter().collect()) })
+        Some(Signature { class: incident.class(), marks: Marks::of(catalog, incident) })
     }
 }
 
 impl Marks {
     /// Each of them, in order, for a store that minds its size.
-    pub fn numbers(&self) -> &[u16] {
-        &self.0
+    pub fn numbers(&self) -> Vec<u16> {
+        self.0.iter().map(|mark| mark.0).collect()
     }
 
     /// The reverse of [`Marks::numbers`], in any order.
     pub fn from_numbers(mut numbers: Vec<u16>) -> Marks {
         numbers.sort_unstable();
         numbers.dedup();
-        Marks(numbers)
+        Marks(numbers.into_iter().map(Mark).collect())
+    }
+
+    pub(crate) fn of(catalog: &Catalog, incident: Incident<'_>) -> Marks {
+        let at = incident.at();
+        // Where there are too many, the most telling are kept.
+        let mut sightings: Vec<_> = incident.sightings().collect();
+        sightings.sort_by_key(|sighting| (sighting.coincidence(at), sighting.hits));
+        let name = |sighting: &Sighting| catalog.probes[sighting.probe].name.as_str();
+        let faults_within = |within: Span| {
+            let kinds = incident.effects().iter().filter_map(|effect| {
+                let (first, last) = effect.between?;
+                (first <= at && at <= last + within).then_some(effect.kind.as_str())
+            });
+            kinds.collect::<BTreeSet<_>>()
+        };
+        let near = sightings.iter().filter(|it| it.coincidence(at) < NEAR_COINCIDENCE).map(name);
+        let instant = sightings.iter().filter(|it| it.last == at).map(name);
+        let nodes = format!("{} nodes", incident.failure.nodes.len());
+
+        let mut marks = BTreeSet::new();
+        let mut add = |sort: Sort, most: usize, names: &mut dyn Iterator<Item = &str>| {
+            let full = marks.len() + most;
+            while let Some(name) = names.next().filter(|_| marks.len() < full) {
+                marks.insert(Mark::new(sort, name));
+            }
+        };
+        add(Sort::Near, 40, &mut near.chain(faults_within(NEAR_FAULTS_WITHIN)));
+        add(Sort::Ever, 120, &mut sightings.iter().map(name).chain(faults_within(at)));
+        add(Sort::Instant, 8, &mut instant.into_iter());
+        let words = words(incident.failure, EVIDENCE_LINES);
+        add(Sort::Word, 32, &mut [&*nodes].into_iter().chain(words));
+        Marks(marks.into_iter().collect())
     }
 
     pub(crate) fn contains(&self, mark: Mark) -> bool {
@@ -87,7 +138,7 @@ pub struct ParseMarksError(String);
 
 impl fmt::Display for Marks {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|mark| write!(f, "{mark:04x}"))
+        self.0.iter().try_for_each(|Mark(bits)| write!(f, "{bits:04x}"))
     }
 }
 
@@ -95,7 +146,8 @@ impl FromStr for Marks {
     type Err = ParseMarksError;
 
     fn from_str(text: &str) -> Result<Marks, ParseMarksError> {
-        let parse = |start: usize| Mark::from_str_radix(text.get(start..start + 4)?, 16).ok();
+        let parse =
+            |start: usize| u16::from_str_radix(text.get(start..start + 4)?, 16).ok().map(Mark);
         let marks: Option<BTreeSet<_>> = (0..text.len()).step_by(4).map(parse).collect();
         Ok(Marks(marks.ok_or_else(|| ParseMarksError(text.into()))?.into_iter().collect()))
     }

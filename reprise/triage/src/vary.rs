@@ -32,12 +32,12 @@ impl Draws {
         self.roll() % limit.max(1)
     }
 
-    fn one_in(&mut self, odds: u64) -> bool {
+    pub fn one_in(&mut self, odds: u64) -> bool {
         self.below(odds) == 0
     }
 
     /// Up to `longest`, with each halving down to a thousandth of it equally likely.
-    fn span(&mut self, longest: Span) -> Span {
+    pub fn span(&mut self, longest: Span) -> Span {
         let scale = longest.as_micros() >> self.below(11);
         Span::micros(self.below(scale))
     }
@@ -85,7 +85,8 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     }
     if draws.one_in(8) {
         let turn = draws.below(catalog.nodes.into()) as u8;
-        varied.faults.iter_mut().for_each(|fault| rotate(fault, turn, catalog.nodes));
+        let rotated = |node: NodeId| NodeId((node.0 + turn) % catalog.nodes);
+        varied.faults.iter_mut().for_each(|fault| renumber(fault, &rotated));
     }
     if draws.one_in(2) {
         varied.calm_at += draws.span(Span::secs(16));
@@ -109,7 +110,7 @@ fn restore_load(plan: &mut Plan, draws: &mut Draws) {
 }
 
 /// Puts operations in flight where faults strike and end.
-fn add_bursts(plan: &mut Plan, draws: &mut Draws) {
+pub(crate) fn add_bursts(plan: &mut Plan, draws: &mut Draws) {
     let workload = &mut plan.workload;
     let copied = workload.bursts.iter().map(|burst| burst.rate).max();
     let rate = copied.unwrap_or(workload.rate.saturating_mul(BURST_FACTOR));
@@ -141,20 +142,18 @@ pub(crate) fn is_window(action: &Action) -> bool {
 }
 
 /// Renumbers the nodes that a fault names, since other luck may deal the roles differently.
-fn rotate(fault: &mut Fault, turn: u8, nodes: u8) {
-    fn renumber(target: &mut Target, turn: u8, nodes: u8) {
+pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
+    fn within(target: &mut Target, new: &dyn Fn(NodeId) -> NodeId) {
         match target {
-            Target::Nodes(named) => {
-                named.iter_mut().for_each(|node| *node = NodeId((node.0 + turn) % nodes));
-            }
-            Target::AnyOf(targets) => targets.iter_mut().for_each(|it| renumber(it, turn, nodes)),
-            Target::AllBut(target) => renumber(target, turn, nodes),
+            Target::Nodes(named) => named.iter_mut().for_each(|node| *node = new(*node)),
+            Target::AnyOf(targets) => targets.iter_mut().for_each(|it| within(it, new)),
+            Target::AllBut(target) => within(target, new),
             Target::All | Target::Role(_) | Target::Prober => {}
         }
     }
-    renumber(&mut fault.target, turn, nodes);
+    within(&mut fault.target, new);
     if let Some(other_side) = other_side(&mut fault.action).and_then(Option::as_mut) {
-        renumber(other_side, turn, nodes);
+        within(other_side, new);
     }
 }
 

@@ -25,7 +25,7 @@ pub fn check(record: &Record) -> Result<(), Violation> {
         Verdict::Undecided(found) => Err(violation(
             record,
             &found,
-            "undecided: the search for another order ran out, and the store's own does not explain",
+            "undecided: as far as the search got before it ran out, no order of the operations explains",
         )),
     }
 }

@@ -81,11 +81,24 @@ impl Oracle for OneCore<'_> {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.charged(|runner| runner.run(&Input::Plan(plan)))
+    }
+
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.charged(|runner| runner.run_impatiently(&Input::Plan(plan)))
+    }
+}
+
+impl OneCore<'_> {
+    fn charged(
+        &self,
+        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
+    ) -> Result<Run, TriageError> {
         let (runner, report) = &mut *self.bench.lock().expect("a run does not panic");
         if self.began.elapsed() > SHRINKING_MAX {
             return Err(TriageError::Stopped);
         }
-        let run = runner.run(&Input::Plan(plan))?;
+        let run = run(runner)?;
         charge_shrinking(report, run.cpu);
         report.send_if_due().map_err(|trouble| RunError::Process(trouble.to_string()))?;
         Ok(run)

@@ -184,6 +184,10 @@ impl Oracle for SharingOracle<'_> {
         self.on_a_core(|| self.runs.run(plan))
     }
 
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_core(|| self.runs.run_impatiently(plan))
+    }
+
     fn jobs(&self) -> usize {
         self.runs.jobs()
     }

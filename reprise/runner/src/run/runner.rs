@@ -109,6 +109,21 @@ impl Runner {
         (0..USUAL_RUNS).filter_map(outcome).collect()
     }
 
+    /// As [`Runner::run`], with a fraction of the memory, CPU time and events. It shows early which
+    /// runs are running away, and proves nothing.
+    pub fn run_impatiently(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
+        let real = self.limits;
+        self.limits = Limits {
+            memory_bytes: real.memory_bytes / 8,
+            handler_cpu_ms: real.handler_cpu_ms / 25,
+            events_percent: real.events_percent / 8,
+            ..real
+        };
+        let run = self.run(input);
+        self.limits = real;
+        run
+    }
+
     /// Runs once in a fresh process, handing over each selected event, up to any fatal handler.
     pub fn trace(
         &mut self,

@@ -5,7 +5,8 @@
 //! rest agree on. Classes are merged when variations of one's plans turn into the other.
 
 use super::flood::Flood;
-use crate::signature::mark;
+use super::laws::{self, Laws};
+use crate::wording::Wording;
 use crate::{Cause, Class, Sample};
 use reprise_plan::Seed;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The least share of a plan's variations that must fail in another way to link the two.
 const TURNING_MIN: f64 = 0.04;
 
-/// Sets of samples, by their places, in order of their first members.
+/// Sets of samples, by their places, in order of their first members. With each place come the laws
+/// of its class whose breach set it apart, if any did.
 pub(super) fn cluster(
     samples: &[(Seed, Sample)],
     floods: &BTreeMap<Class, Flood>,
     seeds_checked: u64,
-) -> Vec<Vec<usize>> {
+) -> Vec<Vec<(usize, Laws)>> {
     let mut by_class = BTreeMap::<Class, Vec<usize>>::new();
     for (index, (_, sample)) in samples.iter().enumerate() {
         by_class.entry(Class::of(&sample.failure)).or_default().push(index);
@@ -26,9 +28,10 @@ pub(super) fn cluster(
     let mut strains = Vec::new();
     for (class, members) in by_class {
         let (usual, odd) = split_off_dissent(samples, members, floods.get(&class));
-        for members in split_strangers(samples, usual).into_iter().chain(odd) {
+        let usual = split_strangers(samples, usual).into_iter().map(|it| (it, Laws::new()));
+        for (members, breaks) in usual.chain(odd) {
             let cause = common_cause(members.iter().map(|&index| &samples[index].1));
-            strains.push(Strain { class: class.clone(), members, cause });
+            strains.push(Strain { class: class.clone(), members, cause, breaks });
         }
     }
     let mut links = BTreeSet::new();
@@ -46,9 +49,13 @@ pub(super) fn cluster(
         }
     }
     let linked = |a: usize, b: usize| links.contains(&(a, b));
-    let mut clusters: Vec<Vec<usize>> = components((0..strains.len()).collect(), linked)
+    let members = |strain: usize| {
+        let Strain { members, breaks, .. } = &strains[strain];
+        members.iter().map(|&index| (index, breaks.clone()))
+    };
+    let mut clusters: Vec<Vec<_>> = components((0..strains.len()).collect(), linked)
         .into_iter()
-        .map(|joined| joined.into_iter().flat_map(|it| strains[it].members.clone()).collect())
+        .map(|joined| joined.into_iter().flat_map(members).collect())
         .collect();
     clusters.iter_mut().for_each(|members| members.sort_unstable());
     clusters.sort_unstable();
@@ -60,6 +67,7 @@ struct Strain {
     class: Class,
     members: Vec<usize>,
     cause: Cause,
+    breaks: Laws,
 }
 
 impl Strain {
@@ -78,37 +86,41 @@ impl Strain {
     }
 }
 
-/// Sets apart the samples that do without something that the whole flood shows and that its other
-/// samples need. This is how a rare bug stands out from a common one with the same symptom.
+/// Sets apart the samples that break a law of their class, in sets that break the same ones. This
+/// is how a rare bug stands out from a common one with the same symptom.
 fn split_off_dissent(
     samples: &[(Seed, Sample)],
-    members: Vec<usize>,
+    mut members: Vec<usize>,
     flood: Option<&Flood>,
-) -> (Vec<usize>, Option<Vec<usize>>) {
-    let Some(flood) = flood else { return (members, None) };
-    let needs = |index: usize, wanted| samples[index].1.cause.needs().any(|it| mark(it) == wanted);
-    let shows = |index: usize, wanted| flood.shows(samples[index].0, wanted);
-    let is_defining = |&wanted: &_| {
-        let showing: Vec<_> = members.iter().filter(|&&index| shows(index, wanted)).collect();
-        let needing = showing.iter().filter(|&&&index| needs(index, wanted)).count();
-        needing >= 2 && 4 * needing >= 3 * showing.len()
+) -> (Vec<usize>, Vec<(Vec<usize>, Laws)>) {
+    let Some(flood) = flood else { return (members, Vec::new()) };
+    let laws = laws::of(flood, &members.iter().map(|&index| &samples[index]).collect::<Vec<_>>());
+    let shrunk_breaks = |index: usize| laws::broken_by(&samples[index].1.marks, &laws);
+    let breaks = |index: usize| {
+        let mut broken = shrunk_breaks(index);
+        broken.retain(|&law| !flood.shows(samples[index].0, law));
+        broken
     };
-    let mut defining: Vec<_> = flood.all_but_universal().filter(is_defining).collect();
-    // Many kinds of fault lead to one place in the code, so they count only if no probe does.
-    let probes = members.iter().flat_map(|&index| &samples[index].1.cause.probes);
-    let probes: BTreeSet<_> = probes.map(|name| mark(name)).collect();
-    if defining.iter().any(|it| probes.contains(it)) {
-        defining.retain(|it| probes.contains(it));
+    let dissenters = members.extract_if(.., |&mut index| !breaks(index).is_empty()).collect();
+    let mut sets = Vec::new();
+    for mut set in components(dissenters, |a, b| !shrunk_breaks(a).is_disjoint(&shrunk_breaks(b))) {
+        let broken: Laws = set.iter().flat_map(|&index| breaks(index)).collect();
+        // A long run may have kept a law by chance.
+        set.extend(members.extract_if(.., |&mut index| shrunk_breaks(index).is_superset(&broken)));
+        sets.push((set, broken));
     }
-    let conforms = |&index: &usize| defining.iter().all(|&it| shows(index, it) || needs(index, it));
-    let (usual, odd): (Vec<_>, Vec<_>) = members.iter().copied().partition(conforms);
-    (usual, Some(odd).filter(|odd| !odd.is_empty()))
+    (members, sets)
 }
 
-/// Splits samples into sets that need no probe and no kind of fault in common.
+/// Splits samples into sets that fail in other words, or need no probe and no kind of fault in
+/// common.
 fn split_strangers(samples: &[(Seed, Sample)], members: Vec<usize>) -> Vec<Vec<usize>> {
     let cause = |index: usize| &samples[index].1.cause;
-    let mut sets = components(members, |a, b| !are_strangers(cause(a), cause(b)));
+    let wordings: BTreeMap<_, _> =
+        members.iter().map(|&index| (index, Wording::of(&samples[index].1.failure))).collect();
+    let mut sets = components(members, |a, b| {
+        !are_strangers(cause(a), cause(b)) && !wordings[&a].differs_from(&wordings[&b])
+    });
     // One sample alone may only have been shrunk badly.
     sets.sort_by_key(|set| std::cmp::Reverse(set.len()));
     while sets.len() > 1

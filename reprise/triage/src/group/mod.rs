@@ -5,11 +5,13 @@
 
 mod cluster;
 mod flood;
+mod laws;
 mod naming;
 
 use crate::{Cause, Class, Sample, Signature};
 use cluster::cluster;
 use flood::Flood;
+use laws::Laws;
 use reprise_plan::{FailureKind, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -77,9 +79,13 @@ impl Groups {
     pub fn next_to_shrink(&mut self, spare: bool) -> Option<Seed> {
         let shrinkable =
             self.floods.iter_mut().filter(|(class, _)| class.kind != FailureKind::Nondeterminism);
-        let offers = shrinkable
-            .filter(|(_, flood)| spare || flood.is_unexamined())
-            .filter_map(|(_, flood)| Some((flood.most_unusual()?, flood)));
+        let offers = shrinkable.filter(|(_, flood)| spare || flood.is_unexamined()).filter_map(
+            |(_, flood)| {
+                let samples = self.samples.iter().filter(|(seed, _)| flood.has(*seed));
+                let laws = laws::of(flood, &samples.collect::<Vec<_>>());
+                Some((flood.most_unusual(&laws)?, flood))
+            },
+        );
         let ((_, seed), flood) = offers.max_by(|((a, _), _), ((b, _), _)| a.total_cmp(b))?;
         flood.take(seed);
         Some(seed)
@@ -107,8 +113,10 @@ impl Groups {
         let mut homes = BTreeMap::new();
         let mut findings = Vec::new();
         for (home, members) in clusters.into_iter().enumerate() {
-            homes.extend(members.iter().map(|&index| (self.samples[index].0, home)));
-            let members = members.iter().map(|&index| &self.samples[index]);
+            let housed =
+                |(index, breaks): &(usize, Laws)| (self.samples[*index].0, (home, breaks.clone()));
+            homes.extend(members.iter().map(housed));
+            let members = members.iter().map(|(index, _)| &self.samples[*index]);
             let cause = cluster::common_cause(members.clone().map(|(_, sample)| sample));
             let (seed, sample) = members
                 .min_by_key(|(seed, sample)| (!sample.minimal, sample.plan.faults.len(), *seed))

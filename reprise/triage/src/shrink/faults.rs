@@ -1,15 +1,17 @@
 //! Passes that remove whole faults.
 
 use super::likeness::Rigour;
-use super::search::{Luck, Search};
+use super::search::{Luck, Search, retry};
 use crate::TriageError;
-use crate::vary::reroll;
-use reprise_plan::{Fault, Plan, Span, Target};
+use crate::vary::{Draws, other_side, reroll, vary};
+use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target};
 use std::ops::Range;
 
-/// How many other lucks are tried when removing a fault uncovers some other failure.
-const RESETTLE_LUCKS: u64 = 24;
-const RESETTLE_ROUNDS: u64 = 4;
+/// What may be spent, in whole runs, on finding a version of the plan that passes without any one
+/// fault, and how many versions may be tried.
+const RESETTLE_RUNS: u64 = 40;
+const RESETTLE_VERSIONS: u64 = 1_024;
+const RESETTLE_BATCH: u64 = 8;
 /// How long a trigger is left to wait for the hit that set it off.
 const TRIGGER_LEAD: Span = Span::secs(1);
 
@@ -44,6 +46,8 @@ pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
 pub(super) enum Aim {
     /// By the role that it had, if that is known.
     Role,
+    /// Likewise, but at the time that it struck, with no trigger.
+    RoleAndTime,
     /// By number.
     Node,
 }
@@ -64,10 +68,24 @@ pub(super) fn as_it_struck(search: &Search<'_>, index: usize, aim: Aim) -> Fault
     fault.target = match (aim, effect.roles.first(), fault.target) {
         (_, _, Target::All) => Target::All,
         (Aim::Role, Some(role), Target::Nodes(_)) => Target::Role(role.clone()),
+        (Aim::RoleAndTime, Some(role), _) => Target::Role(role.clone()),
         (Aim::Role, _, target) => target,
-        (Aim::Node, ..) => Target::Nodes(effect.nodes.clone()),
+        _ => Target::Nodes(effect.nodes.clone()),
     };
+    // Without its trigger, a fault has no prober to send to.
+    if let Some(side) = other_side(&mut fault.action) {
+        side.take_if(|side| names_prober(side));
+    }
     fault
+}
+
+fn names_prober(target: &Target) -> bool {
+    match target {
+        Target::Prober => true,
+        Target::AnyOf(targets) => targets.iter().any(names_prober),
+        Target::AllBut(target) => names_prober(target),
+        Target::All | Target::Nodes(_) | Target::Role(_) => false,
+    }
 }
 
 /// Aims faults at the roles that their nodes had. Which node has which role depends on earlier
@@ -99,9 +117,10 @@ pub(super) fn remove_singly(search: &mut Search<'_>) -> Result<(), TriageError> 
 }
 
 /// Removes faults until every one that remains is needed, whatever that costs. Returns whether the
-/// run passes without each of them; it might instead show another bug.
+/// run passes without each of them; it might instead show another failure.
 pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError> {
-    let mut rounds = 0..RESETTLE_ROUNDS;
+    let (original, spent) = (search.plan().clone(), search.spent());
+    let mut numbers = (0..RESETTLE_VERSIONS).step_by(RESETTLE_BATCH as usize);
     loop {
         let lesser: Vec<_> = (0..count(search.plan()))
             .map(|fault| search.edited(|plan| without(plan, fault..fault + 1)))
@@ -112,10 +131,37 @@ pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError>
         if !lesser.iter().any(|plan| search.fails_otherwise(plan)) {
             return Ok(true);
         }
-        // Under other luck, the other failure may stay out of the way.
-        let lucks = (0..RESETTLE_LUCKS).map(|number| reroll(search.plan(), number)).collect();
-        if rounds.next().is_none() || search.try_each(Luck::Same, lucks)?.is_none() {
-            return Ok(false);
+        let base = if count(search.plan()) < count(&original) { search.plan() } else { &original };
+        let base = base.clone();
+        loop {
+            let Some(first) = numbers.next().filter(|_| search.spent() < spent + RESETTLE_RUNS)
+            else {
+                search.keep_first(vec![base], Rigour::Lenient)?;
+                return Ok(false);
+            };
+            let versions = (first..first + RESETTLE_BATCH).map(|it| resettled(search, &base, it));
+            if search.keep_first(versions.collect(), Rigour::Strict)?.is_some() {
+                break;
+            }
+        }
+    }
+}
+
+/// A version of a plan in which the other failure may stay out of the way. The mildest have other
+/// luck only from some fault on.
+fn resettled(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
+    let draws = &mut Draws::new(plan.luck, number);
+    match draws.below(4) {
+        0 => reroll(plan, number),
+        1 => vary(plan, search.catalog(), number),
+        2 => retry(plan, number),
+        _ => {
+            let fault = &plan.faults[draws.below(count(plan) as u64) as usize];
+            let at = fault.at + fault.lasts * draws.below(2);
+            let mut plan = plan.clone();
+            plan.luck_changes.retain(|change| change.at < at);
+            plan.luck_changes.push(LuckChange { at, luck: Seed(draws.roll()) });
+            plan
         }
     }
 }

@@ -5,10 +5,16 @@
 //! came closer to the first failure than coincidence explains, weighted by how rare they were in
 //! that run. Some will be irrelevant. They are forgiven when the failure is seen at the same instant
 //! on the same nodes without them, unless new ones took their place, which is how another bug looks.
+//!
+//! Two signs of another bug are sharper than that: a summary in other words, and a new probe at the
+//! very instant of the failure.
 
+use super::runaway::is_growth;
 use crate::Class;
 use crate::incident::{Incident, Sighting};
+use crate::wording::Wording;
 use reprise_plan::{NodeId, Plan, Seed, Span};
+use std::collections::BTreeSet;
 
 /// A probe is a landmark if the chance of coincidence, in thousandths, is below this.
 const LANDMARK_COINCIDENCE: u64 = 100;
@@ -33,6 +39,8 @@ pub(super) struct Likeness {
     landmarks: Vec<Landmark>,
     /// The probes that the first failing run hit at any time.
     heard_of: Vec<usize>,
+    /// The probes that accepted failures hit at their very instant.
+    at_the_instant: BTreeSet<usize>,
     /// The last failure that was accepted.
     latest: Scene,
 }
@@ -52,6 +60,7 @@ struct Scene {
     onset: Span,
     nodes: Vec<NodeId>,
     sightings: Vec<Sighting>,
+    wording: Wording,
 }
 
 impl Scene {
@@ -63,6 +72,7 @@ impl Scene {
             onset: incident.onset(plan),
             nodes: incident.failure.nodes.clone(),
             sightings: incident.sightings().collect(),
+            wording: Wording::of(incident.failure),
         }
     }
 
@@ -80,6 +90,10 @@ impl Scene {
         self.sightings.iter().any(|it| it.probe == landmark.probe && near(it))
     }
 
+    fn probes_at_the_instant(&self) -> impl Iterator<Item = usize> {
+        self.sightings.iter().filter(|it| it.last == self.at).map(|it| it.probe)
+    }
+
     fn coincides_with(&self, other: &Scene) -> bool {
         let apart = self.at.max(other.at) - self.at.min(other.at);
         self.luck == other.luck && self.nodes == other.nodes && apart <= SAME_INSTANT
@@ -87,10 +101,12 @@ impl Scene {
 }
 
 impl Likeness {
-    /// Accepts any failure of the same class.
+    /// Accepts any failure of the same class that shows no sharp sign of another bug.
     pub fn by_class(plan: &Plan, incident: Incident<'_>) -> Likeness {
         let heard_of = incident.sightings().map(|sighting| sighting.probe).collect();
-        Likeness { landmarks: Vec::new(), heard_of, latest: Scene::of(plan, incident) }
+        let latest = Scene::of(plan, incident);
+        let at_the_instant = latest.probes_at_the_instant().collect();
+        Likeness { landmarks: Vec::new(), heard_of, at_the_instant, latest }
     }
 
     /// From now on, holds failures to the landmarks of the latest.
@@ -100,6 +116,12 @@ impl Likeness {
 
     pub fn accepts(&self, plan: &Plan, incident: Incident<'_>, rigour: Rigour) -> bool {
         let scene = Scene::of(plan, incident);
+        let is_new = |probe| !self.at_the_instant.contains(&probe);
+        if scene.wording.differs_from(&self.latest.wording)
+            || !scene.coincides_with(&self.latest) && scene.probes_at_the_instant().any(is_new)
+        {
+            return false;
+        }
         let (mut kept, mut lost) = (0, 0);
         for landmark in &self.landmarks {
             *if scene.passes(landmark) { &mut kept } else { &mut lost } += landmark.weight;
@@ -110,7 +132,9 @@ impl Likeness {
         let replaced = gained.min(lost);
         let forgiven = replaced == 0 && scene.coincides_with(&self.latest);
         let against = if forgiven { 0 } else { lost + replaced };
-        scene.class == self.latest.class && 100 * kept >= rigour as u32 * (kept + against)
+        let classes = [&scene.class, &self.latest.class];
+        (classes[0] == classes[1] || classes.into_iter().all(is_growth))
+            && 100 * kept >= rigour as u32 * (kept + against)
     }
 
     /// Follows the failure to an accepted plan.
@@ -119,6 +143,7 @@ impl Likeness {
         if scene.coincides_with(&self.latest) {
             self.landmarks.retain(|it| scene.passes(it) || !self.latest.passes(it));
         }
+        self.at_the_instant.extend(scene.probes_at_the_instant());
         self.latest = scene;
     }
 }

@@ -6,19 +6,28 @@
 //! read and easy to upset, and therefore comes last.
 
 mod faults;
+mod improvise;
 mod likeness;
 mod load;
+mod runaway;
 mod search;
 mod time;
 mod weaken;
 
+pub(crate) use runaway::is_runaway;
+
 use crate::{Oracle, TriageError};
+use improvise::improvise;
 use reprise_plan::{Failure, Plan};
-use search::{Luck, Search};
+use search::Search;
 use std::time::Duration;
 
 /// More faults than this are worth a long search for a shorter run.
 const FEW_FAULTS: usize = 5;
+/// With more than this, that search comes before any are removed one by one.
+const MANY_FAULTS: usize = 10;
+/// What each such search may cost, in whole runs.
+const IMPROVISE_RUNS: u64 = 30;
 
 /// What [`shrink`] made of a plan.
 #[derive(Clone, Debug)]
@@ -45,9 +54,9 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         make_cheap(&mut search)?;
         find_faults(&mut search)?;
         sturdy = Some(search.plan().clone());
-        thin(&mut search)?;
-        faults::make_minimal(&mut search)
+        thin(&mut search)
     })();
+    let finished = search.prove().and(finished).and_then(|()| faults::make_minimal(&mut search));
     let minimal = match finished {
         Err(TriageError::Stopped) => false,
         other => other?,
@@ -67,17 +76,22 @@ fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_at_the_harm(search)?;
     faults::drop_idle(search)?;
     search.take_bearings();
-    time::skip_to_the_end(search, Luck::Retry)?;
+    time::skip_to_the_end(search)?;
     time::end_early(search)?;
-    load::drop_late(search)
+    load::drop_late(search)?;
+    while search.plan().faults.len() > MANY_FAULTS && improvise(search, IMPROVISE_RUNS)? {
+        time::end_early(search)?;
+    }
+    Ok(())
 }
 
 fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
     faults::aim_by_role(search)?;
     faults::remove(search)?;
     time::end_early(search)?;
-    if search.plan().faults.len() > FEW_FAULTS {
-        time::skip_to_the_end(search, Luck::Persist)?;
+    while search.plan().faults.len() > FEW_FAULTS && improvise(search, IMPROVISE_RUNS)? {
+        faults::remove(search)?;
+        time::end_early(search)?;
     }
     load::drop_early(search)?;
     time::close_gaps(search)?;

@@ -1,13 +1,15 @@
 //! The best plan so far, and the ways of trying for a better one.
 
 use super::likeness::{Likeness, Rigour};
+use super::runaway::is_runaway;
 use crate::incident::Incident;
-use crate::parallel::run_until;
+use crate::parallel::{Limits, run_until};
 use crate::vary::reroll;
 use crate::{Oracle, TriageError};
 use reprise_plan::{Catalog, FailureKind, FaultEffect, Plan, Span};
 use reprise_runner::Run;
 use std::collections::{HashMap, HashSet};
+use std::mem::{replace, take};
 use std::ops::Range;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,8 +19,6 @@ use xxhash_rust::xxh3::xxh3_64;
 const BUDGET_RUNS: u64 = 150;
 /// What a run costs apart from its events, as a share of a whole run.
 const OVERHEAD_SHARE: u64 = 100;
-/// What a hang costs, in whole runs: it must be waited out.
-const HANG_RUNS: u64 = 10;
 /// How much later than the best plan's a candidate's failure may come, and still be noticed.
 const CALM_MARGIN: Span = Span::secs(3);
 const RETRIES_MAX: u64 = 16;
@@ -26,11 +26,9 @@ const RETRIES_MAX: u64 = 16;
 /// Whether a candidate that passes is tried again with other luck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Luck {
-    Same = 0,
+    Same,
     /// As often as one whole run pays for.
-    Retry = 1,
-    /// Five times as often.
-    Persist = 5,
+    Retry,
 }
 
 pub(super) struct Search<'a> {
@@ -38,6 +36,9 @@ pub(super) struct Search<'a> {
     plan: Plan,
     run: Run,
     likeness: Likeness,
+    limits: Limits,
+    /// The earlier best plans and their runs, while limits are tight. Only the first is proven.
+    unproven: Vec<(Plan, Run)>,
     /// Whether each rejected plan failed in some other way.
     rejected: HashMap<u64, bool>,
     /// The events in a whole run of the original plan.
@@ -60,6 +61,8 @@ impl<'a> Search<'a> {
             oracle,
             plan: plan.clone(),
             likeness: Likeness::by_class(plan, incident),
+            limits: if is_runaway(&incident.class()) { Limits::Tight } else { Limits::Real },
+            unproven: Vec::new(),
             rejected: HashMap::new(),
             whole_run: (run.events * share).max(OVERHEAD_SHARE),
             work: 0,
@@ -89,6 +92,11 @@ impl<'a> Search<'a> {
     /// What one of the best plan's faults did, if the run lived to say.
     pub fn effect(&self, fault: usize) -> Option<&FaultEffect> {
         self.incident().effects().get(fault)
+    }
+
+    /// The work done so far, in whole runs.
+    pub fn spent(&self) -> u64 {
+        self.work / self.whole_run
     }
 
     /// From now on, holds failures to the landmarks of the present one.
@@ -125,7 +133,7 @@ impl<'a> Search<'a> {
         let mut attempts = Vec::new();
         for (index, plan) in candidates.into_iter().enumerate() {
             if plan != self.plan {
-                let retries = luck as u64 * self.retries(&plan);
+                let retries = if luck == Luck::Retry { self.retries(&plan) } else { 0 };
                 let others: Vec<_> = (0..retries).map(|number| retry(&plan, number)).collect();
                 attempts.extend([plan].into_iter().chain(others).map(|plan| (index, plan)));
             }
@@ -169,10 +177,32 @@ impl<'a> Search<'a> {
         rigour: Rigour,
     ) -> Result<Option<usize>, TriageError> {
         let Some((index, run)) = self.first_alike(&plans, rigour)? else { return Ok(None) };
-        (self.plan, self.run) = (plans.swap_remove(index), run);
+        let former =
+            (replace(&mut self.plan, plans.swap_remove(index)), replace(&mut self.run, run));
+        if self.limits == Limits::Tight {
+            self.unproven.push(former);
+        }
         let incident = Incident::of(&self.run).expect("it was accepted as a failure");
         self.likeness.follow(&self.plan, incident);
         Ok(Some(index))
+    }
+
+    /// Returns to the real limits, and to a recent plan that fails under those, or else the first.
+    pub fn prove(&mut self) -> Result<(), TriageError> {
+        self.limits = Limits::Real;
+        let mut former = take(&mut self.unproven).into_iter();
+        let Some((first, run)) = former.next() else { return Ok(()) };
+        let mut plans: Vec<_> = former.map(|(plan, _)| plan).collect();
+        plans.push(replace(&mut self.plan, first));
+        self.run = run;
+        self.rejected.clear();
+        for back in (0..).map(|power| 1 << power).take_while(|&back| back <= plans.len()) {
+            if self.keep_first(vec![plans[plans.len() - back].clone()], Rigour::Lenient)?.is_some()
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn first_alike(
@@ -184,7 +214,7 @@ impl<'a> Search<'a> {
         let alike = |index: usize, run: &Run| {
             Incident::of(run).is_some_and(|it| likeness.accepts(&plans[index], it, rigour))
         };
-        let batch = run_until(self.oracle, plans, alike)?;
+        let batch = run_until(self.oracle, plans, self.limits, alike)?;
         self.cpu += batch.cpu;
         for (index, run) in batch.runs.into_iter().enumerate() {
             let Some(run) = run else { continue };
@@ -263,8 +293,9 @@ impl<'a> Search<'a> {
     }
 
     fn cost(&self, run: &Run) -> u64 {
+        // A hang must be waited out.
         let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
-        if hung { self.whole_run * HANG_RUNS } else { run.events + self.whole_run / OVERHEAD_SHARE }
+        run.events + if hung { self.whole_run } else { self.whole_run / OVERHEAD_SHARE }
     }
 
     /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
@@ -277,7 +308,7 @@ impl<'a> Search<'a> {
 
 /// Another try at a plan. Booting a moment earlier keeps the luck of the faults, and changes only
 /// the state in which they find the system, such as which node leads.
-fn retry(plan: &Plan, number: u64) -> Plan {
+pub(super) fn retry(plan: &Plan, number: u64) -> Plan {
     let earlier = Span::millis(7) * (number + 1);
     if number % 3 == 2 || plan.starts_at < earlier {
         reroll(plan, number)

@@ -40,20 +40,20 @@ pub(super) fn end_at_the_harm(search: &mut Search<'_>) -> Result<(), TriageError
 
 /// Tries the last seconds before the failure on their own, in a run that starts just before them.
 /// Such runs are so cheap that each can be tried many times.
-pub(super) fn skip_to_the_end(search: &mut Search<'_>, luck: Luck) -> Result<(), TriageError> {
+pub(super) fn skip_to_the_end(search: &mut Search<'_>) -> Result<(), TriageError> {
     let onset = search.onset();
     let length = onset.saturating_sub(search.plan().starts_at);
     let kept = LENGTHS.into_iter().filter(|&kept| (kept + START_UP) * 2 < length);
-    let candidates =
-        kept.flat_map(|kept| [Aim::Role, Aim::Node].map(|aim| ending(search, onset - kept, aim)));
-    search.try_each(luck, candidates.collect())?;
+    let candidates = kept
+        .flat_map(|kept| [Aim::Role, Aim::Node].map(|aim| ending(search, onset - kept, |_| aim)));
+    search.try_each(Luck::Retry, candidates.collect())?;
     Ok(())
 }
 
 /// The best plan from `from` on. Its faults strike when they did, with no triggers to wait for.
-fn ending(search: &Search<'_>, from: Span, aim: Aim) -> Plan {
+pub(super) fn ending(search: &Search<'_>, from: Span, aim: impl Fn(usize) -> Aim) -> Plan {
     let clipped = |index: usize| {
-        let mut fault = faults::as_it_struck(search, index, aim);
+        let mut fault = faults::as_it_struck(search, index, aim(index));
         let end = search.effect(index).and_then(|it| it.struck).unwrap_or(fault.at) + fault.lasts;
         fault.at = fault.at.max(from);
         if fault.on.is_none() {
@@ -63,7 +63,7 @@ fn ending(search: &Search<'_>, from: Span, aim: Aim) -> Plan {
     };
     search.edited(|plan| {
         plan.faults = (0..plan.faults.len()).filter_map(clipped).collect();
-        plan.starts_at = round_up(from - START_UP);
+        plan.starts_at = round_up(from.saturating_sub(START_UP));
         plan.luck_changes.iter_mut().for_each(|change| change.at = change.at.max(plan.starts_at));
         timeline::drop_load(plan, Window { from: Span::ZERO, until: plan.starts_at });
     })

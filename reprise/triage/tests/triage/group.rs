@@ -1,11 +1,15 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
-use reprise_plan::{Action, Plan, Seed};
+use reprise_plan::{Action, Plan, Seed, Span};
 use reprise_triage::{Cause, Finding, FindingId, Groups, Marks, Oracle, Signature, examine};
 
 /// A few seeds have what the rarer bugs need.
 fn expand(seed: u64) -> Plan {
     match seed % 500 {
         499 => wipe_then_crash(seed),
+        498 => plan(
+            seed,
+            [fault(1, 1, Action::Rollback { by: Span::secs(1) }), fault(2, 0, Action::Crash)],
+        ),
         1..20 => plan(seed, [fault(30, 1, Action::MisdirectedWrite)]),
         _ => plan(seed, []),
     }
@@ -32,11 +36,20 @@ fn hunt(
 
 #[test]
 fn a_rare_bug_gets_its_own_finding_in_a_flood_with_the_same_symptom() {
-    let toy = Toy::with(&[Bug::OldLease, Bug::BadSnapshot]);
+    is_told_from_the_flood(Bug::BadSnapshot);
+}
+
+#[test]
+fn so_does_one_that_also_passes_the_same_probes_but_fails_in_other_words() {
+    is_told_from_the_flood(Bug::Twin);
+}
+
+fn is_told_from_the_flood(rare: Bug) {
+    let toy = Toy::with(&[Bug::OldLease, rare]);
     let findings = hunt(&toy, 3_000, 20, Vec::new());
-    let bug = |seed: &Seed| toy.failure(&expand(seed.0)).unwrap().summary;
+    let bug = |seed: &Seed| toy.culprit(&expand(seed.0)).unwrap();
     let examples: Vec<_> = findings.iter().map(|finding| bug(&finding.example_seed)).collect();
-    assert_eq!(examples, ["OldLease", "BadSnapshot"]);
+    assert_eq!(examples, [Bug::OldLease, rare]);
     for (finding, example) in findings.iter().zip(examples) {
         assert!(finding.seeds.iter().all(|seed| bug(seed) == example));
     }

@@ -1,6 +1,7 @@
 use crate::toy::{Bug, Toy, fault, loss, plan, wipe_then_crash};
-use reprise_plan::{Action, FailureKind, Plan, Span};
+use reprise_plan::{Action, Chance, FailureKind, Pick, Plan, Span};
 use reprise_triage::{TriageError, shrink};
+use std::sync::atomic::Ordering;
 
 fn kinds(plan: &Plan) -> Vec<&str> {
     let mut kinds: Vec<_> = plan.faults.iter().map(|fault| fault.action.kind()).collect();
@@ -45,10 +46,10 @@ fn the_result_does_not_depend_on_the_number_of_jobs() {
 #[test]
 fn a_rare_bug_does_not_slide_into_a_common_one_with_the_same_symptom() {
     let toy = Toy::with(&[Bug::OldLease, Bug::BadSnapshot]);
-    let is_rare = |plan: &Plan| toy.failure(plan).unwrap().summary == "BadSnapshot";
+    let is_rare = |plan: &Plan| toy.culprit(plan) == Some(Bug::BadSnapshot);
     for plan in (0..).map(wipe_then_crash).filter(is_rare).take(50) {
         let shrunk = shrink(&toy, &plan).unwrap();
-        assert_eq!(shrunk.failure.summary, "BadSnapshot", "seed {}", plan.luck);
+        assert_eq!(toy.culprit(&shrunk.plan), Some(Bug::BadSnapshot), "seed {}", plan.luck);
         assert_eq!(kinds(&shrunk.plan), ["crash", "wipe"], "seed {}", plan.luck);
     }
 }
@@ -67,6 +68,24 @@ fn a_run_that_dies_without_an_outcome_shrinks_too() {
     let shrunk = shrink(&Toy::with(&[Bug::Panic]), &plan(4, [fault(400, 1, Action::BitRot)]));
     let shrunk = shrunk.unwrap();
     assert_eq!((kinds(&shrunk.plan), shrunk.failure.kind), (vec!["bit_rot"], FailureKind::Crash));
+}
+
+#[test]
+fn a_failure_that_rests_on_long_history_is_retold_without_it() {
+    let step = |at| fault(at, 1, Action::ClockBreak { micros: 1 });
+    let original = plan(5, [step(20), step(210), fault(495, 0, Action::PowerLoss)]);
+    let shrunk = shrink(&Toy::with(&[Bug::Fussy]), &original).unwrap().plan;
+    assert_eq!(kinds(&shrunk), ["power_loss"]);
+}
+
+#[test]
+fn a_storm_is_shrunk_without_being_waited_out_and_still_breaks_the_real_limit() {
+    let toy = Toy::with(&[Bug::Storm]);
+    let everything = Pick { per_million: Chance::CERTAIN, to: None, kind: None };
+    let shrunk = shrink(&toy, &plan(6, [fault(300, 1, Action::Duplicate(everything))])).unwrap();
+    assert!(toy.storms.load(Ordering::SeqCst) <= 2);
+    assert_eq!((kinds(&shrunk.plan), shrunk.minimal), (vec!["duplicate"], true));
+    assert_eq!(toy.failure(&shrunk.plan), Some(shrunk.failure));
 }
 
 #[test]

@@ -13,6 +13,8 @@ const PROBES: [&str; 7] =
     ["checkpoint", "failover", "old_lease", "rejoined", "resent", "snapshot", "stalled"];
 /// The time that even a correct toy needs to recover.
 pub const RECOVERY: Span = Span::secs(20);
+/// How long a storm lasts before it goes over the real limit.
+const STORM_ROOM: Span = Span::secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -29,6 +31,14 @@ pub enum Bug {
     Panic,
     /// A misdirected write breaks one of two properties, as luck has it.
     TwoFaced,
+    /// As `OldLease`, by the same road, whenever a node was rolled back in the last ten seconds.
+    /// Only its summary differs.
+    Twin,
+    /// A power loss on the leader loses a write, once a burst or 100 s of load has filled the log.
+    /// Node 1 leads at first, and each clock step passes the lead on.
+    Fussy,
+    /// Duplicates multiply for as long as they are made.
+    Storm,
 }
 
 type Times<T> = Vec<(Span, T)>;
@@ -40,6 +50,8 @@ pub struct Toy {
     /// Changes every draw, as an edit to a real system does.
     pub edit: u64,
     pub runs_left: AtomicUsize,
+    /// How many runs were stopped at the real limit on events.
+    pub storms: AtomicUsize,
 }
 
 impl Toy {
@@ -56,11 +68,24 @@ impl Toy {
             probes: PROBES.map(site).into(),
             buggify_sites: Vec::new(),
         };
-        Toy { catalog, bugs: bugs.into(), jobs: 1, edit: 0, runs_left: usize::MAX.into() }
+        Toy {
+            catalog,
+            bugs: bugs.into(),
+            jobs: 1,
+            edit: 0,
+            runs_left: usize::MAX.into(),
+            storms: 0.into(),
+        }
     }
 
     pub fn failure(&self, plan: &Plan) -> Option<Failure> {
         self.run(plan).unwrap().failure
+    }
+
+    /// The truth, which no run reports.
+    pub fn culprit(&self, plan: &Plan) -> Option<Bug> {
+        let (_, failures) = self.history(plan, STORM_ROOM);
+        failures.into_iter().min_by_key(|&(at, _)| at).map(|(_, bug)| bug)
     }
 
     fn draw(&self, plan: &Plan, at: Span) -> u64 {
@@ -82,7 +107,7 @@ impl Toy {
     }
 
     /// Everything that would happen if no failure ended the run: probes, and then failures.
-    fn history(&self, plan: &Plan) -> (Times<&str>, Times<Bug>) {
+    fn history(&self, plan: &Plan, room: Span) -> (Times<&str>, Times<Bug>) {
         let second = Span::secs(1);
         let mut probes: Vec<_> = (1..20).map(|n| (second * 37 * n, "checkpoint")).collect();
         let mut failures = Vec::new();
@@ -91,11 +116,15 @@ impl Toy {
             match fault.action {
                 Action::Crash | Action::Pause | Action::Partition { .. } if hits_first => {
                     probes.extend([(at + second / 2, "failover"), (at + fault.lasts, "rejoined")]);
-                    let wiped = |other: &Fault| {
-                        other.action == Action::Wipe
-                            && (other.at..other.at + second * 10).contains(&at)
+                    let follows = |kind: &str| {
+                        let recent =
+                            |other: &&Fault| (other.at..other.at + second * 10).contains(&at);
+                        plan.faults.iter().filter(recent).any(|other| other.action.kind() == kind)
                     };
-                    if fault.action == Action::Crash && plan.faults.iter().any(wiped) {
+                    if follows("rollback") {
+                        probes.push((at + second * 3 / 4, "old_lease"));
+                        failures.push((at + second, Bug::Twin));
+                    } else if fault.action == Action::Crash && follows("wipe") {
                         probes.push((at + second * 3 / 4, "snapshot"));
                         failures.push((at + second, Bug::BadSnapshot));
                     } else if self.draw(plan, at).is_multiple_of(3) {
@@ -108,6 +137,22 @@ impl Toy {
                     failures.push((plan.calm_at + plan.calm_for, Bug::Stuck));
                 }
                 Action::MisdirectedWrite => failures.push((at, Bug::TwoFaced)),
+                Action::PowerLoss => {
+                    let steps = |it: &&Fault| it.at < at && it.action.kind() == "clock_break";
+                    let leader = NodeId((1 + plan.faults.iter().filter(steps).count() as u8) % 3);
+                    let is_full = at > plan.starts_at + second * 100
+                        || plan
+                            .workload
+                            .bursts
+                            .iter()
+                            .any(|it| (plan.starts_at..at).contains(&it.at));
+                    if is_full && nodes(fault) == [leader] {
+                        failures.push((at, Bug::Fussy));
+                    }
+                }
+                Action::Duplicate(_) => {
+                    failures.extend((fault.lasts >= room).then_some((at + room, Bug::Storm)));
+                }
                 Action::BitRot => failures.push((at, Bug::Panic)),
                 _ => {}
             }
@@ -142,23 +187,39 @@ impl Oracle for Toy {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.run_within(plan, STORM_ROOM)
+    }
+
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.run_within(plan, STORM_ROOM / 8)
+    }
+}
+
+impl Toy {
+    fn run_within(&self, plan: &Plan, room: Span) -> Result<Run, TriageError> {
         let spend = |left: usize| left.checked_sub(1);
         self.runs_left
             .fetch_update(Ordering::SeqCst, Ordering::SeqCst, spend)
             .map_err(|_| TriageError::Stopped)?;
-        let (probes, failures) = self.history(plan);
+        let (probes, failures) = self.history(plan, room);
         let first = failures.into_iter().min_by_key(|&(at, _)| at);
         let end = first.map_or(plan.calm_at + plan.calm_for, |(at, _)| at);
         let violation = first.map(|(at, bug)| {
             let (property, symptom) = match bug {
-                Bug::OldLease | Bug::BadSnapshot => ("linearizability", "stale read"),
+                Bug::OldLease | Bug::BadSnapshot | Bug::Twin => ("linearizability", "stale read"),
                 Bug::LostAck => ("linearizability", "repeated write"),
                 Bug::TwoFaced if self.draw(plan, at).is_multiple_of(2) => ("durability", "lost"),
                 Bug::TwoFaced => ("agreement", "logs differ"),
                 Bug::Stuck => ("liveness", "no writes"),
+                Bug::Fussy => ("durability", "lost"),
+                Bug::Storm => ("event_storm", "appends without end"),
                 Bug::Panic => ("panic", "bad page"),
             };
-            Violation { at: Some(at), ..Violation::new(property, symptom, format!("{bug:?}")) }
+            let summary = match bug {
+                Bug::Twin => "an older disk was read",
+                _ => "a value is not the latest",
+            };
+            Violation { at: Some(at), ..Violation::new(property, symptom, summary) }
         });
         let hits =
             |name| probes.iter().filter(move |it| it.1 == name && it.0 <= end).map(|it| it.0);
@@ -189,11 +250,17 @@ impl Oracle for Toy {
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),
             faults: plan.faults.iter().map(effect).collect(),
         };
-        let died = matches!(first, Some((_, Bug::Panic)));
-        let kind = if died { FailureKind::Crash } else { FailureKind::Violation };
+        let kind = match first {
+            Some((_, Bug::Panic)) => FailureKind::Crash,
+            Some((_, Bug::Storm)) => FailureKind::Hang,
+            _ => FailureKind::Violation,
+        };
+        if kind == FailureKind::Hang && room == STORM_ROOM {
+            self.storms.fetch_add(1, Ordering::SeqCst);
+        }
         Ok(Run {
             failure: violation.map(|violation| Failure { kind, ..violation.into() }),
-            outcome: (!died).then_some(outcome),
+            outcome: (kind == FailureKind::Violation).then_some(outcome),
             trace_hash,
             events,
             simulated: end,

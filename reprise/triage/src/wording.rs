@@ -1,0 +1,40 @@
+//! The words in which a check reports a violation. They often tell apart what its symptom does not,
+//! such as two errors from one recovery.
+
+use reprise_plan::{Failure, FailureKind};
+use std::collections::BTreeSet;
+
+/// Two summaries differ if each has this many words that the other lacks.
+const OWN_WORDS_MIN: usize = 2;
+
+/// A summary's words in small letters. The others are mostly data.
+#[derive(Clone, Debug)]
+pub(crate) struct Wording(BTreeSet<String>);
+
+impl Wording {
+    pub fn of(failure: &Failure) -> Wording {
+        let prose = words(failure, 0).filter(|word| !word.contains(char::is_uppercase));
+        Wording(prose.map(String::from).collect())
+    }
+
+    pub fn differs_from(&self, other: &Wording) -> bool {
+        let own = |a: &Wording, b: &Wording| a.0.difference(&b.0).count();
+        own(self, other).min(own(other, self)) >= OWN_WORDS_MIN
+    }
+}
+
+/// The words, less numbers, of a violation's summary and first lines of evidence. A death has none,
+/// since its symptom already says all that is not chance.
+pub(crate) fn words(failure: &Failure, lines: usize) -> impl Iterator<Item = &str> {
+    let texts = [&failure.summary].into_iter().chain(failure.evidence.iter().take(lines));
+    texts
+        .filter(|_| failure.kind == FailureKind::Violation)
+        .flat_map(|text| text.split(|letter: char| !letter.is_alphanumeric() && letter != '_'))
+        .filter(|word| !word.is_empty() && !is_number(word))
+}
+
+/// Hexadecimal may have no digit.
+fn is_number(word: &str) -> bool {
+    word.contains(char::is_numeric)
+        || word.len() >= 4 && word.bytes().all(|it| it.is_ascii_hexdigit())
+}
