@@ -1,0 +1,137 @@
+//! The workers and the users, a thread each.
+
+use crate::server::Server;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use reprise_farm_api::{Client, FarmId, Role, Status, Task};
+use reprise_farm_fixtures::{StandIn, pretend};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Barrier, Mutex};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+/// How often a real worker reports in a flood.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Crowd<'a> {
+    server: &'a Server,
+    worker_token: String,
+    pub admin: Client,
+    pub stop: AtomicBool,
+    pub errors: AtomicU64,
+    pub exchanges: Times,
+    pub statuses: Times,
+    pub first_results: Times,
+    pub first_findings: Times,
+    pub first_shrunk: Times,
+    pub cancellations: Times,
+}
+
+#[derive(Default)]
+pub struct Times(Mutex<Vec<Duration>>);
+
+impl Times {
+    fn add(&self, since: Instant) {
+        let time = since.elapsed();
+        self.0.lock().unwrap().push(time);
+    }
+
+    pub fn print(&self, what: &str) {
+        let mut times = self.0.lock().unwrap();
+        times.sort_unstable();
+        let at = |percent| times.get((times.len().max(1) - 1) * percent / 100).copied();
+        let [median, p99, worst] = [50, 99, 100].map(|percent| at(percent).unwrap_or_default());
+        println!(
+            "{what}: median {median:.1?}, p99 {p99:.1?}, worst {worst:.1?}, of {}",
+            times.len()
+        );
+    }
+}
+
+impl Crowd<'_> {
+    pub fn new(server: &Server) -> Crowd<'_> {
+        let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+        setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
+        Crowd {
+            server,
+            worker_token: server.token("workers", Role::Worker),
+            admin: server.client(&server.token("admin", Role::Admin)),
+            stop: false.into(),
+            errors: 0.into(),
+            exchanges: Times::default(),
+            statuses: Times::default(),
+            first_results: Times::default(),
+            first_findings: Times::default(),
+            first_shrunk: Times::default(),
+            cancellations: Times::default(),
+        }
+    }
+
+    /// Fails every seed, `rate` a second. A shrink takes as long as 20 seeds.
+    pub fn work(&self, number: usize, rate: u32) {
+        let client = self.server.client(&self.worker_token).with_patience(Duration::ZERO);
+        let mut worker = StandIn::new(&format!("worker-{number}"), |_| Some("stale read".into()));
+        worker.seed_time = REPORT_EVERY / rate;
+        let (mut next, mut shrinking) = (Instant::now() + REPORT_EVERY.mul_f64(fastrand::f64()), 0);
+        while !self.stop.load(Relaxed) {
+            sleep(next.saturating_duration_since(Instant::now()));
+            next = Instant::now() + REPORT_EVERY;
+            shrinking =
+                if matches!(worker.task(), Some(Task::Shrink(_))) { shrinking + rate } else { 0 };
+            if shrinking == 0 || shrinking >= 20 {
+                worker.work(rate.into());
+            }
+            let (exchange, start) = (worker.exchange(), Instant::now());
+            match client.exchange(&exchange) {
+                Ok(orders) => worker.obey(orders),
+                Err(_) => drop(self.errors.fetch_add(1, Relaxed)),
+            }
+            self.exchanges.add(start);
+        }
+    }
+
+    /// Submits an endless campaign, watches it, and cancels it at the end.
+    pub fn hunt(&self, number: usize) -> FarmId {
+        let name = format!("user-{number}");
+        let client = self.server.client(&self.server.token(&name, Role::User));
+        let submitted = Instant::now();
+        client.upload(name.as_bytes()).unwrap();
+        let id = client.submit(&pretend::submission(&name, "0..1000000000")).unwrap().id;
+        let poll = || -> Status {
+            sleep(Duration::from_millis(250));
+            let start = Instant::now();
+            let status = client.status(id).unwrap();
+            self.statuses.add(start);
+            status
+        };
+        let mut awaited = [&self.first_results, &self.first_findings, &self.first_shrunk].map(Some);
+        while !self.stop.load(Relaxed) {
+            let Status { seeds_checked, findings, findings_shrunk, .. } = poll();
+            let counts = [seeds_checked as usize, findings, findings_shrunk];
+            for (times, count) in awaited.iter_mut().zip(counts) {
+                times.take_if(|_| count > 0).inspect(|times| times.add(submitted));
+            }
+        }
+        let cancelled = Instant::now();
+        client.cancel(id).unwrap();
+        while !poll().finished {}
+        self.cancellations.add(cancelled);
+        id
+    }
+
+    /// How long it takes this many workers to fetch and verify one new build.
+    pub fn roll_out(&self, workers: usize) -> Duration {
+        let executable: Vec<u8> = (0..6 << 20).map(|_| fastrand::u8(..)).collect();
+        let (id, ready) = (self.admin.upload(&executable).unwrap(), Barrier::new(workers));
+        let start = Instant::now();
+        scope(|scope| {
+            for _ in 0..workers {
+                scope.spawn(|| {
+                    let client = self.server.client(&self.worker_token);
+                    ready.wait();
+                    client.download(&id).unwrap();
+                });
+            }
+        });
+        start.elapsed()
+    }
+}

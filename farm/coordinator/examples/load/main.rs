@@ -1,0 +1,109 @@
+//! What a coordinator costs when thousands of workers all report failures.
+//!
+//!     cargo run --release -p reprise-farm-coordinator --example load -- --database postgres
+//!
+//! The coordinator is a process of its own, over TLS, and is measured from outside. The workers are
+//! stand-ins that run nothing, so this tests the coordinator and not how a farm scales.
+
+mod crowd;
+mod server;
+
+use clap::Parser;
+use crowd::Crowd;
+use reprise_farm_api::{FarmId, Status};
+use reprise_farm_fixtures::Database;
+use server::Server;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value = "postgres", value_parser = ["postgres", "sqlite"])]
+    database: String,
+    #[arg(long, default_value_t = 2000)]
+    workers: usize,
+    /// Each submits a campaign, and asks for its status four times a second
+    #[arg(long, default_value_t = 40)]
+    users: usize,
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// How many failing seeds each worker reports in a second
+    #[arg(long, default_value_t = 2)]
+    rate: u32,
+    /// How many workers fetch a new build of 6 MiB at the same moment, afterwards
+    #[arg(long, default_value_t = 1000)]
+    rollout: usize,
+}
+
+fn main() {
+    server::serve_if_asked();
+    let args = Args::parse();
+    let database =
+        if args.database == "sqlite" { Database::sqlite() } else { Database::postgres() };
+    let server = Server::start(&database.location());
+    let empty = database.bytes();
+    let crowd = Crowd::new(&server);
+
+    let campaigns: Vec<FarmId> = thread::scope(|scope| {
+        let crowd = &crowd;
+        for number in 0..args.workers {
+            scope.spawn(move || crowd.work(number, args.rate));
+        }
+        // Once all have joined, and are busy with the first user's campaign.
+        let user = |number| scope.spawn(move || crowd.hunt(number));
+        let first = user(0);
+        thread::sleep(Duration::from_secs(10));
+        let users: Vec<_> = [first].into_iter().chain((1..args.users).map(user)).collect();
+        thread::sleep(Duration::from_secs(10));
+        measure(&server, crowd, args.seconds);
+        crowd.stop.store(true, Relaxed);
+        users.into_iter().map(|user| user.join().unwrap()).collect()
+    });
+    println!("exchanges that failed: {}", crowd.errors.load(Relaxed));
+    crowd.exchanges.print("exchange");
+    crowd.statuses.print("status");
+    crowd.first_results.print("first result");
+    crowd.first_findings.print("first finding");
+    crowd.first_shrunk.print("first shrunk finding");
+    crowd.cancellations.print("cancelled and final");
+
+    let audits: Vec<_> = campaigns.iter().map(|&id| crowd.admin.audit(id).unwrap()).collect();
+    let failed: u64 = audits.iter().map(|audit| audit.failed).sum();
+    assert!(
+        audits.iter().all(|audit| audit.problems.is_empty() && audit.passed == 0),
+        "{audits:?}"
+    );
+    println!("audited: {failed} failures, {} bytes each", (database.bytes() - empty) / failed);
+    println!("leases expired: {}", crowd.admin.overview().unwrap().leases_expired);
+    println!("coordinator's peak memory: {} MiB", server.peak_memory() >> 20);
+    if args.rollout > 0 {
+        let (cpu, time) = (server.cpu(), crowd.roll_out(args.rollout));
+        let (cpu, memory) = (server.cpu() - cpu, server.peak_memory() >> 20);
+        println!(
+            "rollout to {}: {time:.1?}, CPU {cpu:.1?}, peak memory {memory} MiB",
+            args.rollout
+        );
+    }
+}
+
+fn measure(server: &Server, crowd: &Crowd<'_>, seconds: u64) {
+    let (before, cpu, start) = (crowd.admin.campaigns().unwrap(), server.cpu(), Instant::now());
+    let mut busiest = 0.0;
+    while start.elapsed().as_secs() < seconds {
+        let (cpu, start) = (server.cpu(), Instant::now());
+        thread::sleep(Duration::from_secs(5));
+        busiest = (server.cpu() - cpu).div_duration_f64(start.elapsed()).max(busiest);
+    }
+    let (after, time) = (crowd.admin.campaigns().unwrap(), start.elapsed());
+    let cores = (server.cpu() - cpu).div_duration_f64(time);
+    println!("coordinator's CPU: {cores:.2} cores, and {busiest:.2} in its busiest 5 s");
+
+    let failed = |all: &[Status]| all.iter().map(|it| it.seeds_failed).sum::<u64>() as f64;
+    println!("failures a second: {:.0}", (failed(&after) - failed(&before)) / time.as_secs_f64());
+    let shares: Vec<_> = after.iter().zip(&before).map(|(now, then)| now.cpu - then.cpu).collect();
+    let equal = shares.iter().sum::<Duration>() / shares.len() as u32;
+    let [least, most] = [shares.iter().min(), shares.iter().max()]
+        .map(|share| 100.0 * share.unwrap().div_duration_f64(equal));
+    println!("users' shares: from {least:.0}% to {most:.0}% of equal");
+}
