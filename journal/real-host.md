@@ -16,7 +16,7 @@ as possible. The alternatives below were reasoned about, not built or measured.
 - **One connection for each direction between peers, and no resending.** There is no tie to break
   when both connect at once, and the protocol copes with loss anyway.
 - **A client is still read from until it has 16 MiB unread.** redis-py sends a whole pipeline before
-  it reads anything, so a small limit would deadlock it. A total of 256 MiB bounds memory instead.
+  it reads anything, so a small limit would deadlock it. A total (256 MiB then, now 128) bounds memory.
 
 ## Ports for peers
 
@@ -30,7 +30,8 @@ numbers on 127.0.0.2, and each node is a plain `chainkv serve`.
 The conformance stories passed on both hosts at their first run. The surprises came from clients.
 
 - redis-py wraps a pipeline in `MULTI` and `EXEC` by default. Refusing only those two would have run
-  the commands between them and then reported failure. All of them are now refused.
+  the commands between them and then reported failure. All of them were refused at first;
+  transactions came [later](strangers-and-overload.md).
 - redis-benchmark complains unless `CONFIG GET save` and `appendonly` are answered.
 - A supervisor whose ports were taken would have asked another cluster for its status, and might
   have forced its recovery. This was seen on paper; the status now names the cluster.

@@ -39,9 +39,10 @@ pub fn cluster_id(name: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes())
 }
 
-/// Looks up `host:port`.
+/// Looks up `host:port`. IPv4 comes first, since that is where a node given by name listens.
 pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let found = address.to_socket_addrs().map(|mut addresses| addresses.next());
+    let found =
+        address.to_socket_addrs().map(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
     found
         .with_context(|| format!("`{address}` must be a reachable host:port"))?
         .with_context(|| format!("`{address}` has no IP address"))
