@@ -1,6 +1,7 @@
 //! Gets a request to some coordinator, and its answer back.
 
 use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,6 +15,8 @@ const CONNECT: Duration = Duration::from_secs(3);
 const ANSWER: Duration = Duration::from_secs(6);
 /// For builds, and for all of a campaign's seeds.
 const BULK: Duration = Duration::from_secs(300);
+/// A long answer is given up much sooner if it stops coming, as when its sender loses power.
+const STALL: Duration = Duration::from_secs(15);
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
@@ -135,10 +138,15 @@ impl Transport {
         let request = (self.agent.configure_request(request))
             .timeout_global(Some(limit))
             .timeout_recv_response(Some(limit.min(4 * ANSWER + sending)));
-        let mut response = self.agent.run(request.build()).map_err(unreachable)?;
+        let response = self.agent.run(request.build()).map_err(unreachable)?;
         let status = response.status();
-        let answer = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec();
-        let answer = answer.map_err(unreachable)?;
+        let mut body = response.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();
+        let mut answer = Vec::new();
+        let read = match load {
+            Load::Light => body.read_to_end(&mut answer).map(drop),
+            Load::Bulk => read_unless_stalled(body, &mut answer, STALL),
+        };
+        read.map_err(|error| Error::Unreachable(error.to_string()))?;
         if status.is_success() {
             return Ok(answer);
         }
@@ -155,6 +163,27 @@ impl Transport {
 #[expect(deprecated, reason = "ring has no post-quantum ciphers, but compiles in seconds")]
 pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// The HTTP library can only limit the time for a whole body. The thread ends by that limit.
+fn read_unless_stalled(
+    mut body: impl Read + Send + 'static,
+    into: &mut Vec<u8>,
+    stall: Duration,
+) -> io::Result<()> {
+    let (send, chunks) = std::sync::mpsc::sync_channel(16);
+    std::thread::spawn(move || {
+        let mut buffer = vec![0; 64 << 10];
+        while send.send(body.read(&mut buffer).map(|bytes| buffer[..bytes].to_vec())).is_ok() {}
+    });
+    loop {
+        let chunk =
+            chunks.recv_timeout(stall).map_err(|_| io::Error::other("the answer stalled"))??;
+        if chunk.is_empty() {
+            return Ok(());
+        }
+        into.extend(chunk);
+    }
 }
 
 fn base_url(text: &str) -> Result<String, Error> {
@@ -180,4 +209,12 @@ fn certificates(path: &Path) -> Result<RootCerts, Error> {
         return Err(unusable("it holds no certificate in PEM".into()));
     }
     Ok(RootCerts::new_with_certs(&certificates))
+}
+
+#[test]
+fn an_answer_that_stops_coming_is_given_up() {
+    let (silent, _sender) = io::pipe().unwrap();
+    let read =
+        read_unless_stalled(b"half".chain(silent), &mut Vec::new(), Duration::from_millis(50));
+    assert_eq!(read.unwrap_err().to_string(), "the answer stalled");
 }

@@ -1,16 +1,19 @@
 //! A thread that sees one lease after another through.
 
 use crate::builds::{Builds, Executable};
-use crate::hand::{Hand, Handover, Reports};
-use crate::lease::Stage;
+use crate::hand::{Brief, Hand, Reports};
+use crate::lease::Lease;
 use crate::ledger::Ledger;
-use reprise_farm_api::{Assignment, End, Error, LeaseId};
+use reprise_farm_api::{Assignment, End, Error};
+use reprise_runner::BuildId;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A worker that fails at once must not use up leases as fast as it can ask for them.
 const REST_AFTER_FAILING: Duration = Duration::from_millis(200);
+/// How long a build's processes are kept with nothing to do.
+const IDLE_MAX: Duration = Duration::from_secs(1);
 
 pub struct Core {
     pub ledger: Arc<Ledger>,
@@ -19,61 +22,77 @@ pub struct Core {
     pub run_limit: Duration,
 }
 
+/// A hand between leases. It is kept, because a build's first runs in a process are its slowest.
+struct Bench {
+    hand: Hand,
+    reports: Reports,
+    build_id: BuildId,
+    executable: Arc<Executable>,
+}
+
 impl Core {
     pub fn work(&self) -> ! {
-        // Held until the next is in hand, which is most often the same.
-        let mut latest = None;
+        let mut bench: Option<Bench> = None;
         loop {
-            let assignment = self.ledger.take();
-            let (id, campaign) = (assignment.lease, assignment.campaign);
-            let end = match self.builds.get(&assignment.build_id) {
-                Ok(executable) => self.run(assignment, latest.insert(executable)),
-                Err(Error::Unreachable(_)) => End::Done,
-                Err(error) => End::Failed(format!("cannot get the build: {error}")),
+            let usual = bench.take();
+            let Some(assignment) =
+                self.ledger.take(usual.as_ref().map(|it| &it.build_id), IDLE_MAX)
+            else {
+                continue;
             };
-            if let End::Failed(why) = &end {
-                tracing::warn!(lease = id.0, %campaign, why, "a lease failed");
-                std::thread::sleep(REST_AFTER_FAILING);
+            let (id, campaign) = (assignment.lease, assignment.campaign);
+            let usual = usual.filter(|it| it.build_id == assignment.build_id);
+            let ready = usual.map_or_else(|| self.prepare(&assignment.build_id), Ok);
+            match ready.and_then(|ready| self.run(ready, assignment)) {
+                Ok(kept) => bench = Some(kept),
+                Err(end) => {
+                    if let End::Failed(why) = &end {
+                        tracing::warn!(lease = id.0, %campaign, why, "a lease failed");
+                        std::thread::sleep(REST_AFTER_FAILING);
+                    }
+                    self.ledger.with(id, |lease| lease.end(end));
+                }
             }
-            self.ledger.with(id, |lease| lease.end(end));
         }
     }
 
-    /// Says how the lease ends, in case its hand has not.
-    fn run(&self, assignment: Assignment, executable: &Executable) -> End {
-        let id = assignment.lease;
-        let handover =
-            Handover { assignment, executable: executable.path(), run_limit: self.run_limit };
-        let (hand, reports) = match Hand::start(&self.program, &handover) {
-            Ok(started) => started,
-            Err(error) => {
-                return End::Failed(format!("the worker cannot start a process: {error}"));
-            }
-        };
-        // If the lease has ended meanwhile the hand is dropped, and has nothing to report.
+    fn prepare(&self, build_id: &BuildId) -> Result<Bench, End> {
+        let executable = self.builds.get(build_id).map_err(|error| match error {
+            Error::Unreachable(_) => End::Done,
+            error => End::Failed(format!("cannot get the build: {error}")),
+        })?;
+        let (build_id, run_limit) = (build_id.clone(), self.run_limit);
+        let brief = Brief { build_id, executable: executable.path(), run_limit };
+        let (hand, reports) = Hand::start(&self.program, &brief)
+            .map_err(|error| End::Failed(format!("the worker cannot start a process: {error}")))?;
+        Ok(Bench { hand, reports, build_id: brief.build_id, executable })
+    }
+
+    /// Gives the bench back if its hand is fit for more. Otherwise it says how the lease ends, in
+    /// case it has not.
+    fn run(&self, bench: Bench, assignment: Assignment) -> Result<Bench, End> {
+        let (Bench { mut hand, mut reports, build_id, executable }, id) = (bench, assignment.lease);
+        hand.assign(assignment);
+        // If the lease has ended meanwhile the hand is dropped, and its reports end.
         self.ledger.with(id, |lease| {
             if !lease.has_ended() {
                 lease.run(hand);
             }
         });
-        self.relay(id, reports)
-    }
-
-    fn relay(&self, id: LeaseId, reports: Reports) -> End {
-        for parcel in reports {
-            let failure = match &parcel.piece.end {
-                Some(End::Failed(why)) => Some(End::Failed(why.clone())),
-                _ => None,
-            };
-            self.ledger.with(id, |lease| lease.add(parcel));
-            if let Some(failure) = failure {
-                return failure;
+        while let Some(parcel) = reports.next() {
+            let end = parcel.piece.end.clone();
+            let hand = self.ledger.with(id, |lease| {
+                let hand = end.as_ref().and_then(|_| lease.release());
+                lease.add(parcel);
+                hand
+            });
+            match (end, hand.flatten()) {
+                (None, _) => {}
+                (Some(end @ End::Failed(_)), _) | (Some(end), None) => return Err(end),
+                (Some(_), Some(hand)) => return Ok(Bench { hand, reports, build_id, executable }),
             }
         }
-        let death = self.ledger.with(id, |lease| match &mut lease.stage {
-            Stage::Running(hand) => Some(hand.cause_of_death()),
-            _ => None,
-        });
-        death.flatten().unwrap_or(End::Done)
+        let hand = self.ledger.with(id, Lease::release).flatten();
+        Err(hand.map_or(End::Done, Hand::cause_of_death))
     }
 }

@@ -68,6 +68,17 @@ impl Lease {
         self.estimate();
     }
 
+    /// Takes its hand back, alive, if it has one.
+    pub fn release(&mut self) -> Option<Hand> {
+        match std::mem::replace(&mut self.stage, Stage::Starting) {
+            Stage::Running(hand) => Some(hand),
+            other => {
+                self.stage = other;
+                None
+            }
+        }
+    }
+
     /// Takes in more results.
     pub fn add(&mut self, more: Parcel) {
         if self.has_ended() {

@@ -3,12 +3,15 @@
 
 use crate::lease::{Lease, Stage};
 use reprise_farm_api::{Assignment, End, LeaseId, Orders, PIECES_MAX, Piece, REQUEST_BYTES_MAX};
+use reprise_runner::BuildId;
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// A lease that no core has taken by then is given back, since another worker may be idle.
 const WAITING_MAX: Duration = Duration::from_secs(6);
+/// How long a lease may be passed over for those of a build that a core has warmed up.
+const PASSED_OVER_MAX: Duration = Duration::from_secs(1);
 /// A lease that is this late may be stuck, and no other should be lined up behind it.
 const OVERDUE: Duration = Duration::from_secs(3);
 /// A hand limits each of its build's runs. This is for a build that has hung the hand itself.
@@ -34,16 +37,18 @@ impl Ledger {
         self.leases().get_mut(&id).map(act)
     }
 
-    /// Waits for a lease that no core has, and takes it.
-    pub fn take(&self) -> Assignment {
-        let mut leases = self.leases();
-        loop {
-            if let Some(lease) = leases.values_mut().find(|it| matches!(it.stage, Stage::Waiting)) {
-                lease.stage = Stage::Starting;
-                return lease.assignment.clone();
-            }
-            leases = self.announced.wait(leases).expect("no thread panics over the ledger");
-        }
+    /// Takes a lease that no core has, of the `usual` build if there is one. It waits a while.
+    pub fn take(&self, usual: Option<&BuildId>, patience: Duration) -> Option<Assignment> {
+        let is_waiting = |lease: &Lease| matches!(lease.stage, Stage::Waiting);
+        let none_waits = |leases: &mut Leases| !leases.values().any(is_waiting);
+        let waited = self.announced.wait_timeout_while(self.leases(), patience, none_waits);
+        let mut leases = waited.expect("no thread panics over the ledger").0;
+        let waiting = leases.values_mut().filter(|lease| is_waiting(lease));
+        let lease = waiting.min_by_key(|lease| {
+            Some(&lease.assignment.build_id) != usual && lease.heard.elapsed() < PASSED_OVER_MAX
+        })?;
+        lease.stage = Stage::Starting;
+        Some(lease.assignment.clone())
     }
 
     /// How many more leases it takes for no core to be idle within `lead`.

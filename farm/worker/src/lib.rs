@@ -4,8 +4,8 @@
 //!
 //! - The **worker** has the token. One thread, the courier, talks to the coordinators, and one
 //!   thread for each core sees leases through. They meet in the ledger.
-//! - A **hand** does one lease. It has no token, and is all that ever reads what a build says or
-//!   contains. Whatever a build does to it, the worker loses one lease. It is cancelled by a kill.
+//! - A **hand** does one core's leases of one build. It has no token, and is all that ever reads
+//!   what a build says or contains. Whatever a build does to it, the worker loses one lease.
 //! - The **build** runs in a sandbox.
 //!
 //! Nothing on the worker's disk is needed for a right answer. The spool saves a restarted worker

@@ -1,8 +1,8 @@
 //! A hand, as its worker sees it.
 
-use super::{ARGUMENT, Handover, PIECE_BYTES_MAX};
+use super::{ARGUMENT, Brief, Order, PIECE_BYTES_MAX};
 use crate::lease::Parcel;
-use reprise_farm_api::End;
+use reprise_farm_api::{Assignment, End};
 use rustix::process::Signal;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -10,33 +10,49 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 /// A running hand. Dropping this kills it, and the kernel then kills its builds.
-pub struct Hand(Child);
+pub struct Hand {
+    child: Child,
+    is_winding_up: bool,
+}
 
 /// The pieces that a hand makes, until it ends.
 pub struct Reports(BufReader<ChildStdout>);
 
 impl Hand {
     /// The hand is killed if the calling thread ends.
-    pub fn start(program: &Path, handover: &Handover) -> io::Result<(Hand, Reports)> {
+    pub fn start(program: &Path, brief: &Brief) -> io::Result<(Hand, Reports)> {
         let mut command = Command::new(program);
         command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
-        let mut hand = Hand(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-        let mut line = serde_json::to_vec(handover)?;
-        line.push(b'\n');
-        hand.0.stdin.as_ref().expect("it is piped").write_all(&line)?;
-        let reports = BufReader::new(hand.0.stdout.take().expect("it is piped"));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let reports = BufReader::new(child.stdout.take().expect("it is piped"));
+        let hand = Hand { child, is_winding_up: false };
+        hand.tell(brief);
         Ok((hand, Reports(reports)))
     }
 
-    /// Has it start no further seed.
+    pub fn assign(&mut self, assignment: Assignment) {
+        self.is_winding_up = false;
+        self.tell(&Order::Do(Box::new(assignment)));
+    }
+
+    /// Has it start no further seed of its lease.
     pub fn wind_up(&mut self) {
-        self.0.stdin = None;
+        if !std::mem::replace(&mut self.is_winding_up, true) {
+            self.tell(&Order::WindUp);
+        }
+    }
+
+    /// A failure to tell it shows as the end of its reports.
+    fn tell(&self, message: &impl serde::Serialize) {
+        let mut line = serde_json::to_vec(message).expect("orders are plain data");
+        line.push(b'\n');
+        let _ = self.child.stdin.as_ref().expect("it is piped").write_all(&line);
     }
 
     /// How its lease ends, given that it fell silent without saying.
-    pub fn cause_of_death(&mut self) -> End {
-        let _ = self.0.kill();
-        let status = self.0.wait().unwrap_or_default();
+    pub fn cause_of_death(mut self) -> End {
+        let _ = self.child.kill();
+        let status = self.child.wait().unwrap_or_default();
         match status.signal().and_then(Signal::from_named_raw) {
             // A scheduler that stops a job signals all its processes, and no build is to blame.
             Some(Signal::TERM | Signal::INT | Signal::HUP) => End::Done,
@@ -50,7 +66,7 @@ impl Hand {
 
 impl Drop for Hand {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

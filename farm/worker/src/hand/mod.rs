@@ -1,7 +1,7 @@
-//! The process that does one lease.
+//! The process that does a core's leases, for as long as they are of one build.
 //!
-//! It reads a [`Handover`] from its standard input, and writes unnumbered pieces to its standard
-//! output, each a line of JSON. When its input is closed, it winds up.
+//! It reads a [`Brief`] and then [`Order`]s from its standard input, and writes unnumbered pieces
+//! to its standard output, each a line of JSON.
 
 mod handle;
 mod process;
@@ -12,20 +12,29 @@ pub use handle::{Hand, Reports};
 pub use process::assist_if_asked;
 
 use reprise_farm_api::Assignment;
+use reprise_runner::BuildId;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::time::Duration;
 
 /// A hand's only argument.
-const ARGUMENT: &str = "--do-one-lease";
+const ARGUMENT: &str = "--do-leases";
 /// The longest piece, which must fit in a request with room to spare.
 const PIECE_BYTES_MAX: usize = reprise_farm_api::REQUEST_BYTES_MAX - (1 << 20);
 
-/// All that a hand is told.
+/// What a hand is for.
 #[derive(Serialize, Deserialize)]
-pub struct Handover {
-    pub assignment: Assignment,
-    /// The assignment's build, verified.
+pub struct Brief {
+    pub build_id: BuildId,
+    /// That build, verified.
     pub executable: PathBuf,
     pub run_limit: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    /// Do this lease. The last one has ended.
+    Do(Box<Assignment>),
+    /// Start no further seed of it.
+    WindUp,
 }

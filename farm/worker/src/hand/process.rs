@@ -1,12 +1,13 @@
 //! A hand's `main`, and its way of reporting.
 
-use super::{ARGUMENT, Handover, PIECE_BYTES_MAX, tasks};
+use super::{ARGUMENT, Brief, Order, PIECE_BYTES_MAX, tasks};
 use reprise_farm_api::{Assignment, End, Piece};
 use reprise_farm_sandbox::{Patience, Sandbox};
 use reprise_runner::{Build, Runner};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 /// What a build can make a hand allocate, by what it says or by its debugging information.
@@ -29,25 +30,40 @@ pub fn assist_if_asked() {
     }
     let mut line = String::new();
     let _ = io::stdin().read_line(&mut line);
-    let Ok(handover) = serde_json::from_str::<Handover>(&line) else { std::process::exit(2) };
-    std::thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        WINDING_UP.store(true, Relaxed);
-    });
-
-    let mut report = Report::new(&handover.assignment);
-    let done = confined_runner(&handover)
-        .and_then(|runner| tasks::perform(&handover.assignment, runner, &mut report))
-        .and_then(|end| report.finish(end));
-    if let Err(trouble) = done {
-        let end = End::Failed(trouble.to_string().chars().take(REASON_CHARS_MAX).collect());
-        // A piece that is out of bounds is dropped by the first try.
-        let _ = report.finish(end.clone()).or_else(|_| report.finish(end));
+    let mut runner = serde_json::from_str(&line).map_err(Trouble::from).and_then(confined_runner);
+    for assignment in listen() {
+        let mut report = Report::new(&assignment);
+        let done = runner.and_then(|runner| {
+            let mut runner = runner.with_limits(assignment.limits);
+            let end = tasks::perform(&assignment, &mut runner, &mut report)?;
+            report.finish(end).map(|()| runner)
+        });
+        if let Err(trouble) = &done {
+            let end = End::Failed(trouble.to_string().chars().take(REASON_CHARS_MAX).collect());
+            // A piece that is out of bounds is dropped by the first try.
+            let _ = report.finish(end.clone()).or_else(|_| report.finish(end));
+            break;
+        }
+        runner = done;
     }
     std::process::exit(0)
 }
 
-fn confined_runner(handover: &Handover) -> Result<Runner, Trouble> {
+/// The leases that the worker hands over. An order to wind one up takes effect at once.
+fn listen() -> mpsc::Receiver<Box<Assignment>> {
+    let (hand_over, assignments) = mpsc::channel();
+    std::thread::spawn(move || {
+        for order in io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok()) {
+            WINDING_UP.store(matches!(order, Order::WindUp), Relaxed);
+            if let Order::Do(assignment) = order {
+                let _ = hand_over.send(assignment);
+            }
+        }
+    });
+    assignments
+}
+
+fn confined_runner(brief: Brief) -> Result<Runner, Trouble> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     // When memory runs out, the kernel should spare the worker. Not every container allows this.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");
@@ -55,11 +71,11 @@ fn confined_runner(handover: &Handover) -> Result<Runner, Trouble> {
     let current = Some(ADDRESS_SPACE_BYTES.min(maximum.unwrap_or(u64::MAX)));
     setrlimit(Resource::As, Rlimit { current, maximum })?;
 
-    let Handover { assignment, executable, run_limit } = handover;
-    let patience = Patience { to_answer: *run_limit, ..Patience::default() };
-    let build = Build::new(assignment.build_id.clone(), executable.clone());
+    let Brief { build_id, executable, run_limit } = brief;
+    let patience = Patience { to_answer: run_limit, ..Patience::default() };
+    let build = Build::new(build_id, executable);
     let build = Sandbox::new("/proc/self/exe", patience)?.confine(&build);
-    Ok(Runner::new(&build).with_limits(assignment.limits))
+    Ok(Runner::new(&build))
 }
 
 /// Whether the worker wants the lease ended.

@@ -19,10 +19,10 @@ const PAGE_BYTES_MAX: usize = 5 << 20;
 
 pub fn perform(
     assignment: &Assignment,
-    mut runner: Runner,
+    runner: &mut Runner,
     report: &mut Report,
 ) -> Result<End, Trouble> {
-    let (runner, goal) = (&mut runner, &assignment.goal);
+    let goal = &assignment.goal;
     match &assignment.task {
         Task::Seeds { seeds, known } => seeds::check(runner, goal, *seeds, known, report)?,
         Task::Shrink(seed) => shrink(runner, goal, *seed, report)?,

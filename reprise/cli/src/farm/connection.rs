@@ -1,18 +1,24 @@
 //! Asking a farm things, through its outages.
 
 use crate::Context;
+use crate::jobs::interrupted;
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result};
+use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, Origin, State};
 use reprise_farm_api::{Client, Ending, Error, Status};
 use reprise_runner::Build;
-use std::cell::Cell;
-use std::time::Duration;
+use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 /// A farm that has never answered is most likely not there.
 const PATIENCE_AT_FIRST: Duration = Duration::from_secs(30);
-/// Well over what it takes a database to fail over.
-const PATIENCE: Duration = Duration::from_secs(180);
+/// Campaigns go on through an outage, so only one that looks final is worth giving up for.
+const PATIENCE: Duration = Duration::from_secs(1800);
+const PATIENCE_AFTER_CTRL_C: Duration = Duration::from_secs(5);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A farm that the user has named.
 pub struct Farm {
@@ -21,24 +27,60 @@ pub struct Farm {
     /// It tries each coordinator once.
     pub client: Client,
     has_answered: Cell<bool>,
+    interrupted: OnceCell<Arc<AtomicBool>>,
 }
 
 impl Farm {
     pub fn new(url: &str, client: Client) -> Farm {
         let client = client.with_patience(Duration::ZERO);
-        Farm { url: url.into(), client, has_answered: Cell::new(false) }
+        Farm {
+            url: url.into(),
+            client,
+            has_answered: Cell::new(false),
+            interrupted: OnceCell::new(),
+        }
+    }
+
+    /// From now on, Ctrl-C does not end the process, but only its patience.
+    pub fn catch_ctrl_c(&self) -> Result<()> {
+        let _ = self.interrupted.set(interrupted()?);
+        Ok(())
+    }
+
+    /// Whether Ctrl-C has been caught.
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.get().is_some_and(|flag| flag.load(Relaxed))
     }
 
     /// Makes a request. If no coordinator answers, it says so and keeps trying for a while.
     pub fn ask<T>(&self, request: impl Fn(&Client) -> Result<T, Error>) -> Result<T, Error> {
-        let answer = request(&self.client).or_else(|error| {
-            let Error::Unreachable(_) = error else { return Err(error) };
-            let patience = if self.has_answered.get() { PATIENCE } else { PATIENCE_AT_FIRST };
-            note(format_args!("note: {error}; trying again for {} s", patience.as_secs()));
-            request(&self.client.clone().with_patience(patience))
-        })?;
-        self.has_answered.set(true);
-        Ok(answer)
+        self.ask_or_tell(request, note)
+    }
+
+    /// The same, for a caller that has its own way of saying so.
+    pub fn ask_or_tell<T>(
+        &self,
+        request: impl Fn(&Client) -> Result<T, Error>,
+        tell: impl FnOnce(String),
+    ) -> Result<T, Error> {
+        let (began, mut tell) = (Instant::now(), Some(tell));
+        loop {
+            let answer = request(&self.client);
+            self.has_answered.set(self.has_answered.get() || answer.is_ok());
+            let Err(error @ Error::Unreachable(_)) = &answer else { return answer };
+            let patience = match (self.is_interrupted(), self.has_answered.get()) {
+                (true, _) => PATIENCE_AFTER_CTRL_C,
+                (false, true) => PATIENCE,
+                (false, false) => PATIENCE_AT_FIRST,
+            };
+            if began.elapsed() > patience {
+                return answer;
+            }
+            if let Some(tell) = tell.take() {
+                tell(format!("note: {error}; trying again for up to {}", HumanDuration(patience)));
+            }
+            std::thread::sleep(RETRY_EVERY);
+        }
     }
 
     /// Gives the farm a build, unless it has it.

@@ -1,21 +1,14 @@
 //! Following a farm's campaign as if it were a local hunt.
 
 use super::Farm;
-use crate::jobs::interrupted;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{News, Progress, Report, State};
-use reprise_farm_api::{Ending, Error, Status};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use reprise_farm_api::{Client, Ending, Error, FarmId, Status};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
-/// The campaign goes on through an outage, so only one that looks final is worth giving up for.
-const OUTAGE_MAX: Duration = Duration::from_secs(1800);
-/// The same, once the user has asked to stop.
-const OUTAGE_WHEN_STOPPING: Duration = Duration::from_secs(10);
 /// A campaign that has got no work by then is worth a word.
 const UNSERVED: Duration = Duration::from_secs(15);
 
@@ -32,7 +25,6 @@ pub struct Follower<'a> {
     cx: &'a Context,
     farm: &'a Farm,
     stake: Stake,
-    interrupted: Arc<AtomicBool>,
     /// How many ways of failing have been announced.
     announced: usize,
 }
@@ -40,7 +32,8 @@ pub struct Follower<'a> {
 impl<'a> Follower<'a> {
     /// From now on, Ctrl-C does not end the process.
     pub fn new(cx: &'a Context, farm: &'a Farm, stake: Stake) -> Result<Follower<'a>> {
-        Ok(Follower { cx, farm, stake, interrupted: interrupted()?, announced: 0 })
+        farm.catch_ctrl_c()?;
+        Ok(Follower { cx, farm, stake, announced: 0 })
     }
 
     /// Shows progress until the campaign is over, and then its report.
@@ -50,15 +43,13 @@ impl<'a> Follower<'a> {
         let (campaign, status) = copied.with_context(|| {
             let follow = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
             let cancel = cx.command(format_args!("farm cancel {id} --farm {}", farm.url));
-            format!(
-                "{id} is still on the farm, for `{follow}` or `{cancel}`, but it was lost sight of"
-            )
+            format!("lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)")
         })?;
         let answer = show::summary(cx, state, &Report::read(state, campaign.id)?, detail)?;
         // Finding nothing is only good news if the search was made, or was stopped by this user.
         match &status.ending {
             Some(ending @ Ending::Broken(_)) if !answer.found => bail!("{id} {ending}"),
-            Some(Ending::Cancelled) if !answer.found && !self.is_interrupted() => {
+            Some(Ending::Cancelled) if !answer.found && !self.farm.is_interrupted() => {
                 bail!("{id} was cancelled, after {}", show::counted(status.seeds_checked, "seed"))
             }
             Some(ending @ (Ending::Broken(_) | Ending::Flooded)) => {
@@ -73,11 +64,11 @@ impl<'a> Follower<'a> {
         let (name, farm) = (status.id.to_string(), &self.farm.url);
         let mut view =
             ProgressView::new(&name, &status.system, &status.build_id, &status.goal, farm);
-        let (mut unserved, mut outage) = (Some(Instant::now()), None::<Instant>);
+        let mut unserved = Some(Instant::now());
         loop {
             let news = self.news(&status);
-            view.show(&progress(&status, &news, self.is_interrupted()));
-            if status.finished || (self.is_interrupted() && self.stake == Stake::Watcher) {
+            view.show(&progress(&status, &news, self.farm.is_interrupted()));
+            if status.finished || (self.farm.is_interrupted() && self.stake == Stake::Watcher) {
                 return Ok(status);
             }
             if unserved.take_if(|since| since.elapsed() > UNSERVED).is_some()
@@ -89,30 +80,14 @@ impl<'a> Follower<'a> {
                 });
             }
             std::thread::sleep(POLL);
-            match self.poll(&status) {
-                Ok(latest) => (status, outage) = (latest, None),
-                Err(error @ Error::Unreachable(_)) => {
-                    let since = outage.get_or_insert_with(|| {
-                        view.aside(|| note(format_args!("note: {error}; waiting for it")));
-                        Instant::now()
-                    });
-                    let most =
-                        if self.is_interrupted() { OUTAGE_WHEN_STOPPING } else { OUTAGE_MAX };
-                    if since.elapsed() > most {
-                        return Err(error.into());
-                    }
-                }
-                Err(error) => return Err(error.into()),
-            }
+            let tell = |line| view.aside(|| note(line));
+            status = self.farm.ask_or_tell(|client| self.poll(client, status.id), tell)?;
         }
     }
 
-    fn poll(&self, status: &Status) -> Result<Status, Error> {
-        if self.is_interrupted() && self.stake == Stake::Submitter {
-            self.farm.client.cancel(status.id)
-        } else {
-            self.farm.client.status(status.id)
-        }
+    fn poll(&self, client: &Client, id: FarmId) -> Result<Status, Error> {
+        let is_stopping = self.farm.is_interrupted() && self.stake == Stake::Submitter;
+        if is_stopping { client.cancel(id) } else { client.status(id) }
     }
 
     /// Whatever cannot be fetched now is announced later.
@@ -124,10 +99,6 @@ impl<'a> Follower<'a> {
         let news: Vec<_> = fresh.map(|example| News::Failing(Box::new(example))).collect();
         self.announced += news.len();
         news
-    }
-
-    fn is_interrupted(&self) -> bool {
-        self.interrupted.load(Relaxed)
     }
 }
 

@@ -93,6 +93,19 @@ fn a_file_that_is_no_executable_gets_a_clear_error() {
 }
 
 #[test]
+fn a_machine_without_seccomp_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let emulated = folder.path().join("emulated");
+    // Written by another process, so that no child of this one can have it open.
+    let script = format!("#!/bin/sh\nexec /usr/bin/qemu-x86_64 {REPRISE} $1\n");
+    let mut write = std::process::Command::new("sh");
+    write.args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#]).arg(&emulated).arg(script);
+    assert!(write.status().unwrap().success());
+    let refusal = Sandbox::new(emulated, Patience::default()).unwrap_err().to_string();
+    assert!(refusal.contains("none will be run: cannot install a seccomp filter"), "{refusal}");
+}
+
+#[test]
 fn traces_are_byte_identical_inside_and_outside() {
     let folder = tempfile::tempdir().unwrap();
     let build = import(&folder, &*CLEAN);

@@ -37,11 +37,11 @@ fn only_the_right_token_gets_anywhere(rig: Rig) {
 
 /// The command line would not submit these, since it first asks a build for its catalog.
 fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(rig: Rig) {
-    let _worker = rig.work("east");
+    let _workers = [rig.work("east"), rig.work("west")];
     let client = Client::new(&rig.url, &rig.token, None).unwrap();
     let testbed = BuildCache::new(rig.desk.path("cache")).import(CLEAN.as_ref()).unwrap();
     let catalog = Runner::new(&testbed).catalog().unwrap();
-    let error_of = |executable: &[u8]| {
+    let submit = |executable: &[u8]| {
         let submission = Submission {
             key: Key::random(),
             build_id: client.upload(executable).unwrap(),
@@ -49,17 +49,19 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(rig: Rig) {
             goal: Goal::new("0..1000".parse().unwrap()),
             priority: Priority::Normal,
         };
-        let name = client.submit(&submission).unwrap().id;
-        text(&rig.json(2, &format!("hunt --resume {name}"))["error"]).to_owned()
+        client.submit(&submission).unwrap().id
     };
     let hostile =
         |mischief| std::fs::read(hostile::compile(&rig.desk.path(""), &[mischief])).unwrap();
 
     rig.desk.write("token", "secret");
-    let attacks = error_of(&hostile("MISCHIEF=reach_out"));
+    let mischiefs = ["MISCHIEF=reach_out", "MISCHIEF=threads", "MISCHIEF=endless_line"];
+    let [one, two, three] = mischiefs.map(|mischief| submit(&hostile(mischief)));
+    let [attacks, threads, endless, prose] = [one, two, three, submit(b"prose")]
+        .map(|name| text(&rig.json(2, &format!("hunt --resume {name}"))["error"]).to_owned());
     assert!(attacks.contains("-read") && !attacks.contains('+'), "{attacks}");
-    assert!(error_of(&hostile("MISCHIEF=threads")).contains("threads of its own"));
-    assert!(error_of(&hostile("MISCHIEF=endless_line")).contains("over 8 MiB"));
-    assert!(error_of(b"prose").contains("not a static executable"));
+    assert!(threads.contains("threads of its own"), "{threads}");
+    assert!(endless.contains("over 8 MiB"), "{endless}");
+    assert!(prose.contains("not a static executable"), "{prose}");
     rig.json(0, "hunt --build CLEAN --seeds 0..10");
 }
