@@ -114,7 +114,10 @@ static void endless_line(void) { for (;;) say(memset(achieved, 'x', sizeof achie
 static void gibberish(void) { say("=<script>\n"); }
 
 int main(void) {
-    signal(SIGXFSZ, SIG_IGN);
+    // Outside the sandbox it ends up traced, and would then be stopped by any signal.
+    sigset_t all;
+    sigfillset(&all);
+    sigprocmask(SIG_BLOCK, &all, 0);
     BEFORE_READY;
     say("={\"ready\":{\"version\":1}}\n");
     for (char byte; read(0, &byte, 1) == 1 && byte != '\n';) {}
