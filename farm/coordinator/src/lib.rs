@@ -16,7 +16,7 @@ mod routes;
 mod shelf;
 mod turns;
 
-pub use reprise_farm_record::{Error as RecordError, Record, Settings};
+pub use reprise_farm_record::{Error as RecordError, Record, Settings, Tokens};
 
 use app::App;
 use chores::Chores;

@@ -8,7 +8,7 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use reprise_farm_api::{Client, NewToken, Role};
-use reprise_farm_coordinator::Record;
+use reprise_farm_coordinator::{Record, Tokens};
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -88,7 +88,7 @@ fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<Strin
     let (record, path) =
         (Record::open(&folder.join(RECORD).display().to_string())?, folder.join(file));
     let kept = fs::read_to_string(&path).unwrap_or_default();
-    if record.tokens_by_secret()?.find(kept.trim()).is_some() {
+    if record.tokens_by_secret()?.find(&Tokens::digest(kept.trim())).is_some() {
         return Ok(kept.trim().into());
     }
     let token = NewToken::new(name, role);
