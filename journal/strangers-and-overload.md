@@ -62,13 +62,18 @@ heartbeats, and the chain changed again and again.
    long only from the first, and all five can send their first at once.
 4. The tail has a ration of its own, and drops reads beyond it: no change in three runs.
 
+On nodes that already held about 500 MiB, the four floods that cost most memory reached 649 MiB.
+Filling them showed an overload that is not mended here: under flat-out pipelined writes a
+checkpoint took over six seconds, commits stopped, and the chain changed.
+
 ## Fuzzing
 
 The fuzzer runs five real replicas in memory, so a client's bytes go all the way to execution.
 Checksums are added after mutation, or nothing would get past them. The fixed mutations found at
 once that a batch with a true checksum and a falling epoch crashed recovery at every boot; it now
 counts as damage. Node numbers out of range and empty chains were seen while writing the peer
-target, and no longer decode.
+target, and no longer decode. After that libFuzzer found nothing in ten minutes for each target:
+2.2 million inputs from clients, 18.9 million messages and 274,000 logs.
 
 ## A full disk
 
