@@ -8,8 +8,8 @@
 //! a time, every fault that had an effect but was over half a minute before the failure. Use bugs
 //! that do their harm at once, or some of those faults will not be irrelevant.
 
-use reprise_plan::{Failure, Seed, Span};
-use reprise_runner::{BuildCache, Input, Runner};
+use reprise_plan::{Failure, NodeId, Outcome, Seed, Span};
+use reprise_runner::{BuildCache, Input, Run, Runner};
 use reprise_triage::Class;
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -44,6 +44,13 @@ impl Survival {
     }
 }
 
+/// Whom the last faults before a moment struck, and in which roles.
+fn cast(outcome: &Outcome, at: Span) -> Vec<(&[NodeId], &[String])> {
+    let is_late = |struck: Span| at < struck + LONG_BEFORE && struck <= at;
+    let late = outcome.faults.iter().filter(|effect| effect.struck.is_some_and(is_late));
+    late.map(|effect| (&effect.nodes[..], &effect.roles[..])).collect()
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let failures: usize = arguments.next().ok_or("usage: survival FAILURES BUILD...")?.parse()?;
@@ -62,7 +69,14 @@ fn main() -> Result<(), Box<dyn Error>> {
                 if effect.count > 0 && ended.is_some_and(|ended| ended + LONG_BEFORE <= at) {
                     let mut lesser = plan.clone();
                     let kind = lesser.faults.remove(index).action.kind();
-                    let after = runner.run(&Input::Plan(&lesser))?.failure;
+                    let Run { failure: after, outcome: later, .. } =
+                        runner.run(&Input::Plan(&lesser))?;
+                    let same = later.is_some_and(|it| cast(&it, at) == cast(&outcome, at));
+                    let roles = format!(
+                        "one, with {} roles after",
+                        if same { "the same" } else { "other" }
+                    );
+                    by_kind.entry(roles).or_default().add(&failure, after.as_ref());
                     survival.add(&failure, after.as_ref());
                     by_kind.entry(kind.into()).or_default().add(&failure, after.as_ref());
                 }
