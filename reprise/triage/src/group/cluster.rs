@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The least share of a plan's variations that must fail in another way to link the two.
 const TURNING_MIN: f64 = 0.04;
+/// The kinds of fault that many bugs need, and that the shrinker puts in the place of others.
+const PLAIN_FAULTS: [&str; 4] = ["crash", "power_loss", "pause", "partition"];
 
 /// Sets of samples, by their places, in order of their first members. With each place come the laws
 /// of its class whose breach set it apart, if any did.
@@ -25,10 +27,15 @@ pub(super) fn cluster(
     for (index, (_, sample)) in samples.iter().enumerate() {
         by_class.entry(Class::of(&sample.failure)).or_default().push(index);
     }
-    let mut strains = Vec::new();
+    let (mut strains, mut laws) = (Vec::new(), BTreeMap::new());
     for (class, members) in by_class {
-        let (usual, odd) = split_off_dissent(samples, members, floods.get(&class));
-        let usual = split_strangers(samples, usual).into_iter().map(|it| (it, Laws::new()));
+        let (mut members, mut odd) = (members, Vec::new());
+        if let Some(flood) = floods.get(&class) {
+            let own: Vec<_> = members.iter().map(|&index| &samples[index]).collect();
+            let laws = laws.entry(class.clone()).or_insert(laws::of(flood, &own));
+            odd = split_off_dissent(samples, &mut members, flood, laws);
+        }
+        let usual = split_strangers(samples, members).into_iter().map(|it| (it, Laws::new()));
         for (members, breaks) in usual.chain(odd) {
             let cause = common_cause(members.iter().map(|&index| &samples[index].1));
             strains.push(Strain { class: class.clone(), members, cause, breaks });
@@ -40,11 +47,16 @@ pub(super) fn cluster(
         let others = floods.values().map(Flood::len).sum::<usize>() - flood.len();
         let chances = (seeds_checked as f64 - others as f64 / 2.0).max(flood.len() as f64);
         let hazard = -(1.0 - flood.len() as f64 / (chances + 1.0)).ln();
-        for (from, strain) in strains.iter().enumerate() {
-            if strain.class != *class && strain.turns_into(samples, class, hazard) {
-                let of_class = (0..strains.len()).filter(|&to| strains[to].class == *class);
-                let to = of_class.max_by_key(|&to| likeness(&strain.cause, &strains[to].cause));
-                links.extend(to.into_iter().flat_map(|to| [(from, to), (to, from)]));
+        for (from, strain) in strains.iter().enumerate().filter(|(_, it)| it.class != *class) {
+            // A variation that fails in this way is far likelier the flood's than a dissenter's.
+            let is_lawful =
+                |&to: &usize| strains[to].class == *class && strains[to].breaks.is_empty();
+            let lawful = (0..strains.len()).filter(is_lawful);
+            if let Some(to) = lawful.max_by_key(|&to| likeness(&strain.cause, &strains[to].cause))
+                && strain.turns_into(samples, &strains[to], hazard)
+                && strain.approaches(samples, &laws[class])
+            {
+                links.extend([(from, to), (to, from)]);
             }
         }
     }
@@ -73,29 +85,38 @@ struct Strain {
 impl Strain {
     /// Whether this strain's plans turn into failures of another class, in a way that a separate
     /// bug would not. `hazard` is how often a random seed meets that class.
-    fn turns_into(&self, samples: &[(Seed, Sample)], class: &Class, hazard: f64) -> bool {
+    fn turns_into(&self, samples: &[(Seed, Sample)], other: &Strain, hazard: f64) -> bool {
+        let class = &other.class;
         let samples = || self.members.iter().map(|&index| &samples[index].1);
         let proven = samples().filter(|sample| sample.cause.classes.contains(class)).count();
         let tried: usize = samples().map(|sample| sample.variations.tried).sum();
         let failed = samples().flat_map(|sample| &sample.variations.failed);
         let turned: usize = failed.filter(|(its, _)| its == class).map(|(_, count)| count).sum();
         // A few seconds of these plans do half as well as a whole seed, so they are made for it.
+        // No plan can show that of a flood, but both may need the same uncommon fault.
+        let mut shared = self.cause.faults.intersection(&other.cause.faults);
+        let hazard = if shared.any(|kind| !PLAIN_FAULTS.contains(&&**kind)) { 0.0 } else { hazard };
         let enriched = turned as f64 >= tried as f64 * (hazard / 2.0).max(TURNING_MIN);
         // One sample's proof can be luck: a flood wakes under almost any plan.
         (turned >= 2 && enriched) || (proven >= 2 && 2 * proven >= self.members.len())
     }
+
+    /// Whether most of its plans meet something that another class's laws demand.
+    fn approaches(&self, samples: &[(Seed, Sample)], laws: &Laws) -> bool {
+        let marks = self.members.iter().map(|&index| &samples[index].1.marks);
+        2 * marks.filter(|marks| laws::are_approached(laws, marks)).count() > self.members.len()
+    }
 }
 
-/// Sets apart the samples that break a law of their class, in sets that break the same ones. This
+/// Takes out the samples that break a law of their class, in sets that break the same ones. This
 /// is how a rare bug stands out from a common one with the same symptom.
 fn split_off_dissent(
     samples: &[(Seed, Sample)],
-    mut members: Vec<usize>,
-    flood: Option<&Flood>,
-) -> (Vec<usize>, Vec<(Vec<usize>, Laws)>) {
-    let Some(flood) = flood else { return (members, Vec::new()) };
-    let laws = laws::of(flood, &members.iter().map(|&index| &samples[index]).collect::<Vec<_>>());
-    let shrunk_breaks = |index: usize| laws::broken_by(&samples[index].1.marks, &laws);
+    members: &mut Vec<usize>,
+    flood: &Flood,
+    laws: &Laws,
+) -> Vec<(Vec<usize>, Laws)> {
+    let shrunk_breaks = |index: usize| laws::broken_by(&samples[index].1.marks, laws);
     let breaks = |index: usize| {
         let mut broken = shrunk_breaks(index);
         broken.retain(|&law| !flood.shows(samples[index].0, law));
@@ -109,7 +130,7 @@ fn split_off_dissent(
         set.extend(members.extract_if(.., |&mut index| shrunk_breaks(index).is_superset(&broken)));
         sets.push((set, broken));
     }
-    (members, sets)
+    sets
 }
 
 /// Splits samples into sets that fail in other words, or need no probe and no kind of fault in

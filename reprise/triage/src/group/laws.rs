@@ -53,3 +53,13 @@ pub(super) fn broken_by(shrunk: &Marks, laws: &Laws) -> Laws {
     let breaks = |law: &&Mark| !shrunk.0.is_empty() && !shrunk.contains(law.when_shrunk());
     laws.iter().filter(breaks).copied().collect()
 }
+
+/// Whether a shrunk run of another class met any probe or fault that these laws demand. If not, a
+/// flood that its variations wake is another bug.
+pub(super) fn are_approached(laws: &Laws, shrunk: &Marks) -> bool {
+    let mut road =
+        laws.iter().filter(|law| matches!(law.sort(), Sort::Near | Sort::Ever)).peekable();
+    road.peek().is_none()
+        || shrunk.0.is_empty()
+        || road.any(|law| shrunk.contains(law.when_shrunk()))
+}

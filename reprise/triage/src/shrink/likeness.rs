@@ -6,8 +6,8 @@
 //! that run. Some will be irrelevant. They are forgiven when the failure is seen at the same instant
 //! on the same nodes without them, unless new ones took their place, which is how another bug looks.
 //!
-//! Two signs of another bug are sharper than that: a summary in other words, and a new probe at the
-//! very instant of the failure.
+//! Two signs of another bug are sharper than that: a summary in other words, and a new probe whose
+//! only hit is at the very instant of the failure.
 
 use super::runaway::is_growth;
 use crate::Class;
@@ -90,8 +90,9 @@ impl Scene {
         self.sightings.iter().any(|it| it.probe == landmark.probe && near(it))
     }
 
+    /// The probes whose only hit came at the instant of the failure.
     fn probes_at_the_instant(&self) -> impl Iterator<Item = usize> {
-        self.sightings.iter().filter(|it| it.last == self.at).map(|it| it.probe)
+        self.sightings.iter().filter(|it| it.last == self.at && it.hits == 1).map(|it| it.probe)
     }
 
     fn coincides_with(&self, other: &Scene) -> bool {

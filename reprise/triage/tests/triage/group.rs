@@ -115,3 +115,22 @@ fn marks_survive_being_stored_as_text() {
     assert_eq!(marks.to_string().parse(), Ok(marks));
     assert!("12345".parse::<Marks>().is_err());
 }
+
+#[test]
+fn a_bug_whose_variations_wake_a_flood_is_not_taken_for_it() {
+    let toy = &Toy::with(&[Bug::OldLease, Bug::TwoFaced]);
+    let mut groups = Groups::new(Vec::new());
+    let signature = |seed| Signature::of(toy.catalog(), &toy.run(&expand(seed)).unwrap());
+    (0..400).for_each(|seed| signature(seed).into_iter().for_each(|it| groups.add(Seed(seed), it)));
+    let seeds_of = |bug| (0..400).filter(move |&seed| toy.culprit(&expand(seed)) == Some(bug));
+    for seed in seeds_of(Bug::OldLease).take(3) {
+        groups.add_sample(Seed(seed), examine(toy, &expand(seed)).unwrap());
+    }
+    let flood = groups.findings(400).remove(0);
+    for seed in seeds_of(Bug::TwoFaced).take(6) {
+        let mut sample = examine(toy, &expand(seed)).unwrap();
+        sample.cause.classes.insert(flood.class.clone());
+        groups.add_sample(Seed(seed), sample);
+    }
+    assert_eq!(groups.findings(400)[0].seeds, flood.seeds);
+}
