@@ -19,7 +19,6 @@ const SELF_CONTAINED: &[i64] = &[
     libc::SYS_exit,
     libc::SYS_exit_group,
     libc::SYS_ftruncate,
-    libc::SYS_futex,
     libc::SYS_getpid,
     libc::SYS_getrandom,
     libc::SYS_getrusage,
@@ -66,6 +65,7 @@ pub fn allow_list(own_process: u32) -> Result<BpfProgram, BackendError> {
         (libc::SYS_execveat, Vec::new()),
         // Not `F_SETOWN`, which sends signals.
         (libc::SYS_fcntl, one_of(1, &[libc::F_DUPFD_CLOEXEC, libc::F_GETFD])?),
+        (libc::SYS_futex, plain_waits()?),
         (libc::SYS_madvise, all([SeccompCondition::new(2, Dword, Le, libc::MADV_FREE as u64)?])?),
         (libc::SYS_mmap, counted_mappings()?),
         (libc::SYS_prctl, one_of(0, &prctls)?),
@@ -105,6 +105,14 @@ fn counted_mappings() -> Rules {
         SeccompRule::new(vec![SeccompCondition::new(3, Dword, mask, 0)?])
     };
     Ok(vec![without(libc::MAP_SHARED)?, without(libc::MAP_ANONYMOUS)?])
+}
+
+/// The other operations on a lock can name another process's thread.
+fn plain_waits() -> Rules {
+    let operation = MaskedEq(u64::from(libc::FUTEX_CMD_MASK.cast_unsigned()));
+    let is = |value: i32| SeccompCondition::new(1, Dword, operation.clone(), value as u64);
+    let allowed = [libc::FUTEX_WAIT, libc::FUTEX_WAKE, libc::FUTEX_WAIT_BITSET];
+    allowed.into_iter().map(|value| SeccompRule::new(vec![is(value)?])).collect()
 }
 
 fn is(argument: u8, value: i32) -> Result<SeccompCondition, BackendError> {

@@ -32,7 +32,7 @@ struct Bench {
 
 impl Core {
     pub fn work(&self) -> ! {
-        let mut bench: Option<Bench> = None;
+        let (mut bench, mut kills) = (None::<Bench>, 0);
         loop {
             let usual = bench.take();
             let Some(assignment) =
@@ -43,7 +43,7 @@ impl Core {
             let (id, campaign) = (assignment.lease, assignment.campaign);
             let usual = usual.filter(|it| it.build_id == assignment.build_id);
             let ready = usual.map_or_else(|| self.prepare(&assignment.build_id), Ok);
-            match ready.and_then(|ready| self.run(ready, assignment)) {
+            match ready.and_then(|ready| self.run(ready, assignment, &mut kills)) {
                 Ok(kept) => bench = Some(kept),
                 Err(end) => {
                     if let End::Failed(why) = &end {
@@ -70,7 +70,7 @@ impl Core {
 
     /// Gives the bench back if its hand is fit for more. Otherwise it says how the lease ends, in
     /// case it has not.
-    fn run(&self, bench: Bench, assignment: Assignment) -> Result<Bench, End> {
+    fn run(&self, bench: Bench, assignment: Assignment, kills: &mut u32) -> Result<Bench, End> {
         let (Bench { mut hand, mut reports, build_id, executable }, id) = (bench, assignment.lease);
         hand.assign(assignment);
         // If the lease has ended meanwhile the hand is dropped, and its reports end.
@@ -80,6 +80,7 @@ impl Core {
             }
         });
         while let Some(parcel) = reports.next() {
+            *kills = 0;
             let end = parcel.piece.end.clone();
             let hand = self.ledger.with(id, |lease| {
                 let hand = end.as_ref().and_then(|_| lease.release());
@@ -93,6 +94,6 @@ impl Core {
             }
         }
         let hand = self.ledger.with(id, Lease::release).flatten();
-        Err(hand.map_or(End::Done, Hand::cause_of_death))
+        Err(hand.map_or(End::Done, |hand| hand.cause_of_death(kills)))
     }
 }

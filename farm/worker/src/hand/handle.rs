@@ -9,6 +9,9 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
+/// A kill comes from a person or from a lack of memory, and only a run of them points at the build.
+const KILLS_FORGIVEN: u32 = 5;
+
 /// A running hand. Dropping this kills it, and the kernel then kills its builds.
 pub struct Hand {
     child: Child,
@@ -49,13 +52,18 @@ impl Hand {
         let _ = self.child.stdin.as_ref().expect("it is piped").write_all(&line);
     }
 
-    /// How its lease ends, given that it fell silent without saying.
-    pub fn cause_of_death(mut self) -> End {
+    /// How its lease ends, given that it fell silent without saying. `kills` counts the hands in
+    /// a row that have been killed.
+    pub fn cause_of_death(mut self, kills: &mut u32) -> End {
         let _ = self.child.kill();
         let status = self.child.wait().unwrap_or_default();
         match status.signal().and_then(Signal::from_named_raw) {
             // A scheduler that stops a job signals all its processes, and no build is to blame.
             Some(Signal::TERM | Signal::INT | Signal::HUP) => End::Done,
+            Some(Signal::KILL) if *kills < KILLS_FORGIVEN => {
+                *kills += 1;
+                End::Done
+            }
             _ => End::Failed(format!(
                 "the process that supervised the build ended with {status}; it may have run out \
                  of memory"

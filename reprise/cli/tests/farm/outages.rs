@@ -3,6 +3,8 @@
 use crate::desk::{Running, text, wait_until};
 use crate::rig::{ENDLESS, Rig, descendants, is_alive, process_id};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
@@ -13,6 +15,7 @@ on_both_databases! {
     a_worker_that_wakes_after_its_lease_changes_nothing,
     a_worker_that_is_told_to_stop_gives_its_leases_back,
     a_worker_with_no_disk_or_a_rotten_one_still_works,
+    killing_a_workers_children_is_not_held_against_the_build,
 }
 
 const HUNT: &str = "--build BUGGY --seeds 0..2500";
@@ -129,6 +132,21 @@ fn a_worker_that_is_told_to_stop_gives_its_leases_back(rig: Rig) {
     assert_eq!(files(&rig, "east/workers/0/spool"), Vec::<PathBuf>::new());
     let _worker = rig.work("east");
     finish(&rig, &name);
+}
+
+fn killing_a_workers_children_is_not_held_against_the_build(rig: Rig) {
+    let name = rig.detach(&format!("--build CLEAN --seeds {ENDLESS}"));
+    let worker = rig.work("east");
+    for _ in 0..3 {
+        rig.await_progress();
+        for child in descendants(process_id(&worker)) {
+            let _ = kill(Pid::from_raw(child.cast_signed()), SIGKILL);
+        }
+    }
+    rig.await_progress();
+    assert_eq!(rig.json(0, &format!("farm cancel {name}"))["ending"], "cancelled");
+    assert_eq!(rig.json(0, "farm audit")["campaigns"][0]["failed"], 0);
+    assert!(!rig.desk.read("east.log").contains("a lease failed"));
 }
 
 fn a_worker_with_no_disk_or_a_rotten_one_still_works(rig: Rig) {
