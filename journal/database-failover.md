@@ -9,7 +9,7 @@ does the first. We doubted that it does the second, so `deploy/database/check` w
 - **The primary, back at once with an old disk.** It still held the leader key, so it was promoted
   again, on a timeline that forked before what both standbys had. Without `pg_rewind` they refused to
   follow. With it they ended up stuck on the old log. Either way no commit got through in 240 s, and
-  the primary served a database with acknowledged rows missing.
+  the primary was the one member that lacked the acknowledged commits.
 - **The synchronous standby, back with an old disk as the primary dies.** The cluster never had two
   synchronous standbys again in 240 s.
 
@@ -33,10 +33,24 @@ even empty. Commits wait for both standbys while both are there, so any one inta
 
 ## Figures
 
-Nine writers, three at each member, on one busy 32-core machine, with disks in memory. No story lost
+Two or three runs of each story, with nine writers, three at each member, on one busy 32-core machine, with disks in memory. No story lost
 an acknowledged commit, in any run. The longest pause in writes, over all runs:
 
-PAUSES
+| Story | Seconds |
+|---|--:|
+| The primary is killed | 20 to 26 |
+| It is frozen, and returns | 22 to 29 |
+| It is cut off, and returns | 22 to 26 |
+| It is back at once with an old or an empty disk | 19 to 26 |
+| Its PostgreSQL, Patroni and etcd are killed, one after another | 20, and once 76 |
+| A standby is frozen | 9 to 10 |
+| The only synchronous standby gets an old disk as the primary dies, for 35 s | 62 to 64 |
+| All lose power; the only current disk is back 25 s late | 33 to 43 |
+| All lose power after a failover | 19 to 26 |
+| The primary's disk fills | 3 |
+| Every disk is full for 20 s | 29 to 31 |
+
+The 76 s was not traced. It fits a cold start, which begins after 60 s without a primary.
 
 The 20 to 30 s is Patroni's shortest leader lease, 20 s. A restarted primary could give up its own key
 at once, but it cannot know that its former self is dead.

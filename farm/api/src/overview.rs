@@ -39,7 +39,8 @@ pub struct Overview {
 pub struct Standing {
     /// Its name.
     pub id: FindingId,
-    /// Gone, if its plan passed when it was last rechecked. Otherwise as that campaign saw it.
+    /// Gone, if that campaign is over and the plan passed when it was last rechecked. Otherwise as
+    /// that campaign saw it.
     pub label: Label,
     /// The latest campaign that saw it.
     pub campaign: FarmId,

@@ -43,7 +43,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
 fn tiles(Results { status, totals, .. }: &Results) -> Markup {
     let alarm = |count: u64| if count > 0 { Tone::Bad } else { Tone::Plain };
     let failing = percent(status.seeds_failed as f64 / status.seeds_checked.max(1) as f64);
-    let time = format!("in {}", span(status.elapsed.as_secs()));
+    let time = format!("after {}", span(status.elapsed.as_secs()));
     let leases = format!("{} out", counted(status.leases as u64, "lease"));
     let shrunk = format!("{} shrunk", status.findings_shrunk);
     let slowest =
@@ -76,7 +76,7 @@ fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {
         }
     };
     let none = || empty("Every probe, buggify site and kind of fault has been hit.");
-    let note = format!("untested by {}", counted(seeds, "seed"));
+    let note = format!("in {}", counted(seeds, "seed"));
     card("never", "Never hit", note, if never.is_empty() { none() } else { list })
 }
 
@@ -84,14 +84,14 @@ fn firings(id: &str, title: &str, all: &[Firings]) -> Markup {
     let mut hit: Vec<_> = all.iter().filter(|firings| firings.seeds > 0).collect();
     hit.sort_by_key(|firings| firings.seeds);
     let table = html! {
-        div.scroll { table {
+        table {
             tr { th { "Name" } th.number { "Times" } th { "Share of seeds" } }
             @for it in &hit { tr {
                 td.wide title=[&it.location] { (it.name) }
                 td.number { (abridged(it.total)) }
                 td { (meter(Tone::Busy, it.share)) }
             } }
-        } }
+        }
     };
     card(id, title, format!("{} of {} hit, the rarest first", hit.len(), all.len()), table)
 }

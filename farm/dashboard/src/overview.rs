@@ -12,9 +12,15 @@ use reprise_farm_api::{Overview, Priority};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+const FINISHED_SHOWN: usize = 15;
+const GONE_SHOWN: usize = 5;
+
 /// The whole farm, for the reader of this name.
 pub fn overview(reader: &str, farm: &Overview) -> String {
     let keys = html! { "seeds a second" span.key.busy { "checked" } span.key.bad { "failed" } };
+    let mut standings = farm.findings.clone();
+    standings.sort_by_key(|it| (it.label == Label::Gone, it.label == Label::Known));
+    standings.truncate(standings.partition_point(|it| it.label != Label::Gone) + GONE_SHOWN);
     Frame { reader: Some(reader), trail: &[], live: true }.around(html! {
         @if farm.canary.is_some_and(|canary| !canary.healthy) {
             p.notice.bad role="alert" {
@@ -24,7 +30,7 @@ pub fn overview(reader: &str, farm: &Overview) -> String {
         }
         (tiles(farm))
         div.columns { (card("throughput", "Throughput", keys, chart(farm))) (shares(farm)) }
-        (findings(&farm.findings))
+        (findings(&standings))
         (campaigns(farm))
         (workers(farm))
     })
@@ -86,6 +92,7 @@ fn shares(farm: &Overview) -> Markup {
 fn campaigns(farm: &Overview) -> Markup {
     let mut campaigns: Vec<_> = farm.campaigns.iter().collect();
     campaigns.sort_by_key(|status| status.finished);
+    campaigns.truncate(campaigns.partition_point(|status| !status.finished) + FINISHED_SHOWN);
     let table = html! {
         table {
             tr {

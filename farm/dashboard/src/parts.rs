@@ -114,6 +114,6 @@ pub fn findings(standings: &[Standing]) -> Markup {
             } }
         }
     };
-    let content = if standings.is_empty() { empty("Nothing has failed.") } else { rows };
+    let content = if standings.is_empty() { empty("There are none so far.") } else { rows };
     card("findings", "Findings", format!("{new} new · {known} known · {gone} gone"), content)
 }

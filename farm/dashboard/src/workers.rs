@@ -1,4 +1,4 @@
-//! The workers. There may be thousands, so those that need attention come first and the rest are cut.
+//! The workers. There may be thousands, so the list is cut, with living ones in trouble first.
 
 use crate::parts::{Tone, badge, card, empty};
 use crate::words::ago;
@@ -6,13 +6,13 @@ use maud::{Markup, html};
 use reprise_campaign::figures::{counted, grouped};
 use reprise_farm_api::Overview;
 
-const ROWS_MAX: usize = 100;
+const ROWS_MAX: usize = 40;
 
 pub fn workers(farm: &Overview) -> Markup {
     let mut workers: Vec<_> = farm.workers.iter().collect();
-    workers.sort_by_key(|worker| (worker.trouble.is_none(), worker.alive));
+    workers.sort_by_key(|worker| (!worker.alive, worker.trouble.is_none()));
     let table = html! {
-        div.scroll { table {
+        table {
             tr {
                 th { "Worker" } th {} th { "Machine" } th.number { "Cores" } th.number { "Leases" }
                 th.number { "Seeds checked" } th.number { "Heard from" }
@@ -33,7 +33,7 @@ pub fn workers(farm: &Overview) -> Markup {
                 td.number { (grouped(worker.seeds_checked)) }
                 td.number.soft { (ago(farm.now, worker.seen)) }
             } }
-        } }
+        }
     };
     let note = html! {
         @if workers.len() > ROWS_MAX { (ROWS_MAX) " of " (grouped(workers.len() as u64)) " shown · " }

@@ -57,6 +57,7 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
 fn findings(sql: &mut Sql) -> Result<Vec<Standing>, Error> {
     let query = "SELECT standing, coalesce(
                      (SELECT still_fails FROM rechecks WHERE finding = seen.id AND seen_in = seen.campaign
+                      AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
                       ORDER BY rechecks.campaign DESC LIMIT 1), 1)
                  FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system <> ''
                        GROUP BY system, id) AS latest

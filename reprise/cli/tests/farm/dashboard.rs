@@ -55,9 +55,10 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
     sign_in(&mut browser, &rig.token);
     assert!(browser.text("h1").starts_with(name));
     assert!(browser.text(".tiles").contains("100%"));
-    for probe in list(&summary["never_fired"]["probes"]) {
-        assert!(browser.text("#never").contains(text(probe)));
-    }
+    let never = ["probes", "buggify_sites", "faults"].map(|it| list(&summary["never_fired"][it]));
+    let never: Vec<_> = never.into_iter().flatten().map(text).collect();
+    assert!(!never.is_empty() && never.len() as u64 == browser.count("#never li"));
+    assert!(never.iter().all(|name| browser.text("#never").contains(name)));
     assert_eq!(browser.text("#findings .badge"), "new");
     browser.screenshot(PICTURES, "dashboard-campaign");
     browser.follow("#findings a");
@@ -92,7 +93,7 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
         assert!(metrics.contains(&format!("\n{name}")), "an alert needs {name}");
     }
 
-    browser.visit(&rig.url);
+    browser.visit(&format!("{}/campaigns/{name}", rig.url));
     browser.follow("nav button");
     assert_eq!(browser.text("h1"), "Sign in");
     sign_in(&mut browser, &rig.token);
