@@ -26,3 +26,7 @@ With a live farm behind it, three things were wrong that no test had said.
 - A finding was shown as gone while its campaign was still finding it, because somebody else's later
   build had passed its plan. It is now gone only once that campaign is over.
 - Workers that a scheduler had retired were listed above the living ones.
+
+Stopping the database under a real Prometheus found a fourth. `/metrics` needs a token, and tokens are
+checked in the database, so the alert for a dead database could never fire. The one figure that it needs
+is now given when no token can be checked.

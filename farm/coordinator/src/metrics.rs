@@ -3,7 +3,9 @@
 
 use crate::app::App;
 use crate::auth::User;
+use crate::refusal::Refusal;
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -46,19 +48,30 @@ pub(crate) async fn count(State(app): State<Arc<App>>, request: Request, next: N
     response
 }
 
-pub(crate) async fn scrape(State(app): State<Arc<App>>, _: User) -> impl IntoResponse {
+pub(crate) async fn scrape(
+    State(app): State<Arc<App>>,
+    user: Result<User, Refusal>,
+) -> Result<impl IntoResponse, Refusal> {
     let mut registry = Registry::with_prefix("reprise");
     let own = registry.sub_registry_with_prefix("coordinator");
-    own.register("requests", "Requests answered", app.requests.answered.clone());
-    own.register("request_seconds", "Time taken to answer", app.requests.seconds.clone());
     let age = app.swept.lock().expect("nothing panics over it").elapsed().as_secs_f64();
     own.register("write_age_seconds", "Time since a write to the database", ConstGauge::new(age));
-    if let Ok(farm) = app.overview().await {
-        describe(registry.sub_registry_with_prefix("farm"), &farm);
+    match user {
+        Ok(_) => {
+            own.register("requests", "Requests answered", app.requests.answered.clone());
+            own.register("request_seconds", "Time taken to answer", app.requests.seconds.clone());
+            if let Ok(farm) = app.overview().await {
+                describe(registry.sub_registry_with_prefix("farm"), &farm);
+            }
+        }
+        // With no database no token can be checked, and that is when the age is wanted. It is no
+        // secret: `/readyz` tells it too.
+        Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, _)) => {}
+        Err(refusal) => return Err(refusal),
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string has room");
-    ([(CONTENT_TYPE, OPEN_METRICS)], text)
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
 fn describe(registry: &mut Registry, farm: &Overview) {

@@ -159,6 +159,7 @@ function start() {
   const last = eventsByNumber.get(story.moments.at(-1)?.event) ?? run.events.at(-1);
   select(chain.slice(0, 2).find((event) => laneOf(event.who).node) ?? chain[0] ?? last);
   byId("story").scrollTop = 0;
+  scrollTo(0, 0);
 
   followPointer(byId("diagram"));
   addEventListener("keydown", onKey);
