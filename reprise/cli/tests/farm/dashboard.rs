@@ -104,6 +104,21 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
     });
 }
 
+#[test]
+fn with_no_database_pages_say_so_and_metrics_say_for_how_long() {
+    let (mut rig, mut browser) = (Rig::on_postgres(), Browser::start());
+    browser.visit(&rig.url);
+    sign_in(&mut browser, &rig.token);
+    rig.server.as_mut().unwrap().crash();
+    wait_until(|| {
+        browser.visit(&rig.url);
+        browser.text("main").contains("the database is unavailable")
+    });
+    let metrics = fetch(&mut browser, &rig, "/metrics", "guess");
+    let figures: Vec<_> = metrics.lines().filter(|line| line.starts_with("reprise_")).collect();
+    assert!(matches!(figures[..], [only] if only.contains("write_age_seconds")), "{metrics}");
+}
+
 const MARKUP: &str = r#""><img id=planted src=x onerror=alert(1)>"#;
 
 /// Tries each way out of its frame, and tells whoever asks which of them worked.

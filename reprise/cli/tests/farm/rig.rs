@@ -16,7 +16,7 @@ pub struct Rig {
     pub token: String,
     pub desk: Desk,
     database: String,
-    _server: Option<Postgres>,
+    pub server: Option<Postgres>,
 }
 
 impl Rig {
@@ -29,9 +29,9 @@ impl Rig {
         Rig::new(server.url(), Some(server))
     }
 
-    fn new(database: String, _server: Option<Postgres>) -> Rig {
+    fn new(database: String, server: Option<Postgres>) -> Rig {
         let (desk, (url, token)) = (Desk::new(), Default::default());
-        let mut rig = Rig { coordinator: None, url, token, desk, database, _server };
+        let mut rig = Rig { coordinator: None, url, token, desk, database, server };
         rig.token = rig.make_token("user", "user");
         rig.desk.write("worker-token", &rig.make_token("workers", "worker"));
         let (coordinator, url) = rig.serve("127.0.0.1:0");
