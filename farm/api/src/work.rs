@@ -26,6 +26,9 @@ pub struct Exchange {
     pub cores: u32,
     /// How many more leases it wants.
     pub want: u32,
+    /// Whether it is stopping, so that no work should wait for it.
+    #[serde(default)]
+    pub leaving: bool,
     /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
     pub holding: Vec<LeaseId>,
     /// The builds that it need not fetch, at most 256.

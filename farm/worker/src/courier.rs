@@ -71,20 +71,25 @@ impl Courier {
 
     /// Goes on until `stop` is set and the leases are given back, or the farm refuses the token.
     pub fn run(&mut self, stop: &AtomicBool) -> Result<(), Error> {
-        let (mut errand, mut stopping) = (None::<Errand>, None);
+        let (mut errand, mut stopping, mut has_taken_leave) = (None::<Errand>, None, false);
         loop {
             if let Some(finished) = errand.take_if(|errand| errand.is_finished()) {
                 let (sent, answer) = finished.join().expect("an exchange does not panic");
                 self.receive(&sent, answer)?;
+                has_taken_leave = sent.leaving;
             }
             self.ledger.end_stalled();
             if stop.load(Relaxed) {
+                self.identity.leaving = true;
+                if !has_taken_leave {
+                    self.next = Instant::now();
+                }
                 let waited = stopping.get_or_insert_with(Instant::now).elapsed();
                 let is_late = waited > GRACE;
                 for lease in self.ledger.leases().values_mut() {
                     if is_late { lease.end(End::Done) } else { lease.wind_up() }
                 }
-                if waited > FAREWELL || (errand.is_none() && self.ledger.leases().is_empty()) {
+                if waited > FAREWELL || (has_taken_leave && self.ledger.leases().is_empty()) {
                     return Ok(());
                 }
             }

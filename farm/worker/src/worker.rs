@@ -53,9 +53,18 @@ pub enum Error {
 /// seconds. Its threads stay behind, idle, until the process ends.
 pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     let Config { client, name, machine, cores, state, program, run_limit } = config;
-    let (want, holding, builds, pieces) = Default::default();
-    let identity =
-        Exchange { key: Key::random(), name, machine, cores, want, holding, builds, pieces };
+    let (want, leaving, holding, builds, pieces) = Default::default();
+    let identity = Exchange {
+        key: Key::random(),
+        name,
+        machine,
+        cores,
+        want,
+        leaving,
+        holding,
+        builds,
+        pieces,
+    };
     identity.check().map_err(Error::Config)?;
     Sandbox::new(&program, Patience::default())?;
 
@@ -87,7 +96,13 @@ fn execute(client: &Client, identity: &Exchange, file: &Path) {
             std::fs::metadata(file).is_ok_and(|it| it.len() < REQUEST_BYTES_MAX as u64 / 2);
         for pieces in pieces.chunks(if is_small { api::PIECES_MAX } else { 1 }) {
             let (key, holding, pieces) = (key.clone(), holding.clone(), pieces.to_vec());
-            match client.exchange(&Exchange { key, holding, pieces, ..identity.clone() }) {
+            match client.exchange(&Exchange {
+                key,
+                leaving: true,
+                holding,
+                pieces,
+                ..identity.clone()
+            }) {
                 Ok(_) | Err(api::Error::Refused { status: 400 | 413 | 422, .. }) => {}
                 // A later life may have a better token.
                 Err(_) => return,

@@ -74,8 +74,10 @@ impl Turn<'_> {
         (worker.name, worker.machine) = (exchange.name.clone(), exchange.machine.clone());
         worker.cores = exchange.cores;
         exchange.pieces.iter().for_each(|piece| self.take_piece(&mut worker, piece));
-        if self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
-            worker.seen = self.now;
+        if exchange.leaving || self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
+            // One that is leaving counts as silent already. Its leases last as long as ever.
+            let silence = if exchange.leaving { millis(self.settings.lease_life) + 1 } else { 0 };
+            worker.seen = self.now - silence;
             self.workers.insert(id, worker.clone());
         }
         worker

@@ -183,7 +183,8 @@ fn hunt_with_a_lying_worker(rig: &Rig) -> (String, String) {
     let worker = Client::new(&rig.url, &rig.desk.read("worker-token"), None).unwrap();
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
     let (holding, builds, pieces) = Default::default();
-    let mut exchange = Exchange { key, name, machine, cores: 1, want: 1, holding, builds, pieces };
+    let mut exchange =
+        Exchange { key, name, machine, cores: 1, want: 1, leaving: false, holding, builds, pieces };
     let drawn = || user.results(campaign).unwrap().findings.into_iter().find(|it| it.has_diagram);
     wait_until(|| {
         let assignments = worker.exchange(&exchange).unwrap().assignments;
