@@ -122,7 +122,7 @@ impl Client {
         self.get("/tokens", Load::Light)
     }
 
-    /// Revokes a token. Every coordinator refuses it within a second.
+    /// Revokes a token. Every coordinator refuses it within two seconds.
     pub fn revoke_token(&self, id: u32) -> Result<(), Error> {
         self.post(&format!("/tokens/{id}/revoke"), &())
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a revoked token may still work.
-const TRUST: Duration = Duration::from_secs(1);
+const TRUST: Duration = Duration::from_secs(2);
 
 impl App {
     /// The token with this digest, if it has one of these roles.

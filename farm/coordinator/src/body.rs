@@ -33,9 +33,10 @@ impl<T: DeserializeOwned> FromRequest<Arc<App>> for Message<T> {
             Ok(())
         };
         receive(request.into_body(), REQUEST_BYTES_MAX, keep).await?;
-        let json =
-            axum::Json::from_bytes(&bytes).map_err(|it| Refusal::malformed(it.body_text()))?;
-        Ok(Message(json.0, room))
+        // Keeping track of the field that is being read is slow, so it is done only to complain.
+        let complain = |_| axum::Json::from_bytes(&bytes).map(|json| json.0);
+        let message = serde_json::from_slice(&bytes).or_else(complain);
+        Ok(Message(message.map_err(|it| Refusal::malformed(it.body_text()))?, room))
     }
 }
 

@@ -1,33 +1,46 @@
 //! An answer from the database that many requests can share.
 
 use crate::refusal::Refusal;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
 
-/// A value, and when it was asked for. However many want a newer one, it is fetched once.
-pub(crate) struct Recent<T>(Mutex<Option<(Instant, Arc<T>)>>);
+pub(crate) struct Recent<T> {
+    /// The value, and when it was asked for.
+    kept: Mutex<Option<(Instant, Arc<T>)>>,
+    /// However many want a newer one, it is fetched once.
+    fetching: tokio::sync::Mutex<()>,
+}
 
 impl<T> Default for Recent<T> {
     fn default() -> Recent<T> {
-        Recent(Mutex::new(None))
+        Recent { kept: Mutex::new(None), fetching: Default::default() }
     }
 }
 
 impl<T> Recent<T> {
-    /// A value that was true at most `age` before this call.
+    /// A value that was true at most `age` before this call. One caller renews it at half that
+    /// age, so that under steady load the rest never wait.
     pub async fn get(
         &self,
         age: Duration,
         fetch: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<Arc<T>, Refusal> {
         let called = Instant::now();
-        let mut kept = self.0.lock().await;
-        if let Some((_, value)) = kept.as_ref().filter(|(asked, _)| *asked + age > called) {
-            return Ok(Arc::clone(value));
+        let kept = || self.kept.lock().expect("nothing panics over it");
+        let within = |age| kept().clone().filter(|(asked, _)| *asked + age > called).map(|it| it.1);
+        if let Some(value) = within(age / 2) {
+            return Ok(value);
+        }
+        let _fetching = match (self.fetching.try_lock(), within(age)) {
+            (Ok(turn), _) => turn,
+            (Err(_), Some(value)) => return Ok(value),
+            (Err(_), None) => self.fetching.lock().await,
+        };
+        if let Some(value) = within(age / 2) {
+            return Ok(value);
         }
         let (asked, value) = (Instant::now(), Arc::new(fetch.await?));
-        *kept = Some((asked, Arc::clone(&value)));
+        *kept() = Some((asked, Arc::clone(&value)));
         Ok(value)
     }
 }

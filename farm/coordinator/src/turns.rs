@@ -6,12 +6,15 @@ use reprise_farm_api::{Exchange, Orders};
 use reprise_farm_record::{Error, Record};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-/// The rest between turns lets exchanges gather, and other writers have the lock.
-const REST: Duration = Duration::from_millis(25);
-const EXCHANGES_MAX: usize = 512;
+/// The rest between turns lets exchanges gather, and other writers have the lock. A turn's cost
+/// is mostly for each campaign, so a busy coordinator rests longer, and takes fewer.
+const REST_MIN: Duration = Duration::from_millis(20);
+const REST_MAX: Duration = Duration::from_millis(200);
+const REST_FOR_EACH: Duration = Duration::from_millis(4);
+const EXCHANGES_MAX: usize = 1024;
 
 pub(crate) struct Turns(Sender<Waiting>);
 
@@ -47,8 +50,10 @@ fn take_turns(record: &Record, queue: &Receiver<Waiting>) {
     while let Ok(first) = queue.recv() {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
-        serve(record, all.take(EXCHANGES_MAX).collect());
-        std::thread::sleep(REST);
+        let all: Vec<_> = all.take(EXCHANGES_MAX).collect();
+        let (start, rest) = (Instant::now(), (REST_FOR_EACH * all.len() as u32).min(REST_MAX));
+        serve(record, all);
+        std::thread::sleep(rest.saturating_sub(start.elapsed()).max(REST_MIN));
     }
 }
 

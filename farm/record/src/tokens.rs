@@ -64,7 +64,7 @@ impl Record {
     /// Every token, to check requests against.
     pub fn tokens_by_secret(&self) -> Result<Tokens, Error> {
         let query = "SELECT hash, id, name, role, created, revoked FROM tokens";
-        let rows = self.database.read(|sql| sql.rows(query, values![]))?;
+        let rows = self.database.ask(|sql| sql.rows(query, values![]))?;
         Ok(Tokens(rows.into_iter().map(read).collect()))
     }
 }

@@ -44,12 +44,19 @@ pub struct Totals {
 }
 
 /// How often something happened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Count {
     /// The seeds in which it happened at all.
     pub seeds: u64,
     /// The times that it happened, over all seeds.
     pub total: u64,
+}
+
+/// As a pair, since a worker sends hundreds in each report. Either form can be read.
+impl Serialize for Count {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (self.seeds, self.total).serialize(to)
+    }
 }
 
 impl Count {
@@ -100,12 +107,11 @@ impl Tally {
     /// Adds the tally of other seeds.
     pub fn add(&mut self, other: &Tally) {
         self.totals.add(&other.totals);
-        for (stat, spread) in &other.spreads {
-            let sum = slot(&mut self.spreads, stat);
+        add_by_name(&mut self.spreads, &other.spreads, |sum, spread| {
             for (&value, &seeds) in spread {
                 *sum.entry(three_digits(value.max(1))).or_default() += seeds;
             }
-        }
+        });
     }
 
     /// A stat's lower median over the measured seeds. It is never overstated.
@@ -133,12 +139,8 @@ impl Totals {
         self.elapsed += other.elapsed;
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.peak_memory = self.peak_memory.max(other.peak_memory);
-        for (name, &count) in &other.stats {
-            slot(&mut self.stats, name).add(count);
-        }
-        for (kind, &count) in &other.faults {
-            slot(&mut self.faults, kind).add(count);
-        }
+        add_by_name(&mut self.stats, &other.stats, |sum, &count| sum.add(count));
+        add_by_name(&mut self.faults, &other.faults, |sum, &count| sum.add(count));
         self.add_probes(other.probes.iter().copied());
     }
 
@@ -147,6 +149,25 @@ impl Totals {
         for (sum, count) in self.probes.iter_mut().zip(counts) {
             sum.add(count);
         }
+    }
+}
+
+/// Walks two maps side by side, since they nearly always have the same names.
+fn add_by_name<T: Default>(
+    sums: &mut BTreeMap<String, T>,
+    others: &BTreeMap<String, T>,
+    add: impl Fn(&mut T, &T),
+) {
+    let (mut places, mut new) = (sums.iter_mut().peekable(), Vec::new());
+    for (name, other) in others {
+        while places.next_if(|(known, _)| *known < name).is_some() {}
+        match places.next_if(|(known, _)| *known == name) {
+            Some((_, sum)) => add(sum, other),
+            None => new.push((name, other)),
+        }
+    }
+    for (name, other) in new {
+        add(sums.entry(name.clone()).or_default(), other);
     }
 }
 

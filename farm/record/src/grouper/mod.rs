@@ -20,14 +20,20 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// How long a grouper that has fallen silent keeps others from a campaign.
 const CLAIM_LIFE: i64 = 6_000;
-/// Beyond this many failures in memory, campaigns wait for room. One may have this many alone.
-const HELD_MAX: u64 = 1_000_000;
+/// When floods have more failures than this between them, they take turns in memory.
+const HELD_MAX: u64 = 400_000;
+/// A campaign with fewer failures than this never waits for room.
+const FLOOD_MIN: u64 = 2_000;
+/// Keeps choosing what to shrink, and refreshing findings, to a twentieth of a core each.
+const REST: u32 = 20;
 
 /// One coordinator's part in grouping.
 pub struct Grouper {
     record: Record,
     id: u64,
     sorters: BTreeMap<FarmId, Sorter>,
+    /// The floods for which there is no room, the longest waiting first.
+    waiting: Vec<FarmId>,
 }
 
 /// A campaign as a turn saw it. That turn has committed, so no failover can take any of it back.
@@ -45,31 +51,23 @@ struct Snapshot {
 impl Grouper {
     /// A grouper that has claimed nothing yet.
     pub fn new(record: Record) -> Grouper {
-        Grouper { record, id: fastrand::u64(..), sorters: BTreeMap::new() }
+        Grouper { record, id: fastrand::u64(..), sorters: BTreeMap::new(), waiting: Vec::new() }
     }
 
     /// Does what there is to do. Call it a few times a second.
     pub fn step(&mut self) -> Result<(), Error> {
-        let snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
+        let mut snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
         let mut sorters = std::mem::take(&mut self.sorters);
         sorters.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
-        let mut held: u64 = sorters.values().map(Sorter::held).sum();
-        let mut result = Ok(());
+        self.admit(&mut snapshots, &mut sorters);
+        let (rest, mut result) = (REST * snapshots.len() as u32, Ok(()));
         for snapshot in snapshots {
             let sorter = sorters.remove(&snapshot.id);
-            held -= sorter.as_ref().map_or(0, Sorter::held);
-            let failures = snapshot.progress.seeds_failed;
-            if held > 0 && held + failures > HELD_MAX && failures > read::PAGE {
-                continue;
-            }
             // What a build says is hostile, and must not stop other campaigns from being grouped.
-            let attended = catch_unwind(AssertUnwindSafe(|| self.attend(sorter, &snapshot)));
+            let attended = catch_unwind(AssertUnwindSafe(|| self.attend(sorter, &snapshot, rest)));
             let panicked = |_| Err(Error::Inconsistent(format!("cannot group {}", snapshot.id)));
             match attended.unwrap_or_else(panicked) {
-                Ok(sorter) => {
-                    held += sorter.held();
-                    self.sorters.insert(snapshot.id, sorter);
-                }
+                Ok(sorter) => drop(self.sorters.insert(snapshot.id, sorter)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 Err(error) => result = Err(error),
             }
@@ -77,10 +75,38 @@ impl Grouper {
         result
     }
 
-    fn attend(&self, sorter: Option<Sorter>, snapshot: &Snapshot) -> Result<Sorter, Error> {
+    /// Keeps the campaigns that there is room for: first those that are in memory and not done
+    /// there, then those that have waited longest.
+    fn admit(&mut self, snapshots: &mut Vec<Snapshot>, sorters: &mut BTreeMap<FarmId, Sorter>) {
+        let waiting = std::mem::take(&mut self.waiting);
+        snapshots.sort_by_key(|it| match sorters.get(&it.id) {
+            Some(sorter) if !sorter.can_yield() => (0, None),
+            None => (1, waiting.iter().position(|&id| id == it.id).or(Some(usize::MAX))),
+            Some(_) => (2, None),
+        });
+        let mut held = 0;
+        snapshots.retain(|it| {
+            let failures = Some(it.progress.seeds_failed).filter(|&count| count >= FLOOD_MIN);
+            let has_room = failures.is_none_or(|count| held == 0 || held + count <= HELD_MAX);
+            // Counted either way, so that smaller floods cannot keep a large one out for ever.
+            held += failures.unwrap_or(0);
+            if !has_room {
+                sorters.remove(&it.id);
+                self.waiting.push(it.id);
+            }
+            has_room
+        });
+    }
+
+    fn attend(
+        &self,
+        sorter: Option<Sorter>,
+        snapshot: &Snapshot,
+        rest: u32,
+    ) -> Result<Sorter, Error> {
         let mut sorter = sorter.map_or_else(|| Sorter::new(&self.record, snapshot), Ok)?;
         if sorter.catch_up(&self.record, snapshot)? {
-            let conclusion = sorter.conclude(snapshot)?;
+            let conclusion = sorter.conclude(snapshot, rest)?;
             if !conclusion.is_empty() {
                 self.record.turn(|turn| publish::publish(turn, self.id, snapshot, conclusion))?;
             }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 const SAMPLES_MAX: u32 = 128;
 /// Findings whose counts alone have changed are written no more often than this.
 const REFRESH: Duration = Duration::from_secs(2);
+const TENURE: Duration = Duration::from_secs(30);
 
 pub(super) struct Sorter {
     grouping: Grouping,
@@ -24,8 +25,9 @@ pub(super) struct Sorter {
     /// How many rows have been read.
     failures: u64,
     examinations: u64,
-    /// Whether a class or a sample has come since the last conclusion.
+    /// Whether a class, or a sample that a finding may be waiting for, has come since the last conclusion.
     has_news: bool,
+    began: Instant,
     published: Option<Instant>,
     choosing: Pace,
     publishing: Pace,
@@ -41,14 +43,16 @@ impl Sorter {
             failures: 0,
             examinations: 0,
             has_news: false,
+            began: Instant::now(),
             published: None,
             choosing: Pace::default(),
             publishing: Pace::default(),
         })
     }
 
-    pub fn held(&self) -> u64 {
-        self.failures
+    /// Whether it has had a fair time in memory, and got some findings out of it.
+    pub fn can_yield(&self) -> bool {
+        self.published.is_some() && self.began.elapsed() > TENURE
     }
 
     /// Reads on towards the snapshot, and says whether it got there. It does not go far at once,
@@ -57,7 +61,8 @@ impl Sorter {
         let progress = &snapshot.progress;
         if (self.failures, self.examinations) != (progress.seeds_failed, progress.examinations) {
             let batch = record.database.read(|sql| self.read(sql, snapshot))?;
-            self.has_news |= !batch.examples.is_empty() || !batch.examinations.is_empty();
+            self.has_news |= !batch.examples.is_empty()
+                || (!batch.examinations.is_empty() && progress.findings_shrunk < progress.findings);
             self.grouping.add(batch);
         }
         snapshot.shrinking.iter().for_each(|&seed| self.grouping.take(seed));
@@ -100,9 +105,10 @@ impl Sorter {
         Ok(batch)
     }
 
-    pub fn conclude(&mut self, snapshot: &Snapshot) -> Result<Conclusion, Error> {
+    /// What is not urgent is done only after a `rest`, as [`Pace`] counts it.
+    pub fn conclude(&mut self, snapshot: &Snapshot, rest: u32) -> Result<Conclusion, Error> {
         let eventful = std::mem::take(&mut self.has_news) || snapshot.is_quiet;
-        let to_shrink = self.choose(snapshot, eventful);
+        let to_shrink = self.choose(snapshot, rest);
         let is_final = snapshot.is_quiet && to_shrink.is_empty();
         let is_stale = self.published.is_none_or(|at| at.elapsed() >= REFRESH);
         let mut findings = None;
@@ -110,14 +116,14 @@ impl Sorter {
             let lost = || Error::Inconsistent("an example has no plan".into());
             let plan_of = |seed| self.plans.get(&seed).cloned().ok_or_else(lost);
             let sort = || self.grouping.findings(snapshot.progress.seeds_checked, plan_of);
-            findings = self.publishing.run(eventful, sort).transpose()?;
+            findings = self.publishing.run(eventful, rest, sort).transpose()?;
             self.published = Some(Instant::now());
         }
         Ok(Conclusion { findings, to_shrink, is_final })
     }
 
     /// The first seed of each class is always shrunk, and unusual ones while there is time to spare.
-    fn choose(&mut self, snapshot: &Snapshot, eventful: bool) -> Vec<Seed> {
+    fn choose(&mut self, snapshot: &Snapshot, rest: u32) -> Vec<Seed> {
         let (progress, grouping) = (&snapshot.progress, &mut self.grouping);
         let mut chosen = Vec::new();
         let room = (snapshot.cores as usize / 4).clamp(2, 16);
@@ -131,8 +137,8 @@ impl Sorter {
                 && matches!(progress.ending, None | Some(Ending::Complete))
                 && grouping.can_spare(progress.cpu, progress.shrink_cpu, under_way);
             let first = (under_way < 2 * room).then(|| grouping.next_to_shrink(false)).flatten();
-            let urgent = eventful || !chosen.is_empty();
-            let unusual = || self.choosing.run(urgent, || grouping.next_to_shrink(true)).flatten();
+            let choose = || grouping.next_to_shrink(true);
+            let unusual = || self.choosing.run(snapshot.is_quiet, rest, choose).flatten();
             let Some(seed) = first.or_else(|| spare.then(unusual)?) else { break };
             chosen.push(seed);
         }

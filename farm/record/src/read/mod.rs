@@ -29,13 +29,19 @@ pub(crate) fn farm(sql: &mut Sql) -> Result<(Farm, i64), Error> {
 
 fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {
     let row = sql.maybe("SELECT state FROM progress WHERE campaign = $1", values![id])?;
-    row.map(|Json(progress)| progress).ok_or_else(|| Error::Unknown(format!("campaign {id}")))
+    row.map(|Json(progress)| progress).ok_or_else(|| unknown(id))
+}
+
+fn unknown(id: FarmId) -> Error {
+    Error::Unknown(format!("campaign {id}"))
 }
 
 pub(crate) fn status(sql: &mut Sql, id: FarmId) -> Result<Status, Error> {
-    let progress = progress(sql, id)?;
-    let Json(goal) = sql.one("SELECT goal FROM campaigns WHERE id = $1", values![id])?;
-    Ok(progress.status(id, goal, farm(sql)?.1))
+    let query = "SELECT progress.state, goal, farm.state, NOW_MS FROM progress, campaigns, farm
+                 WHERE campaign = $1 AND id = $1";
+    let row: Option<(Json<Progress>, _, Json<Farm>, _)> = sql.maybe(query, values![id])?;
+    let (Json(progress), Json(goal), Json(farm), clock) = row.ok_or_else(|| unknown(id))?;
+    Ok(progress.status(id, goal, farm.time(clock)))
 }
 
 pub(crate) fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {

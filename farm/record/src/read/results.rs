@@ -12,7 +12,7 @@ use reprise_triage::FindingId;
 impl Record {
     /// How a campaign stands.
     pub fn status(&self, id: FarmId) -> Result<Status, Error> {
-        self.database.read(|sql| status(sql, id))
+        self.database.ask(|sql| status(sql, id))
     }
 
     /// Every seed of a campaign that has failed so far, in order.

@@ -15,7 +15,25 @@ use std::sync::{Mutex, PoisonError};
 
 pub(crate) struct Statement {
     text: &'static str,
+    /// How many rows `ROWS` in the text stands for. They share the values equally.
+    rows: usize,
     values: Vec<Value>,
+}
+
+impl Statement {
+    /// What tells it from other prepared statements.
+    fn shape(&self) -> (&'static str, usize) {
+        (self.text, self.rows)
+    }
+
+    fn expanded(&self) -> String {
+        let width = self.values.len() / self.rows;
+        let row = |row: usize| {
+            let places: Vec<_> = (1..=width).map(|it| format!("${}", row * width + it)).collect();
+            format!("({})", places.join(", "))
+        };
+        self.text.replace("ROWS", &(0..self.rows).map(row).collect::<Vec<_>>().join(", "))
+    }
 }
 
 /// One connection. Dropping it rolls back whatever it had begun.
@@ -89,6 +107,14 @@ impl Database {
         self.transact(self.backend.dialect().begin_reading, work)
     }
 
+    /// For a single query, which needs no transaction, and so takes a single round trip.
+    pub fn ask<T>(&self, query: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        self.connected(|sql| match query(sql) {
+            Err(Error::Unavailable(why)) => Err(Error::Unavailable(why)),
+            answer => Ok(answer),
+        })?
+    }
+
     pub fn write<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
         let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
         self.transact(self.backend.dialect().begin_writing, work)
@@ -133,7 +159,19 @@ impl Database {
 impl Sql {
     /// Queues a statement. If it fails, so does the next query or the commit.
     pub fn change(&mut self, text: &'static str, values: Vec<Value>) {
-        self.queued.push(Statement { text, values });
+        self.queued.push(Statement { text, rows: 1, values });
+    }
+
+    /// Queues an insertion of many rows, for which the text has `ROWS`. They go in groups of a few
+    /// sizes, so that there are few statements both to prepare and to send.
+    pub fn insert(&mut self, text: &'static str, rows: Vec<Row>) {
+        let mut rest = rows.into_iter();
+        for rows in [64, 8, 1] {
+            while rest.len() >= rows {
+                let values = rest.by_ref().take(rows).flatten().collect();
+                self.queued.push(Statement { text, rows, values });
+            }
+        }
     }
 
     pub fn rows<T: Columns>(

@@ -10,6 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{maybe_done, select_ok};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -41,7 +42,7 @@ struct Open {
     /// Runs only while a call waits on it.
     runtime: Option<Runtime>,
     client: Client,
-    prepared: HashMap<&'static str, tokio_postgres::Statement>,
+    prepared: HashMap<(&'static str, usize), tokio_postgres::Statement>,
     /// Whether the server has given up waiting for its standby. It reports that as a success.
     unreplicated: Arc<AtomicBool>,
 }
@@ -135,17 +136,18 @@ impl Connection for Open {
         let Open { runtime, client, prepared, unreplicated } = self;
         unreplicated.store(false, Ordering::Relaxed);
         let rows = runtime.as_ref().expect("it is open").block_on(async {
-            for Statement { text, .. } in statements {
-                if !prepared.contains_key(text) {
+            for it in statements {
+                if let Entry::Vacant(vacant) = prepared.entry(it.shape()) {
                     let now = "CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
-                    let statement = in_time(client.prepare(&text.replace("NOW_MS", now))).await?;
-                    prepared.insert(text, statement);
+                    vacant.insert(
+                        in_time(client.prepare(&it.expanded().replace("NOW_MS", now))).await?,
+                    );
                 }
             }
             let mut calls = Vec::new();
-            for Statement { text, values } in statements {
+            for statement @ Statement { values, .. } in statements {
                 let values: Vec<_> = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect();
-                let (client, statement) = (&*client, &prepared[text]);
+                let (client, statement) = (&*client, &prepared[&statement.shape()]);
                 let call = async move { client.query(statement, &values).await };
                 let mut call = Box::pin(maybe_done(call));
                 // The first poll sends it, so all are sent, in order, before any is waited for.

@@ -13,7 +13,7 @@ pub(super) struct Sqlite(PathBuf);
 
 struct Open {
     database: rusqlite::Connection,
-    translations: HashMap<&'static str, String>,
+    translations: HashMap<(&'static str, usize), String>,
 }
 
 impl Sqlite {
@@ -61,10 +61,11 @@ fn translate(text: &str) -> String {
 impl Connection for Open {
     fn run(&mut self, statements: &[Statement]) -> Result<Vec<Row>, Error> {
         let mut rows = Vec::new();
-        for Statement { text, values } in statements {
-            let text = self.translations.entry(text).or_insert_with(|| translate(text));
+        for it in statements {
+            let text =
+                self.translations.entry(it.shape()).or_insert_with(|| translate(&it.expanded()));
             let mut statement = self.database.prepare_cached(text)?;
-            for (place, value) in (1usize..).zip(values) {
+            for (place, value) in (1usize..).zip(&it.values) {
                 match value {
                     Value::Int(number) => statement.raw_bind_parameter(place, number),
                     Value::Text(text) => statement.raw_bind_parameter(place, text),

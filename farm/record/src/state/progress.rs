@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Grouping holds a campaign's failures in a coordinator's memory, at about 150 bytes each.
+/// Grouping holds a campaign's failures in a coordinator's memory, at 200 to 450 bytes each.
 const FAILURES_MAX: u64 = 1_000_000;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);

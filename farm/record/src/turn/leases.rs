@@ -43,8 +43,7 @@ impl Turn<'_> {
         match lease.work {
             Work::Seeds { start, next, until } => {
                 if start < next {
-                    let row = values![lease.campaign, start, next];
-                    self.sql.change("INSERT INTO checked VALUES ($1, $2, $3)", row);
+                    self.checked.push(values![lease.campaign, start, next]);
                 }
                 if next < until {
                     progress.unissued.insert(next..until);

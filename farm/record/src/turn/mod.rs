@@ -13,7 +13,7 @@ mod schedule;
 mod sweep;
 mod table;
 
-use crate::sql::{Json, Packed, Sql, values};
+use crate::sql::{Json, Packed, Row, Sql, values};
 use crate::state::{Farm, Job, Lease, Progress, Worker, millis};
 use crate::{Error, Record, Settings};
 use reprise_campaign::Tally;
@@ -35,6 +35,11 @@ pub(crate) struct Turn<'a> {
     workers: Table<i64, Worker>,
     /// What this turn's results add to each campaign's statistics.
     tallies: BTreeMap<FarmId, Tally>,
+    /// New rows for the tables with these names.
+    checked: Vec<Row>,
+    failures: Vec<Row>,
+    /// How many users had seeds to check when the turn began.
+    users: u64,
 }
 
 impl Record {
@@ -60,6 +65,8 @@ impl Turn<'_> {
         campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
         let all = sql.rows("SELECT id, state FROM jobs", values![])?;
         jobs.load(all.into_iter().map(|(id, Json(job))| (id, job)));
+        let searching = campaigns.values().filter(|it: &&Progress| it.ending.is_none());
+        let users = searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64;
         Ok(Turn {
             sql,
             now: farm.tick(clock),
@@ -70,6 +77,9 @@ impl Turn<'_> {
             leases: Table::new(),
             workers: Table::new(),
             tallies: BTreeMap::new(),
+            checked: Vec::new(),
+            failures: Vec::new(),
+            users,
         })
     }
 
@@ -83,40 +93,34 @@ impl Turn<'_> {
     fn save(mut self) {
         self.save_tallies();
         self.save_campaigns();
-        let Turn { sql, leases, workers, jobs, farm, .. } = self;
+        let Turn { sql, leases, workers, jobs, farm, checked, failures, .. } = self;
         for (id, job) in jobs.changed() {
             sql.change("UPDATE jobs SET state = $2 WHERE id = $1", values![id, Json(job)]);
         }
         for (id, _) in jobs.removed() {
             sql.change("DELETE FROM jobs WHERE id = $1", values![id]);
         }
-        for (id, lease) in leases.changed() {
-            sql.change(
-                "INSERT INTO leases VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id)
-                 DO UPDATE SET renewed = excluded.renewed, state = excluded.state",
-                values![id, lease.worker, lease.campaign, lease.renewed, Json(lease)],
-            );
-        }
+        let row = |(id, it): (_, &Lease)| values![id, it.worker, it.campaign, it.renewed, Json(it)];
+        sql.insert(
+            "INSERT INTO leases VALUES ROWS ON CONFLICT (id)
+             DO UPDATE SET renewed = excluded.renewed, state = excluded.state",
+            leases.changed().map(row).collect(),
+        );
         let closed: Vec<_> = leases.removed().map(|(id, _)| id.0.cast_signed()).collect();
         if !closed.is_empty() {
             sql.change("DELETE FROM leases WHERE id = ANY($1)", values![closed]);
         }
-        for (id, it) in workers.changed() {
-            sql.change(
-                "INSERT INTO workers VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (id)
-                 DO UPDATE SET seen = $2, name = $3, machine = $4, cores = $5, seeds = $6,
-                               trouble = $7",
-                values![
-                    id,
-                    it.seen,
-                    &*it.name,
-                    &*it.machine,
-                    it.cores,
-                    it.seeds_checked,
-                    &*it.trouble
-                ],
-            );
-        }
+        let row = |(id, it): (_, &Worker)| {
+            values![id, it.seen, &*it.name, &*it.machine, it.cores, it.seeds_checked, &*it.trouble]
+        };
+        sql.insert(
+            "INSERT INTO workers VALUES ROWS ON CONFLICT (id) DO UPDATE
+             SET seen = excluded.seen, name = excluded.name, machine = excluded.machine,
+                 cores = excluded.cores, seeds = excluded.seeds, trouble = excluded.trouble",
+            workers.changed().map(row).collect(),
+        );
+        sql.insert("INSERT INTO checked VALUES ROWS", checked);
+        sql.insert("INSERT INTO failures VALUES ROWS", failures);
         sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
     }
 

@@ -166,8 +166,7 @@ impl Turn<'_> {
     ) {
         let progress = self.campaigns.row(campaign);
         let bits = progress.alphabet.encode(marks);
-        let row = values![seed, campaign, progress.seeds_failed, class, bits];
-        self.sql.change("INSERT INTO failures VALUES ($1, $2, $3, $4, $5)", row);
+        self.failures.push(values![seed, campaign, progress.seeds_failed, class, bits]);
         progress.seeds_failed += 1;
     }
 

@@ -13,7 +13,6 @@ use super::Turn;
 use crate::state::{Job, Progress, Work, Worker, millis};
 use reprise_farm_api::{FarmId, LeaseId};
 use reprise_runner::BuildId;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A lease is as long as the wait for a core may be. It is shorter where there are more users than
@@ -71,7 +70,7 @@ impl Turn<'_> {
             !job.leased && campaign.tier() == tier && (suits || job.has_waited(now))
         };
         let mut jobs: Vec<_> = self.jobs.iter().filter(|(_, job)| can_do(job)).collect();
-        jobs.sort_by_key(|(_, job)| (!job.is_long(), used(&job.campaign)));
+        jobs.sort_by_cached_key(|(_, job)| (!job.is_long(), used(&job.campaign)));
         let first_job = jobs.first().map(|&(&id, _)| Choice::Job(id));
         let running = self.jobs.values().filter(|job| job.leased);
         let running =
@@ -88,7 +87,7 @@ impl Turn<'_> {
         };
         // A worker keeps to the builds that it has while that is nearly fair. Otherwise every
         // worker would fetch every build.
-        let slack = millis(self.lease_time()) * (cores / self.users() / 2) as i64;
+        let slack = millis(self.lease_time()) * (cores / self.users / 2) as i64;
         let claim = |id: &FarmId| {
             let bonus = if builds.contains(&self.campaigns[id].build) { slack } else { 0 };
             (used(id) - bonus, self.campaigns[id].used - bonus)
@@ -104,13 +103,8 @@ impl Turn<'_> {
         self.farm.census.cores.max(1)
     }
 
-    fn users(&self) -> u64 {
-        let searching = self.campaigns.values().filter(|it| it.ending.is_none());
-        searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64
-    }
-
     fn lease_time(&self) -> Duration {
-        let cores_each = self.cores() as f64 / self.users() as f64;
+        let cores_each = self.cores() as f64 / self.users as f64;
         (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX)
     }
 }

@@ -23,6 +23,8 @@ const TICK: Duration = Duration::from_millis(200);
 const GRACE: Duration = Duration::from_secs(3);
 /// A shrinker guesses ahead to use several cores, and wastes more with each.
 const JOBS_PER_SHRINKER: usize = 8;
+/// Keeps choosing what to shrink, and publishing findings, to a hundredth of a core each.
+const REST: u32 = 100;
 
 /// How a hunt stands. The counts are for the whole campaign.
 #[derive(Clone, Copy, Debug)]
@@ -139,7 +141,7 @@ impl Hunt<'_> {
                 return self.finish();
             }
             let mut publishing = self.publishing;
-            publishing.run(!news.is_empty(), || self.publish()).transpose()?;
+            publishing.run(!news.is_empty(), REST, || self.publish()).transpose()?;
             self.publishing = publishing;
             watch(&self.progress(&news));
             std::thread::park_timeout(TICK);
@@ -183,7 +185,7 @@ impl Hunt<'_> {
             let spare = self.has_spare_cpu();
             let seed = self.grouping.next_to_shrink(false).or_else(|| {
                 let choose = || self.grouping.next_to_shrink(true);
-                spare.then(|| self.choosing.run(eventful || started, choose))??
+                spare.then(|| self.choosing.run(eventful || started, REST, choose))??
             });
             let Some(seed) = seed else { break };
             self.crew.shrink(seed, self.jobs.min(JOBS_PER_SHRINKER));
