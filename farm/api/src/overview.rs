@@ -73,7 +73,7 @@ pub struct WorkerView {
     pub leases: u32,
     /// How many seeds it has checked.
     pub seeds_checked: u64,
-    /// Its latest reason for not running a build.
+    /// Its latest reason for not running a build, unless it has run one since.
     pub trouble: Option<String>,
 }
 

@@ -137,6 +137,7 @@ impl Transport {
         let limit = if load == Load::Bulk { BULK } else { ANSWER + sending };
         let request = (self.agent.configure_request(request))
             .timeout_global(Some(limit))
+            .timeout_send_body(Some(ANSWER + sending))
             .timeout_recv_response(Some(limit.min(4 * ANSWER + sending)));
         let response = self.agent.run(request.build()).map_err(unreachable)?;
         let status = response.status();

@@ -28,6 +28,8 @@ use tokio::runtime::Runtime;
 
 /// Long enough for the database to fail over.
 const STARTING_PATIENCE: Duration = Duration::from_secs(45);
+/// A flood keeps less than one busy. The rest are for a machine that is busy with other things.
+const THREADS: usize = 6;
 
 /// How a coordinator is to run.
 #[derive(Clone)]
@@ -89,7 +91,8 @@ impl Coordinator {
         let tls = config.tls.as_ref().map(listener::acceptor).transpose()?;
         let cannot_listen = |error| Error::Listen(config.listen, error);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(2).enable_all().build().map_err(cannot_listen)?;
+        let runtime =
+            runtime.worker_threads(THREADS).enable_all().build().map_err(cannot_listen)?;
         let socket =
             runtime.block_on(async { listener::bind(config.listen) }).map_err(cannot_listen)?;
         let address = socket.local_addr().map_err(cannot_listen)?;

@@ -6,6 +6,8 @@ use crate::{Error, Record, read};
 use reprise_farm_api::FarmId;
 
 const EVERY: i64 = 5_000;
+/// The sum is larger than this many of its parts, and is not worth rewriting for fewer.
+const TALLIES_MIN: u64 = 32;
 const KEEP_WORKERS: i64 = 3_600_000;
 const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
 
@@ -27,7 +29,7 @@ impl Record {
         let Some(open) = open else { return Ok(()) };
         // A turn for each, so that workers' turns come between.
         for campaign in open {
-            self.turn(|turn| compact(turn.sql, campaign))?;
+            self.turn(|turn| compact(turn.sql, campaign, TALLIES_MIN))?;
         }
         self.database.vacuum()
     }
@@ -51,11 +53,12 @@ fn collect_builds(sql: &mut Sql, before: i64) -> Result<(), Error> {
     Ok(())
 }
 
-pub(crate) fn compact(sql: &mut Sql, campaign: FarmId) -> Result<(), Error> {
+/// Joins a campaign's ranges, and adds up its tallies if it has `tallies_min` or more.
+pub(crate) fn compact(sql: &mut Sql, campaign: FarmId, tallies_min: u64) -> Result<(), Error> {
     join_ranges(sql, campaign)?;
     let query = "SELECT count(*), coalesce(max(number), 0) FROM tallies WHERE campaign = $1";
     let (rows, last): (u64, u64) = sql.one(query, values![campaign])?;
-    if rows > 1 {
+    if rows >= tallies_min {
         let sum = read::tally(sql, campaign)?;
         sql.change("DELETE FROM tallies WHERE campaign = $1", values![campaign]);
         sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", values![campaign, last, Packed(sum)]);

@@ -4,7 +4,8 @@ use crate::server::Server;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use reprise_farm_api::{Client, FarmId, Role, Status, Task};
 use reprise_farm_fixtures::{StandIn, pretend};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Barrier, Mutex};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
@@ -17,7 +18,7 @@ pub struct Crowd<'a> {
     worker_token: String,
     pub admin: Client,
     pub stop: AtomicBool,
-    pub errors: AtomicU64,
+    pub errors: Mutex<BTreeMap<String, u64>>,
     pub exchanges: Times,
     pub statuses: Times,
     pub first_results: Times,
@@ -56,7 +57,7 @@ impl Crowd<'_> {
             worker_token: server.token("workers", Role::Worker),
             admin: server.client(&server.token("admin", Role::Admin)),
             stop: false.into(),
-            errors: 0.into(),
+            errors: Mutex::default(),
             exchanges: Times::default(),
             statuses: Times::default(),
             first_results: Times::default(),
@@ -83,7 +84,9 @@ impl Crowd<'_> {
             let (exchange, start) = (worker.exchange(), Instant::now());
             match client.exchange(&exchange) {
                 Ok(orders) => worker.obey(orders),
-                Err(_) => drop(self.errors.fetch_add(1, Relaxed)),
+                Err(error) => {
+                    *self.errors.lock().unwrap().entry(error.to_string()).or_default() += 1
+                }
             }
             self.exchanges.add(start);
         }

@@ -60,7 +60,7 @@ fn main() {
         crowd.stop.store(true, Relaxed);
         users.into_iter().map(|user| user.join().unwrap()).collect()
     });
-    println!("exchanges that failed: {}", crowd.errors.load(Relaxed));
+    println!("exchanges that failed: {:?}", crowd.errors.lock().unwrap());
     crowd.exchanges.print("exchange");
     crowd.statuses.print("status");
     crowd.first_results.print("first result");

@@ -18,8 +18,10 @@ use sorter::Sorter;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// How long a grouper that has fallen silent keeps others from a campaign.
+/// How long a grouper that has fallen silent keeps others from a campaign. It gets a millisecond
+/// more for every few failures, or two groupers could take a flood from each other for ever.
 const CLAIM_LIFE: i64 = 6_000;
+const FAILURES_A_MILLISECOND: u64 = 20;
 /// When floods have more failures than this between them, they take turns in memory.
 const HELD_MAX: u64 = 400_000;
 /// A campaign with fewer failures than this never waits for room.
@@ -133,15 +135,17 @@ impl Grouper {
         self.record.turn(|turn| {
             let wanted = turn.campaigns.iter().filter(|(_, it)| self.wants(it, turn.now));
             let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
-            Ok(wanted.into_iter().map(|id| self.claim_one(turn, id)).collect())
+            let failures: u64 = wanted.iter().map(|id| turn.campaigns[id].seeds_failed).sum();
+            let life = CLAIM_LIFE + (failures.min(2 * HELD_MAX) / FAILURES_A_MILLISECOND) as i64;
+            Ok(wanted.into_iter().map(|id| self.claim_one(turn, id, life)).collect())
         })
     }
 
-    fn claim_one(&self, turn: &mut Turn<'_>, id: FarmId) -> Snapshot {
+    fn claim_one(&self, turn: &mut Turn<'_>, id: FarmId, life: i64) -> Snapshot {
         let progress = turn.campaigns.row(id);
         let kept = progress.claim.filter(|claim| claim.grouper == self.id);
-        if kept.is_none_or(|claim| claim.until - turn.now < CLAIM_LIFE * 3 / 4) {
-            progress.claim = Some(Claim { grouper: self.id, until: turn.now + CLAIM_LIFE });
+        if kept.is_none_or(|claim| claim.until - turn.now < life * 3 / 4) {
+            progress.claim = Some(Claim { grouper: self.id, until: turn.now + life });
         }
         let chores = turn.jobs.values().filter(|job| job.campaign == id).map(|job| &job.chore);
         let shrinking =

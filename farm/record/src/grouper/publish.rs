@@ -51,13 +51,28 @@ pub(super) fn publish(
         }
     }
     if is_final {
-        upkeep::compact(turn.sql, id)?;
+        drop_unwanted_diagrams(turn, id, &findings);
+        upkeep::compact(turn.sql, id, 2)?;
         let progress = turn.campaigns.row(id);
         (progress.finished, progress.claim) = (Some(turn.now), None);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
         tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
     }
     Ok(())
+}
+
+/// Those of examples that smaller ones have replaced.
+fn drop_unwanted_diagrams(turn: &mut Turn<'_>, id: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+    let is_wanted = |seed: Seed| findings.iter().any(|(it, _)| it.example_seed == seed);
+    turn.jobs.retain(|_, job| {
+        let is_unwanted = matches!(job.chore, Chore::Diagram(seed) if !is_wanted(seed));
+        job.campaign != id || job.leased || !is_unwanted
+    });
+    turn.sql.change(
+        "DELETE FROM diagrams WHERE campaign = $1
+         AND seed NOT IN (SELECT seed FROM findings WHERE campaign = $1)",
+        values![id],
+    );
 }
 
 fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {

@@ -18,6 +18,8 @@ const GUESS: Duration = Duration::from_secs(1);
 const LEASE_SEEDS_MAX: u64 = 10_000;
 /// How long a worker that could not run a build is spared from it.
 const COMPLAINT_LIFE: i64 = 60_000;
+/// The same for one that gave a lease back, so that it is not the first to be offered that again.
+const REFUSAL_LIFE: i64 = 4_000;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
@@ -59,6 +61,8 @@ pub struct Progress {
     pub next_witness: u64,
     pub claim: Option<Claim>,
 
+    /// When each worker last gave back a lease untouched.
+    pub refusals: BTreeMap<i64, i64>,
     /// When each worker last failed to run the build.
     pub complaints: BTreeMap<i64, i64>,
     /// The time and the words of the first complaint since the last result.
@@ -110,6 +114,7 @@ impl Progress {
             drawn: BTreeSet::new(),
             next_witness: 0,
             claim: None,
+            refusals: BTreeMap::new(),
             complaints: BTreeMap::new(),
             trouble: None,
         }
@@ -132,11 +137,13 @@ impl Progress {
 
     pub fn spares(&self, worker: i64, now: i64) -> bool {
         self.complaints.get(&worker).is_some_and(|&at| now - at < COMPLAINT_LIFE)
+            || self.refusals.get(&worker).is_some_and(|&at| now - at < REFUSAL_LIFE)
     }
 
     /// Ends the search if the goal is reached.
     pub fn settle(&mut self, now: i64) {
         self.complaints.retain(|_, at| now - *at < COMPLAINT_LIFE);
+        self.refusals.retain(|_, at| now - *at < REFUSAL_LIFE);
         let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
             || (self.goal.first && self.seeds_failed > 0);

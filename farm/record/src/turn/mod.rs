@@ -19,7 +19,11 @@ use crate::{Error, Record, Settings};
 use reprise_campaign::Tally;
 use reprise_farm_api::{FarmId, Interval, LeaseId, Priority};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 use table::Table;
+
+/// Everyone waits for a turn that takes this long, so an operator should hear of it.
+const SLOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct Turn<'a> {
     pub sql: &'a mut Sql,
@@ -47,12 +51,21 @@ impl Record {
         &self,
         work: impl FnOnce(&mut Turn<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.database.write(|sql| {
+        let (start, mut waited, mut worked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
+        let result = self.database.write(|sql| {
             let mut turn = Turn::begin(sql, self.settings)?;
+            waited = start.elapsed();
             let result = work(&mut turn)?;
             turn.save();
+            worked = start.elapsed() - waited;
             Ok(result)
-        })
+        });
+        let committed = start.elapsed() - waited - worked;
+        if result.is_ok() && worked + committed > SLOW {
+            let [waited_ms, worked_ms, committed_ms] = [waited, worked, committed].map(millis);
+            tracing::warn!(waited_ms, worked_ms, committed_ms, "slow turn");
+        }
+        result
     }
 }
 

@@ -40,7 +40,13 @@ impl Turn<'_> {
         match (end, lease.work) {
             (End::Failed(why), _) => self.complain(campaign, work, worker, why),
             (_, Work::Job(job)) => self.take_answer(job, worker, piece),
-            (_, Work::Seeds { start, next, .. }) => worker.seeds_checked += next - start,
+            (_, Work::Seeds { start, next, .. }) if start == next => {
+                self.campaigns.row(campaign).refusals.insert(worker.id, self.now);
+            }
+            (_, Work::Seeds { start, next, .. }) => {
+                worker.seeds_checked += next - start;
+                worker.trouble.clear();
+            }
         }
     }
 

@@ -64,7 +64,7 @@ impl Turn<'_> {
         Ok(())
     }
 
-    /// A build is to blame once several workers have failed at it, and no other has done better.
+    /// A build is to blame once all workers have failed at it, or several that can run others.
     fn judge_builds(&mut self, alive_since: i64) -> Result<(), Error> {
         let suspects =
             self.campaigns.iter().filter(|(_, it)| it.ending.is_none() && it.seeds_leased == 0);
@@ -72,14 +72,15 @@ impl Turn<'_> {
             suspects.filter_map(|(&id, it)| Some((id, it.trouble.clone()?))).collect();
         for (id, (since, why)) in suspects {
             let complainers: Vec<_> = self.campaigns[&id].complaints.keys().copied().collect();
-            let query = "SELECT count(*), count(DISTINCT machine) FROM workers
-                         WHERE id = ANY($1) AND seen >= $2";
-            let (workers, machines): (u64, u64) =
+            // A machine that has run nothing since may be the one at fault.
+            let query = "SELECT count(*), count(DISTINCT CASE WHEN trouble = '' THEN machine END)
+                         FROM workers WHERE id = ANY($1) AND seen >= $2";
+            let (workers, sound_machines): (u64, u64) =
                 self.sql.one(query, values![complainers, alive_since])?;
             let all = workers > 0 && workers >= self.farm.census.workers;
             let waited = self.now - since.max(self.farm.resumed);
             if (all && workers >= 2 && waited >= BROKEN_FOR_ALL)
-                || ((all || machines >= 3) && waited >= BROKEN_FOR_SOME)
+                || ((all || sound_machines >= 3) && waited >= BROKEN_FOR_SOME)
             {
                 self.abandon(id, Ending::Broken(why))?;
             }

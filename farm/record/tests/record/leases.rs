@@ -1,7 +1,7 @@
 //! Exactly one result for each seed.
 
 use crate::farm::*;
-use reprise_farm_api::{End, Ending, Task};
+use reprise_farm_api::{End, Ending, Priority, Task};
 use reprise_farm_fixtures::{Database, StandIn, on_both_databases, pretend};
 use reprise_farm_record::Error;
 use std::time::Duration;
@@ -17,6 +17,9 @@ on_both_databases!(
     only_its_owner_cancels_a_campaign_and_its_leases_go_at_once,
     a_build_that_no_worker_can_start_fails_once,
     one_broken_worker_does_not_fail_a_good_build,
+    broken_machines_do_not_fail_a_soak_that_sound_ones_are_too_busy_for,
+    a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it,
+    a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them,
     the_audit_sees_a_record_that_was_tampered_with,
 );
 
@@ -195,6 +198,43 @@ fn one_broken_worker_does_not_fail_a_good_build(database: Database) {
     assert_eq!(farm.finish(id, &mut sound).ending, Some(Ending::Complete));
     let workers = farm.record.overview().unwrap().workers;
     assert_eq!(workers[0].trouble.as_deref(), Some("farm-1: exec format error"));
+}
+
+fn broken_machines_do_not_fail_a_soak_that_sound_ones_are_too_busy_for(database: Database) {
+    let mut farm = Farm::on(database);
+    farm.submit("ann", "0..100000");
+    let soak = farm.submit_with("bob", "0..100000", |it| it.priority = Priority::Background);
+    let mut workers = crew(7, never);
+    let (broken, sound) = workers.split_at_mut(4);
+    for _ in 0..5 {
+        farm.round(sound);
+        broken.iter_mut().for_each(|worker| fail_all_work(&farm, worker));
+        farm.pass(Duration::from_secs(20));
+    }
+    assert_eq!(farm.status(soak).ending, None);
+}
+
+fn a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it(database: Database) {
+    let mut farm = Farm::on(database);
+    let mut workers = crew(9, never);
+    farm.talk_to_all(&mut workers);
+    let bad = farm.submit("ann", "0..1000");
+    let tried = &mut workers[..3];
+    tried.iter_mut().for_each(|worker| fail_all_work(&farm, worker));
+    farm.submit("bob", "0..1000");
+    (0..3).for_each(|_| farm.round(tried));
+    farm.pass(Duration::from_secs(31));
+    assert!(matches!(farm.status(bad).ending, Some(Ending::Broken(_))));
+}
+
+fn a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them(database: Database) {
+    let farm = Farm::on(database);
+    farm.submit("ann", "0..1");
+    let mut workers = crew(2, never);
+    farm.talk(&mut workers[0]);
+    workers[0].end(End::Done);
+    farm.talk_to_all(&mut workers);
+    assert!(workers[0].task().is_none() && workers[1].task().is_some());
 }
 
 fn the_audit_sees_a_record_that_was_tampered_with(database: Database) {
