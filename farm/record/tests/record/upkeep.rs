@@ -3,7 +3,7 @@
 use crate::farm::*;
 use reprise_farm_api::{NewToken, Role};
 use reprise_farm_fixtures::{Database, on_both_databases, pretend};
-use reprise_farm_record::{Error, Settings};
+use reprise_farm_record::{Error, Settings, Tokens};
 use reprise_runner::BuildId;
 use std::io::Cursor;
 
@@ -51,7 +51,8 @@ fn old_builds_are_collected_unless_a_finding_or_a_campaign_needs_them(database: 
 fn a_token_works_until_it_is_revoked_and_cannot_be_revived(database: Database) {
     let farm = Farm::on(database);
     let token = NewToken::new("ann", Role::User);
-    let find = || farm.record.tokens_by_secret().unwrap().find(&token.secret.0).cloned();
+    let find =
+        || farm.record.tokens_by_secret().unwrap().find(&Tokens::digest(&token.secret.0)).cloned();
     let made = farm.record.create_token(&token).unwrap();
     assert_eq!(farm.record.create_token(&token).unwrap(), made);
     assert_eq!(find(), Some(made.clone()));
