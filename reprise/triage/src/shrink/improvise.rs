@@ -19,6 +19,7 @@ const WARM_UP_LASTS: Span = Span::millis(500);
 const WARM_UP_RATE_MAX: u64 = 4_000;
 /// An ending lasts no longer than this, or than a third of the run.
 const SHORT: Span = Span::secs(30);
+const AFTERMATH: Span = Span::secs(2);
 const BATCH: u64 = 32;
 /// In case endings cost nothing, or the build refuses them all.
 const BATCHES_MAX: u64 = 64;
@@ -60,6 +61,8 @@ fn improvised(search: &Search<'_>, number: u64) -> Option<Plan> {
         .map(|_| aims[if mixed { draws.below(3) } else { usual } as usize])
         .collect();
     let mut plan = ending(search, from, |index| aims[index]);
+    // The best plan may have had to run on long after its failure.
+    timeline::calm_from(&mut plan, best.calm_at.min(onset + AFTERMATH));
     if plan.faults.len() >= best.faults.len() {
         return None;
     }
