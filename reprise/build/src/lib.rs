@@ -36,7 +36,8 @@ pub fn main<S: System + 'static>() -> ! {
     let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
     let result = match arguments[..] {
         ["serve", variant] => serve::serve::<S>(variant),
-        ["run", plan] => standalone::run::<S>(plan, None),
+        ["train"] => serve::train::<S>(),
+["run", plan] => standalone::run::<S>(plan, None),
         ["run", plan, event] => standalone::run::<S>(plan, Some(event)),
         _ => Err(USAGE.into()),
     };

@@ -24,7 +24,16 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(file: &File) -> io::Result<Recorder> {
         let words = sys::map_shared(file, layout::WORDS)?;
-        Ok(Recorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] })
+        Ok(Recorder::over(words))
+    }
+
+    /// A recorder that nobody reads.
+    pub fn unshared() -> Recorder {
+        Recorder::over((0..layout::WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>().leak())
+    }
+
+    fn over(words: &'static [AtomicU64]) -> Recorder {
+        Recorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] }
     }
 
     pub fn begin_run(&mut self) {
