@@ -1,10 +1,9 @@
 //! Names for processes, epochs, log positions and chains.
 
+use crate::codec::{Decode, Encode, layout};
 use alloc::vec::Vec;
 use core::fmt;
 use reprise_host::NodeId;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
 
 /// The number of replicas.
 pub const NODES: usize = 5;
@@ -17,8 +16,10 @@ pub(crate) fn all_nodes() -> impl Iterator<Item = NodeId> {
 }
 
 /// A set of nodes.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct NodeSet(u8);
+
+layout!(struct NodeSet { 0 });
 
 impl NodeSet {
     pub(crate) fn contains(self, node: NodeId) -> bool {
@@ -51,8 +52,23 @@ impl fmt::Debug for NodeSet {
 }
 
 /// Names one life of one process. It is random, because a disk or a clock can go back in time.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BootId(#[serde(with = "postcard::fixint::le")] pub u64);
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BootId(pub u64);
+
+/// At full width, since a varint would be longer.
+impl Encode for BootId {
+    #[inline]
+    fn put(&self, buffer: &mut Vec<u8>) {
+        self.0.to_le_bytes().put(buffer);
+    }
+}
+
+impl Decode<'_> for BootId {
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> Option<BootId> {
+        Some(BootId(u64::from_le_bytes(*bytes.split_off(..8)?.as_array()?)))
+    }
+}
 
 /// The first four digits, which are enough to follow a trace.
 impl fmt::Debug for BootId {
@@ -62,13 +78,15 @@ impl fmt::Debug for BootId {
 }
 
 /// Names one attempt to form a chain.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Epoch {
     /// One more than any that the proposer knew of.
     pub counter: u64,
     /// Keeps epochs distinct even if the proposer's disk forgets one.
     pub proposer: BootId,
 }
+
+layout!(struct Epoch { counter, proposer });
 
 impl fmt::Debug for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -77,13 +95,15 @@ impl fmt::Debug for Epoch {
 }
 
 /// Names one log entry, and with it all those before. A log's *rank* is its last position.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     /// The epoch whose head wrote the entry.
     pub epoch: Epoch,
     /// Its place in the log. The first entry is 1.
     pub index: u64,
 }
+
+layout!(struct Position { epoch, index });
 
 impl fmt::Debug for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -92,14 +112,15 @@ impl fmt::Debug for Position {
 }
 
 /// One process in a chain or a quorum.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Member {
     /// Its machine.
-    #[serde(deserialize_with = "known_node")]
     pub node: NodeId,
     /// Its life.
     pub boot: BootId,
 }
+
+layout!(struct Member { node, boot });
 
 impl fmt::Debug for Member {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -108,14 +129,15 @@ impl fmt::Debug for Member {
 }
 
 /// The processes through which one epoch's writes pass.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chain {
     /// The epoch.
     pub epoch: Epoch,
     /// Head first, tail last.
-    #[serde(deserialize_with = "some_members")]
     pub members: Vec<Member>,
 }
+
+layout!(struct Chain { epoch, members } if |chain| (1..=NODES).contains(&chain.members.len()));
 
 impl Chain {
     pub(crate) fn route(&self) -> Route {
@@ -138,25 +160,14 @@ impl fmt::Display for Chain {
 }
 
 /// Where to send requests: the ends of a chain whose START has committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     /// The chain's epoch.
     pub epoch: Epoch,
     /// Takes writes.
-    #[serde(deserialize_with = "known_node")]
     pub head: NodeId,
     /// Takes reads, and answers everything.
-    #[serde(deserialize_with = "known_node")]
     pub tail: NodeId,
 }
 
-/// Node numbers index tables, so one that is out of range does not decode.
-pub(crate) fn known_node<'de, D: Deserializer<'de>>(from: D) -> Result<NodeId, D::Error> {
-    let node = Some(NodeId::deserialize(from)?).filter(|node| node.index() < NODES);
-    node.ok_or_else(|| D::Error::custom("no such node"))
-}
-
-fn some_members<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Member>, D::Error> {
-    let members = Some(Vec::deserialize(from)?).filter(|all| (1..=NODES).contains(&all.len()));
-    members.ok_or_else(|| D::Error::custom("no such chain"))
-}
+layout!(struct Route { epoch, head, tail });

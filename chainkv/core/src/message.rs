@@ -1,12 +1,12 @@
 //! What replicas say to each other. On the wire: a version, the message, a checksum.
 
 use crate::chain::NodeSet;
+use crate::codec::layout;
 use crate::{BootId, Chain, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec};
 use alloc::vec::Vec;
 use bytes::Bytes;
 use core::fmt;
 use reprise_host::{NodeId, WallTime};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WIRE_VERSION: u8 = 1;
@@ -15,7 +15,7 @@ const WIRE_VERSION: u8 = 1;
 ///
 /// Messages within an epoch name no boot IDs: only a process that confirmed the epoch under its
 /// own ID takes part in it, and it knows that from memory alone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
     /// To everyone, all the time. Only ever a hint.
@@ -30,12 +30,12 @@ pub enum Message {
     /// Tail to gateway: the process `boot` has this session.
     Registered { boot: BootId, session: u64 },
     /// Tail to gateway: the request's encoded replies, or `None` if its session is gone.
-    Written { request: RequestId, replies: Option<Bytes> },
+    Written { request: RequestId, replies: Option<Vec<u8>> },
 
     /// Gateway to tail: please evaluate these encoded commands.
-    Read { read: ReadId, mode: ReadMode, commands: Bytes },
+    Read { read: ReadId, mode: ReadMode, commands: Vec<u8> },
     /// Tail to gateway: their encoded replies, from the state after entry `index`.
-    ReadDone { read: ReadId, index: u64, leased: bool, replies: Bytes },
+    ReadDone { read: ReadId, index: u64, leased: bool, replies: Vec<u8> },
     /// Tail to gateway: the read asked for the lease, and there is none.
     ReadRefused { read: ReadId, why: Refusal },
     /// Tail to members: are you still in this epoch?
@@ -69,8 +69,31 @@ pub enum Message {
     },
 }
 
+layout!(enum Message {
+    0: Heartbeat(status),
+    1: Submit(entry),
+    2: Append { epoch, after, entries },
+    3: Ack { epoch, index },
+    4: Registered { boot, session },
+    5: Written { request, replies },
+    6: Read { read, mode, commands },
+    7: ReadDone { read, index, leased, replies },
+    8: ReadRefused { read, why },
+    9: Probe { epoch, round },
+    10: Probed { epoch, round, wall },
+    11: Seal { epoch },
+    12: Sealed(status),
+    13: Confirm { chain, quorum, log },
+    14: Confirmed { epoch },
+    15: Fetch { last, matched },
+    16: Fetched { after, entries, rank, committed },
+    17: SnapshotOffer { snapshot },
+    18: SnapshotFetch { snapshot, first },
+    19: SnapshotChunk { snapshot, first, pairs, last },
+});
+
 /// What a process says about itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// Which process.
     pub boot: BootId,
@@ -94,8 +117,12 @@ pub struct Status {
     pub level: bool,
 }
 
+layout!(struct Status {
+    boot, promised, rank, voter, blank, route, hears, content, proposing, level,
+});
+
 /// Names one read request, across retries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadId {
     /// The gateway's process, so that its successor does not take a stale answer.
     pub boot: BootId,
@@ -103,8 +130,10 @@ pub struct ReadId {
     pub number: u64,
 }
 
+layout!(struct ReadId { boot, number });
+
 /// How a read proves that it is fresh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
     /// By the lease if there is one, otherwise clock-free.
     Auto,
@@ -114,8 +143,10 @@ pub enum ReadMode {
     ClockFree,
 }
 
+layout!(enum ReadMode { 0: Auto, 1: Lease, 2: ClockFree });
+
 /// Why the tail has no lease.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// No round has completed in this epoch.
     #[error("the chain has not granted a lease yet")]
@@ -130,6 +161,8 @@ pub enum Refusal {
     #[error("the tail's wall and monotonic clocks disagree")]
     ClocksDisagree,
 }
+
+layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
 
 impl Message {
     /// The name of each variant, in order.

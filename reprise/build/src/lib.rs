@@ -37,7 +37,7 @@ pub fn main<S: System + 'static>() -> ! {
     let result = match arguments[..] {
         ["serve", variant] => serve::serve::<S>(variant),
         ["train"] => serve::train::<S>(),
-["run", plan] => standalone::run::<S>(plan, None),
+        ["run", plan] => standalone::run::<S>(plan, None),
         ["run", plan, event] => standalone::run::<S>(plan, Some(event)),
         _ => Err(USAGE.into()),
     };

@@ -4,7 +4,6 @@ use super::{Command, Condition, Reply};
 use crate::codec;
 use crate::engine::StorageError;
 use alloc::vec::Vec;
-use serde_bytes::Bytes as Slice;
 
 /// A request's reads stop once their replies are this long. A few bytes can ask for a long value,
 /// and a node that is busy copying those seems dead.
@@ -50,7 +49,7 @@ fn read(
 ) -> Result<bool, StorageError> {
     let reply_with_value = |key: &[u8], replies: &mut Vec<u8>| {
         keys.get(key, |value| {
-            codec::encode(&value.map_or(Reply::Nil, |value| Reply::Value(value.into())), replies);
+            codec::encode(&value.map_or(Reply::Nil, Reply::Value), replies);
         })
     };
     match command {
@@ -133,7 +132,7 @@ fn holds(keys: &impl Keyspace, key: &[u8], condition: Condition<'_>) -> Result<b
     }
 }
 
-fn delete(keys: &mut impl Keyspace, doomed: &[&Slice]) -> Result<Reply<'static>, StorageError> {
+fn delete(keys: &mut impl Keyspace, doomed: &[&[u8]]) -> Result<Reply<'static>, StorageError> {
     let mut deleted = 0;
     for key in doomed {
         if holds(keys, key, Condition::Present)? {

@@ -6,35 +6,44 @@ pub(crate) use execute::{
     Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, read_some, write,
 };
 
-use crate::codec;
+use crate::codec::{self, layout};
 use alloc::vec::Vec;
-use serde::{Deserialize, Serialize};
-use serde_bytes::Bytes as Slice;
 
 /// One atomic operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Command<'a> {
     /// `GET`.
-    Get(#[serde(borrow)] &'a Slice),
+    Get(&'a [u8]),
     /// `MGET`.
-    GetMany(#[serde(borrow)] Vec<&'a Slice>),
+    GetMany(Vec<&'a [u8]>),
     /// `EXISTS`.
-    Exists(#[serde(borrow)] Vec<&'a Slice>),
+    Exists(Vec<&'a [u8]>),
     /// `SET`.
-    Set { key: &'a Slice, value: &'a Slice, only_if: Condition<'a> },
+    Set { key: &'a [u8], value: &'a [u8], only_if: Condition<'a> },
     /// `MSET`.
-    SetMany(#[serde(borrow)] Vec<(&'a Slice, &'a Slice)>),
+    SetMany(Vec<(&'a [u8], &'a [u8])>),
     /// `DEL`.
-    Delete(#[serde(borrow)] Vec<&'a Slice>),
+    Delete(Vec<&'a [u8]>),
     /// `INCR`, `INCRBY`, `DECR` and `DECRBY`.
-    Increment { key: &'a Slice, by: i64 },
+    Increment { key: &'a [u8], by: i64 },
     /// `TRANSFER`.
-    Transfer { from: &'a Slice, to: &'a Slice, amount: i64 },
+    Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
 }
 
+layout!(enum Command<'a> {
+    0: Get(key),
+    1: GetMany(keys),
+    2: Exists(keys),
+    3: Set { key, value, only_if },
+    4: SetMany(pairs),
+    5: Delete(keys),
+    6: Increment { key, by },
+    7: Transfer { from, to, amount },
+});
+
 /// When a `SET` takes effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition<'a> {
     /// Always.
     Always,
@@ -43,11 +52,13 @@ pub enum Condition<'a> {
     /// `XX`: if it is present.
     Present,
     /// `IFEQ`: if it has this value.
-    Equals(#[serde(borrow)] &'a Slice),
+    Equals(&'a [u8]),
 }
 
+layout!(enum Condition<'a> { 0: Always, 1: Missing, 2: Present, 3: Equals(old) });
+
 /// A command's reply, or one part of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply<'a> {
     /// Done.
     Ok,
@@ -56,7 +67,7 @@ pub enum Reply<'a> {
     /// A count or a counter.
     Integer(i64),
     /// A key's value.
-    Value(#[serde(borrow)] &'a Slice),
+    Value(&'a [u8]),
     /// So many parts follow, which belong to this reply.
     Array(u32),
     /// The key holds something other than an integer. Nothing changed.
@@ -68,6 +79,18 @@ pub enum Reply<'a> {
     /// Not a reply, but comes before them: only so many of a request's reads are answered.
     Partial(u32),
 }
+
+layout!(enum Reply<'a> {
+    0: Ok,
+    1: Nil,
+    2: Integer(number),
+    3: Value(value),
+    4: Array(parts),
+    5: NotAnInteger,
+    6: Overflow,
+    7: TooMuchRead,
+    8: Partial(commands),
+});
 
 impl<'a> Command<'a> {
     /// The commands of a request.

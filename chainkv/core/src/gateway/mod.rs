@@ -25,7 +25,6 @@ use crate::{
 };
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use bytes::Bytes;
 use connection::{Connection, Context};
 use crowd::Eviction;
 use lanes::{Flight, Lanes, Origin, Path};
@@ -181,7 +180,7 @@ impl Gateway {
         let message = match path {
             Path::Read(mode) => {
                 let read = ReadId { boot: self.me.boot, number: self.requests };
-                Message::Read { read, mode, commands: commands.into() }
+                Message::Read { read, mode, commands }
             }
             Path::Write => {
                 let (node, session) = (self.me.node, self.session.expect("writes wait for one"));
@@ -195,7 +194,7 @@ impl Gateway {
                     );
                     offset += count;
                 }
-                Message::Submit(Entry::Request { request, commands: commands.into() })
+                Message::Submit(Entry::Request { request, commands })
             }
         };
         send(io, route, &message);
@@ -256,7 +255,7 @@ impl Gateway {
         io: &mut Io<'_>,
         protocol: &mut Protocol,
         id: RequestId,
-        replies: Option<Bytes>,
+        replies: Option<Vec<u8>>,
     ) {
         let is_it = |flight: &Flight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
         let Some(flight) = self.paths[Path::Write.index()].land(is_it) else {

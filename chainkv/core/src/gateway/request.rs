@@ -6,7 +6,6 @@ use crate::command::integer;
 use crate::{BootId, Command, Condition, ReadMode};
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
-use serde_bytes::Bytes as Slice;
 
 const VALUE_BYTES_MAX: usize = 64 << 10;
 const KEYS_MAX: usize = 512;
@@ -90,18 +89,18 @@ fn data_command<'a>(
     arguments: &[&'a [u8]],
 ) -> Result<Option<Command<'a>>, BadRequest> {
     let number = |word| integer(word).ok_or(BadRequest::NotAnInteger);
-    let keys = || arguments.iter().map(|&key| Slice::new(key)).collect();
-    let increment = |key, by| Command::Increment { key: Slice::new(key), by };
+    let keys = || arguments.to_vec();
+    let increment = |key, by| Command::Increment { key, by };
     Ok(Some(match (name, arguments) {
-        (b"GET", &[key]) => Command::Get(key.into()),
+        (b"GET", &[key]) => Command::Get(key),
         (b"MGET", [_, ..]) => Command::GetMany(keys()),
         (b"EXISTS", [_, ..]) => Command::Exists(keys()),
         (b"SET", &[key, value, ref options @ ..]) => {
-            Command::Set { key: key.into(), value: value.into(), only_if: condition(options)? }
+            Command::Set { key, value, only_if: condition(options)? }
         }
         (b"MSET", [_, _, ..]) if arguments.len().is_multiple_of(2) => {
             let pairs = arguments.as_chunks().0.iter();
-            Command::SetMany(pairs.map(|&[key, value]| (key.into(), value.into())).collect())
+            Command::SetMany(pairs.map(|&[key, value]| (key, value)).collect())
         }
         (b"DEL", [_, ..]) => Command::Delete(keys()),
         (b"INCR", &[key]) => increment(key, 1),
@@ -111,7 +110,7 @@ fn data_command<'a>(
             increment(key, number(by)?.checked_neg().ok_or(BadRequest::Overflow)?)
         }
         (b"TRANSFER", &[from, to, amount]) => match number(amount)? {
-            amount @ 1.. => Command::Transfer { from: from.into(), to: to.into(), amount },
+            amount @ 1.. => Command::Transfer { from, to, amount },
             _ => return Err(BadRequest::Amount),
         },
         _ => return Ok(None),
@@ -123,7 +122,7 @@ fn condition<'a>(options: &[&'a [u8]]) -> Result<Condition<'a>, BadRequest> {
     match (uppercase(option, &mut [0; 16]), rest) {
         (b"NX", []) => Ok(Condition::Missing),
         (b"XX", []) => Ok(Condition::Present),
-        (b"IFEQ", &[expected]) => Ok(Condition::Equals(expected.into())),
+        (b"IFEQ", &[expected]) => Ok(Condition::Equals(expected)),
         _ => Err(BadRequest::Syntax("SET key value [NX | XX | IFEQ old]")),
     }
 }

@@ -9,7 +9,7 @@ use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
 use alloc::vec::Vec;
-use bytes::Bytes;
+
 use core::mem;
 use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
 
@@ -23,7 +23,7 @@ const LONG_BYTES_MAX: usize = 64 << 20;
 pub(super) struct Read {
     pub(super) from: NodeId,
     pub(super) id: ReadId,
-    pub(super) commands: Bytes,
+    pub(super) commands: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -113,7 +113,7 @@ impl Protocol {
             self.long_bytes += replies.len();
         }
         announce!(io.host, Fact::ReadServed { read: read.id, leased });
-        let (index, replies) = (self.store.applied().index, replies.into());
+        let index = self.store.applied().index;
         io.send(read.from, Message::ReadDone { read: read.id, index, leased, replies });
     }
 

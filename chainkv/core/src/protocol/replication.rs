@@ -10,7 +10,7 @@ use crate::io::{Io, info};
 use crate::storage::Applied;
 use crate::{Chain, Entry, Epoch, Message, Position};
 use alloc::vec::Vec;
-use bytes::Bytes;
+
 use reprise_host::{Instant, NodeId, always, buggify, sometimes};
 
 /// This process's part in one epoch. It lives in memory only, from CONFIRM until the next seal.
@@ -254,7 +254,7 @@ fn answer(io: &mut Io<'_>, applied: Applied<'_>) {
             io.send(gateway.node, Message::Registered { boot: gateway.boot, session });
         }
         Applied::Written { request, replies } => {
-            let replies = replies.map(Bytes::copy_from_slice);
+            let replies = replies.map(Vec::from);
             io.send(request.node, Message::Written { request, replies });
         }
     }

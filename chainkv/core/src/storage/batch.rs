@@ -7,14 +7,13 @@ use crate::{Entry, Epoch, Position, codec};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MARKER: [u8; 4] = *b"\xc7kv1";
 const HEADER_BYTES: usize = 16;
 
 /// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch<Entries = Vec<Entry>> {
     /// One more than the batch before.
     pub number: u64,
@@ -34,7 +33,8 @@ impl Batch<&[Entry]> {
     pub(super) fn encode(&self, segment: u64, offset: u64, buffer: &mut Vec<u8>) {
         buffer.clear();
         buffer.resize(HEADER_BYTES, 0);
-        codec::encode(self, buffer);
+        let Batch { number, promised, blank, after, entries } = *self;
+        codec::encode(&((number, promised), ((blank, after), entries)), buffer);
         let (header, body) = buffer.split_at_mut(HEADER_BYTES);
         let length = u32::try_from(body.len()).expect("a batch is about a segment at most");
         header[..4].copy_from_slice(&MARKER);
@@ -52,7 +52,8 @@ impl Batch {
         if checksum(body, segment, offset) != u64::from_le_bytes(*expected) {
             return None;
         }
-        Some((codec::decode(body)?, HEADER_BYTES + body.len()))
+        let ((number, promised), ((blank, after), entries)) = codec::decode(body)?;
+        Some((Batch { number, promised, blank, after, entries }, HEADER_BYTES + body.len()))
     }
 
     /// Whether a node could have written it: its epochs rise, and no count is about to overflow.

@@ -1,12 +1,12 @@
 //! What the log holds.
 
+use crate::codec::layout;
 use crate::{Chain, Member, Position};
-use bytes::Bytes;
+use alloc::vec::Vec;
 use reprise_host::NodeId;
-use serde::{Deserialize, Serialize};
 
 /// One log entry. Its epoch is that of the latest `Start` up to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// Opens an epoch. Its commit also commits every entry before it.
     Start(Chain),
@@ -17,15 +17,16 @@ pub enum Entry {
         /// The same in every retry.
         request: RequestId,
         /// Encoded [`Command`](crate::Command)s.
-        commands: Bytes,
+        commands: Vec<u8>,
     },
 }
 
+layout!(enum Entry { 0: Start(chain), 1: Register(gateway), 2: Request { request, commands } });
+
 /// Names a request, so that it takes effect once however often it is logged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestId {
     /// The gateway's machine.
-    #[serde(deserialize_with = "crate::chain::known_node")]
     pub node: NodeId,
     /// The index of the entry that registered it.
     pub session: u64,
@@ -34,6 +35,8 @@ pub struct RequestId {
     /// Rises with each request on the lane, from 1.
     pub sequence: u64,
 }
+
+layout!(struct RequestId { node, session, lane, sequence });
 
 impl Entry {
     /// This entry's position, if it follows `previous`.

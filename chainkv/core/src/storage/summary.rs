@@ -1,16 +1,16 @@
 //! What a checkpoint holds besides keys.
 
+use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
 use alloc::format;
 use alloc::vec::Vec;
 use reprise_host::NodeId;
-use serde::{Deserialize, Serialize};
 
 const DISK_VERSION: u32 = 1;
 
 /// The replicated state other than keys. It is the same on every replica at the same position.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Summary {
     /// The last entry applied.
     pub(crate) applied: Position,
@@ -20,27 +20,35 @@ pub(crate) struct Summary {
     sessions: [Option<Session>; NODES],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+layout!(struct Summary { applied, chain, sessions });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Session {
     id: u64,
     boot: BootId,
     lanes: Vec<Lane>,
 }
 
+layout!(struct Session { id, boot, lanes });
+
 /// The last request executed on a lane, kept to answer its retries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Lane {
     pub(super) sequence: u64,
     pub(super) replies: Vec<u8>,
 }
 
+layout!(struct Lane { sequence, replies });
+
 /// Whose data a directory holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Owner {
     version: u32,
     cluster: u64,
     node: NodeId,
 }
+
+layout!(struct Owner { version, cluster, node });
 
 impl Owner {
     pub(super) fn of(config: &Config) -> Owner {
@@ -76,7 +84,8 @@ impl Summary {
     /// The bytes that the engine keeps.
     pub(super) fn encode(&self, owner: Owner) -> Vec<u8> {
         let mut bytes = Vec::new();
-        codec::encode(&(owner, self), &mut bytes);
+        codec::encode(&owner, &mut bytes);
+        codec::encode(self, &mut bytes);
         bytes
     }
 

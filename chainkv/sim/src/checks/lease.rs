@@ -203,7 +203,7 @@ impl Tail {
         node: NodeId,
     ) -> Result<(), Violation> {
         let arrived = self.last_arrival;
-        let served = format!("{node} served by lease a read that arrived at {arrived}");
+        let served = format_args!("{node} served by lease a read that arrived at {arrived}");
         let Some(round) = &self.confirmed else {
             let summary = format!("{served}, though no round had confirmed a lease");
             return Err(violation(

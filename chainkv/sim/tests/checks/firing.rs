@@ -2,7 +2,6 @@
 
 use crate::saboteur::{Sabotage, Sabotaged, encoded};
 use crate::{plan, run};
-use bytes::Bytes;
 use chainkv_core::{Batch, Entry, Fact, Message, ReadId, segment_number};
 use reprise_host::{Disk, File, Host, NodeId};
 use reprise_plan::{Plan, Violation};
@@ -31,8 +30,8 @@ fn crash_of(role: &str) -> Plan {
 /// The gateway answers every tenth read as it first answered the same question.
 #[derive(Default)]
 pub struct CachesReads {
-    asked: BTreeMap<ReadId, Bytes>,
-    answers: BTreeMap<Bytes, Bytes>,
+    asked: BTreeMap<ReadId, Vec<u8>>,
+    answers: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Sabotage for CachesReads {

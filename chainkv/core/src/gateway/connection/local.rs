@@ -77,7 +77,7 @@ impl Connection {
             self.dialect = if version == 3 { Dialect::Resp3 } else { Dialect::Resp2 };
         }
         writer.dialect = self.dialect;
-        let text = |text: &'static str| Reply::Value(text.as_bytes().into());
+        let text = |text: &'static str| Reply::Value(text.as_bytes());
         let fields = [
             ("server", text("chainkv")),
             ("version", text(env!("CARGO_PKG_VERSION"))),
