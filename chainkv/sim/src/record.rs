@@ -11,6 +11,9 @@ use rustc_hash::FxHashMap;
 /// Clients from this number on belong to the checks, not to the plan's workload.
 pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
 
+/// Nearly every reference seed has fewer.
+const USUAL_OPERATIONS: usize = 48_000;
+
 pub struct Record {
     pub history: History<KeyValue>,
     details: Vec<Details>,
@@ -69,9 +72,11 @@ pub fn request_key(request: RequestId) -> RequestKey {
 
 impl Record {
     pub fn new() -> Record {
+        let mut history = History::new(KeyValue);
+        history.reserve(USUAL_OPERATIONS);
         Record {
-            history: History::new(KeyValue),
-            details: Vec::new(),
+            history,
+            details: Vec::with_capacity(USUAL_OPERATIONS),
             commands: Vec::new(),
             requests: FxHashMap::default(),
             in_flight: 0,

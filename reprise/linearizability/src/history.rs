@@ -60,6 +60,12 @@ impl<M: Model> History<M> {
         History { model, ops: Vec::new(), returns: Vec::new(), now: 0 }
     }
 
+    /// Makes room for so many more operations, to save copying them as the history grows.
+    pub fn reserve(&mut self, operations: usize) {
+        self.ops.reserve(operations);
+        self.returns.reserve(operations);
+    }
+
     /// Records a call. Its outcome is unknown until something else is recorded.
     pub fn call(&mut self, input: M::Input) -> OpId {
         self.now += 1;

@@ -2,7 +2,7 @@
 //! resending is slow, and under steady load the chain might never work off its debt.
 
 use crate::{Entry, Position};
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 /// At the head: requests that are waiting for room in the window, oldest first.
@@ -33,23 +33,26 @@ impl Submissions {
 }
 
 /// Further down: entries that came early, or while memory was full. The head's window bounds them.
+/// Each is kept with the position that it follows, in order of that.
 #[derive(Default)]
-pub(super) struct EarlyEntries(BTreeMap<u64, (Position, Entry)>);
+pub(super) struct EarlyEntries(VecDeque<(Position, Entry)>);
 
 impl EarlyEntries {
     /// Keeps `entries`, which follow `after`.
     pub(super) fn keep(&mut self, mut after: Position, entries: Vec<Entry>) {
         for entry in entries {
             let position = entry.position_after(after);
-            self.0.insert(position.index, (after, entry));
+            match self.0.binary_search_by_key(&after.index, |(kept, _)| kept.index) {
+                Ok(place) => self.0[place] = (after, entry),
+                Err(place) => self.0.insert(place, (after, entry)),
+            }
             after = position;
         }
     }
 
     /// The entry that follows index `last`, with the position that its sender had there.
     pub(super) fn take_after(&mut self, last: u64) -> Option<(Position, Entry)> {
-        while let Some(first) = self.0.first_entry().filter(|first| *first.key() <= last + 1) {
-            let (after, entry) = first.remove();
+        while let Some((after, entry)) = self.0.pop_front_if(|(after, _)| after.index <= last) {
             if after.index == last {
                 return Some((after, entry));
             }

@@ -35,6 +35,7 @@ pub struct DurableLogs {
 
 #[derive(Default)]
 struct Log {
+    version: Option<u64>,
     generation: Option<u64>,
     /// The files that have been read, oldest first. The cursor is in the last.
     segments: VecDeque<Segment>,
@@ -94,6 +95,10 @@ impl DurableLogs {
 
     /// Reads whatever has become durable.
     pub fn follow(&mut self, world: &dyn Inspector, node: NodeId) {
+        let version = world.disk_version(node);
+        if self.logs[node.index()].version.replace(version) == Some(version) {
+            return;
+        }
         let generation = Some(world.durable_generation(node));
         if self.logs[node.index()].generation != generation {
             self.list_files(world, node);

@@ -1,6 +1,6 @@
 //! The keys that clients use.
 
-use super::{parse_integer, push_integer};
+use super::{Value, parse_integer, push_integer};
 use std::fmt;
 use std::ops::Deref;
 
@@ -65,6 +65,11 @@ impl Key {
     pub fn group(self) -> Keys {
         let first = Key::new(self.space(), self.index() / GROUP * GROUP);
         (0..GROUP).map(|steps| first.neighbour(steps)).collect()
+    }
+
+    /// The length of its name.
+    pub fn spelled_length(self) -> usize {
+        1 + Value::Integer(self.index().into()).spelled_length()
     }
 
     /// Appends its name.

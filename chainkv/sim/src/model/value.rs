@@ -22,6 +22,7 @@ pub enum Value {
 pub const UNIQUE_BYTES: u32 = 9;
 
 const PERIOD: usize = UNIQUE_BYTES as usize;
+const HEX: [u8; 16] = *b"0123456789abcdef";
 
 impl Value {
     /// Text with as much of `tag` as fits.
@@ -37,11 +38,27 @@ impl Value {
         }
         let mut tag = 0;
         for (place, &digit) in bytes.iter().skip(1).take(8).enumerate() {
-            let nibble = char::from(digit).to_digit(16).filter(|_| !digit.is_ascii_uppercase())?;
-            tag |= nibble << (28 - 4 * place);
+            // By arithmetic, because a branch on random digits is seldom predicted.
+            let nibble = (digit % 16 + digit / 64 * 9) % 16;
+            tag |= u32::from(nibble) << (28 - 4 * place);
+            if HEX[usize::from(nibble)] != digit {
+                return None;
+            }
         }
         let repeats = bytes.get(PERIOD..).is_none_or(|rest| bytes.starts_with(rest));
         repeats.then_some(Value::Text { tag, length: bytes.len() as u32 })
+    }
+
+    /// How many bytes [`Value::spell`] gives.
+    pub fn spelled_length(self) -> usize {
+        match self {
+            Value::Nil => 0,
+            Value::Integer(number) => {
+                let digits = (number.unsigned_abs() | 1).ilog10() + 1;
+                usize::from(number < 0) + digits as usize
+            }
+            Value::Text { length, .. } => length as usize,
+        }
     }
 
     /// Appends its bytes.
@@ -81,7 +98,7 @@ impl Value {
 fn period(tag: u32) -> [u8; PERIOD] {
     std::array::from_fn(|place| match place {
         0 => b'v',
-        _ => b"0123456789abcdef"[(tag >> (32 - 4 * place)) as usize % 16],
+        _ => HEX[(tag >> (32 - 4 * place)) as usize % 16],
     })
 }
 
@@ -100,7 +117,10 @@ impl fmt::Display for Value {
 
 /// Appends a number in decimal.
 pub fn push_integer(number: i64, into: &mut Vec<u8>) {
-    into.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+    match number {
+        0..10 => into.push(b'0' + number as u8),
+        _ => into.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
+    }
 }
 
 /// Reads canonical decimal: no plus sign, no leading zero and no negative zero.

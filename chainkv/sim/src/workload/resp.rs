@@ -9,13 +9,11 @@ pub fn encode(command: &Command, into: &mut Vec<u8>) {
     command.words(|word| {
         // No command has more than nine words.
         into[count_at] += 1;
-        let start = into.len();
         match word {
-            Word::Plain(text) => into.extend_from_slice(text.as_bytes()),
-            Word::Key(key) => key.spell(into),
-            Word::Value(value) => value.spell(into),
+            Word::Plain(text) => bulk(text.len(), into, |into| into.extend(text.as_bytes())),
+            Word::Key(key) => bulk(key.spelled_length(), into, |into| key.spell(into)),
+            Word::Value(value) => bulk(value.spelled_length(), into, |into| value.spell(into)),
         }
-        frame_as_bulk(start, into);
     });
 }
 
@@ -23,19 +21,17 @@ pub fn encode(command: &Command, into: &mut Vec<u8>) {
 pub fn encode_text(text: &str, into: &mut Vec<u8>) {
     into.extend_from_slice(format!("*{}\r\n", text.split(' ').count()).as_bytes());
     for word in text.split(' ') {
-        let start = into.len();
-        into.extend_from_slice(word.as_bytes());
-        frame_as_bulk(start, into);
+        bulk(word.len(), into, |into| into.extend(word.as_bytes()));
     }
 }
 
-/// Turns the bytes from `start` on into a bulk string.
-fn frame_as_bulk(start: usize, into: &mut Vec<u8>) {
-    let length = into.len() - start;
-    into.extend_from_slice(b"\r\n$");
+/// Appends a bulk string, whose `length` bytes `spell` supplies.
+fn bulk(length: usize, into: &mut Vec<u8>, spell: impl FnOnce(&mut Vec<u8>)) {
+    into.push(b'$');
     push_integer(length as i64, into);
     into.extend_from_slice(b"\r\n");
-    into[start..].rotate_left(length + 2);
+    spell(into);
+    into.extend_from_slice(b"\r\n");
 }
 
 /// One reply, or one element of an array.

@@ -41,6 +41,10 @@ pub trait Inspector {
     /// While it stands, a check that follows a log need only read on from where it stopped.
     fn durable_generation(&self, node: NodeId) -> u64;
 
+    /// A number that changes whenever anything on a node's disk may have. It costs almost nothing,
+    /// so ask it before the other questions.
+    fn disk_version(&self, node: NodeId) -> u64;
+
     /// A private, faultless copy of a node's disk with every unsynced change lost.
     fn durable_copy(&self, node: NodeId) -> Arc<dyn Disk>;
 }

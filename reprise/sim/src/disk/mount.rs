@@ -13,6 +13,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(crate) struct Mount {
     drive: Mutex<Drive>,
+    /// How often the drive has been taken by anyone but a check.
+    uses: AtomicU64,
     /// The caller's time, which blocking calls advance.
     now: AtomicU64,
     /// The hash of the calls that the world has not yet collected; zero if there are none.
@@ -29,6 +31,7 @@ impl Mount {
     pub fn new(drive: Drive) -> Arc<Mount> {
         Arc::new(Mount {
             drive: Mutex::new(drive),
+            uses: AtomicU64::new(0),
             now: AtomicU64::new(0),
             digest: AtomicU64::new(0),
             eventful: AtomicBool::new(false),
@@ -42,6 +45,17 @@ impl Mount {
     }
 
     pub fn drive(&self) -> MutexGuard<'_, Drive> {
+        self.uses.store(self.uses() + 1, Relaxed);
+        self.inspect()
+    }
+
+    #[inline]
+    pub fn uses(&self) -> u64 {
+        self.uses.load(Relaxed)
+    }
+
+    /// The drive, for a caller that will change nothing.
+    pub fn inspect(&self) -> MutexGuard<'_, Drive> {
         self.drive.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

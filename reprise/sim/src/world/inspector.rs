@@ -8,7 +8,7 @@ use std::sync::{Arc, MutexGuard};
 
 impl World<'_> {
     fn drive(&self, node: NodeId) -> MutexGuard<'_, Drive> {
-        self.machines[node.index()].mount.drive()
+        self.machines[node.index()].mount.inspect()
     }
 
     /// The time for whoever is running, which a wait inside a handler puts ahead of the world's.
@@ -54,6 +54,12 @@ impl Inspector for World<'_> {
 
     fn durable_generation(&self, node: NodeId) -> u64 {
         self.drive(node).files.generation()
+    }
+
+    fn disk_version(&self, node: NodeId) -> u64 {
+        // Each life has a mount of its own.
+        let machine = &self.machines[node.index()];
+        u64::from(machine.life) << 40 | machine.mount.uses()
     }
 
     fn durable_copy(&self, node: NodeId) -> Arc<dyn Disk> {
