@@ -11,8 +11,10 @@ use rustc_hash::FxHashMap;
 /// Clients from this number on belong to the checks, not to the plan's workload.
 pub const FIRST_OWN_CLIENT: u32 = 1_000_000;
 
-/// Nearly every reference seed has fewer.
+/// Nearly every reference seed has fewer operations, and fewer log entries. Making room for them at
+/// the start saves copying and rehashing.
 const USUAL_OPERATIONS: usize = 48_000;
+pub const USUAL_ENTRIES: usize = 14_000;
 
 pub struct Record {
     pub history: History<KeyValue>,
@@ -23,6 +25,9 @@ pub struct Record {
     requests: FxHashMap<RequestKey, Vec<(OpId, u32)>>,
     /// How many of the workload's operations have not ended.
     pub in_flight: u32,
+    /// How many of them were called, and how many refused.
+    pub called: u64,
+    pub refused: u64,
 }
 
 /// The circumstances of one operation.
@@ -80,6 +85,8 @@ impl Record {
             commands: Vec::new(),
             requests: FxHashMap::default(),
             in_flight: 0,
+            called: 0,
+            refused: 0,
         }
     }
 
@@ -110,6 +117,7 @@ impl Record {
     pub fn call(&mut self, conn: ConnId, command: Command, details: Details) -> OpId {
         let op = self.history.call_on(conn.0 as u32, command);
         self.in_flight += u32::from(details.client < FIRST_OWN_CLIENT);
+        self.called += u64::from(details.client < FIRST_OWN_CLIENT);
         self.details.push(details);
         self.count_command(conn, Some(op));
         op
@@ -121,7 +129,10 @@ impl Record {
         self.in_flight -= u32::from(details.client < FIRST_OWN_CLIENT);
         match outcome {
             Outcome::Returned(reply) => self.history.finish(op, reply),
-            Outcome::Refused => self.history.refuse(op),
+            Outcome::Refused => {
+                self.refused += u64::from(details.client < FIRST_OWN_CLIENT);
+                self.history.refuse(op);
+            }
             Outcome::Unknown => {}
         }
     }

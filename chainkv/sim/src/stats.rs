@@ -2,11 +2,14 @@
 
 use crate::record::{FIRST_OWN_CLIENT, Hint, Record};
 use chainkv_core::Fact;
-use reprise_linearizability::Outcome;
+use reprise_linearizability::OpId;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Stats {
+    reads: u64,
+    leased: u64,
+    writes: u64,
     chain_changes: u64,
     chain_changes_in_flight: u64,
     crashes_in_flight: u64,
@@ -32,26 +35,25 @@ impl Stats {
         }
     }
 
+    /// Counts an operation that was carried out.
+    pub fn answered(&mut self, record: &Record, op: OpId) {
+        let details = record.details(op);
+        if details.client < FIRST_OWN_CLIENT {
+            let is_read = record.history.input(op).is_read();
+            let is_leased = matches!(details.hint, Some(Hint::Read { leased: true, .. }));
+            self.reads += u64::from(is_read);
+            self.leased += u64::from(is_read & is_leased);
+            self.writes += u64::from(!is_read);
+        }
+    }
+
     pub fn crashed(&mut self, record: &Record) {
         self.crashes_in_flight += u64::from(record.in_flight > 0);
     }
 
     pub fn report(&self, record: &Record, into: &mut BTreeMap<String, u64>) {
-        let [mut writes, mut reads, mut leased, mut refused, mut unknown] = [0; 5];
-        for op in record.history.ids() {
-            let details = record.details(op);
-            match record.history.outcome(op) {
-                _ if details.client >= FIRST_OWN_CLIENT => {}
-                Outcome::Returned(_) if record.history.input(op).is_read() => {
-                    reads += 1;
-                    leased +=
-                        u64::from(matches!(details.hint, Some(Hint::Read { leased: true, .. })));
-                }
-                Outcome::Returned(_) => writes += 1,
-                Outcome::Refused => refused += 1,
-                Outcome::Unknown => unknown += 1,
-            }
-        }
+        let Stats { reads, writes, leased, .. } = *self;
+        let (refused, unknown) = (record.refused, record.called - record.refused - reads - writes);
         let counts = [
             ("ops_ok", reads + writes),
             ("ops_refused", refused),

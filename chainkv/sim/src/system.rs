@@ -106,7 +106,9 @@ impl System for ChainKv {
         clients: &mut dyn Clients,
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
-        self.workload.drive(clients, &mut self.record, &self.checks.chains, event)?;
+        let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
+        self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
+        driven?;
         let mut answered = self.workload.answered.iter();
         answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))
     }

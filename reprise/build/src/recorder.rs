@@ -45,9 +45,9 @@ impl Recorder {
     pub fn note(&mut self, handler: &Handler) {
         let name = self.index_of((handler.kind, handler.label));
         let digest = layout::digest(handler.hash);
-        let [first, second] =
-            Note { at: handler.at, actor: handler.actor, name, digest }.to_words();
+        let [first, second] = Note::words(handler.at, &handler.actor, name, digest);
         let position = layout::note_position(handler.number);
+        sys::prefetch(self.words.as_ptr().wrapping_add(position + 32));
         self.words[position].store(first, Relaxed);
         self.words[position + 1].store(second, Relaxed);
         self.words[layout::HASH].store(handler.hash.0, Relaxed);

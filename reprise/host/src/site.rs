@@ -33,14 +33,6 @@ pub fn sites() -> &'static [Site] {
     &SITES
 }
 
-impl Site {
-    /// This site's place in [`sites`].
-    #[inline]
-    pub fn index(&'static self) -> usize {
-        sites().element_offset(self).expect("only the macros make sites")
-    }
-}
-
 /// Marks a situation that testing ought to reach: `sometimes!(host, "name")`, or with a condition,
 /// `sometimes!(host, queue.is_full(), "name")`. Faults can be set to strike when it is hit.
 ///

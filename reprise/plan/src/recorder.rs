@@ -66,16 +66,16 @@ const FIRST_CLIENT: u32 = 256;
 const WORLD: u32 = (1 << 20) - 1;
 
 impl Note {
-    /// Packs it.
+    /// Packs the fields of one. Copying the actor into a `Note` first stalled the processor.
     #[inline]
-    pub fn to_words(self) -> [u64; NOTE_WORDS] {
-        let actor = match self.actor {
+    pub fn words(at: Span, actor: &Actor, name: usize, digest: u32) -> [u64; NOTE_WORDS] {
+        let actor = match *actor {
             Actor::Node(node) => u32::from(node.0),
             Actor::Client(client) => client.saturating_add(FIRST_CLIENT).min(WORLD - 1),
             Actor::World => WORLD,
         };
-        let packed = u64::from(self.digest) << 32 | u64::from(actor) << 12 | self.name as u64;
-        [self.at.as_micros(), packed]
+        let packed = u64::from(digest) << 32 | u64::from(actor) << 12 | name as u64;
+        [at.as_micros(), packed]
     }
 
     /// Unpacks one.

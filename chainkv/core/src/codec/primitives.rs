@@ -50,6 +50,14 @@ impl Encode for u64 {
 impl Decode<'_> for u64 {
     #[inline]
     fn take(bytes: &mut &[u8]) -> Option<u64> {
+        if let Some((&byte @ ..0x80, rest)) = bytes.split_first() {
+            *bytes = rest;
+            return Some(byte.into());
+        }
+        if let Some((&[low, high @ ..0x80], rest)) = bytes.split_first_chunk() {
+            *bytes = rest;
+            return Some(u64::from(high) << 7 | u64::from(low & 0x7f));
+        }
         let (mut number, mut shift) = (0, 0);
         loop {
             let byte = take::<u8>(bytes).filter(|&byte| shift < 63 || byte <= 1)?;

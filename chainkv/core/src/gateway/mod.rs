@@ -154,9 +154,13 @@ impl Gateway {
     /// Sends what is queued, and after a chain change resends what is in flight.
     pub(crate) fn follow(&mut self, io: &mut Io<'_>, route: Option<Route>) {
         let Some(route) = route else { return };
-        if self.route.replace(route).is_none_or(|known| known.epoch != route.epoch) {
+        if self.route.is_none_or(|known| known.epoch != route.epoch) {
+            self.route = Some(route);
             self.metrics.chains += 1;
             self.resend(io, Span::ZERO);
+        }
+        if self.paths.iter().all(|lanes| lanes.queue.is_empty()) {
+            return;
         }
         for path in Path::ALL {
             while let Some(lane) = self.paths[path.index()].ready_lane() {

@@ -6,13 +6,13 @@
 
 use super::Chains;
 use crate::describe;
-use crate::record::{Moment, RequestKey, request_key};
+use crate::record::{Moment, RequestKey, USUAL_ENTRIES, request_key};
 use bytes::Bytes;
 use chainkv_core::{Recovered, RequestId};
 use reprise_host::NodeId;
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::BTreeMap;
 
 pub const PROPERTY: (&str, &str) =
@@ -20,7 +20,6 @@ pub const PROPERTY: (&str, &str) =
 
 pub type Contents = BTreeMap<Bytes, Bytes>;
 
-#[derive(Default)]
 pub struct Agreement {
     by_index: FxHashMap<u64, Execution>,
     index_of: FxHashMap<RequestKey, u64>,
@@ -32,6 +31,15 @@ struct Execution {
     request: RequestId,
     reply_hash: u64,
     moment: Moment,
+}
+
+impl Default for Agreement {
+    fn default() -> Agreement {
+        Agreement {
+            by_index: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
+            index_of: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
+        }
+    }
 }
 
 impl Agreement {

@@ -2,10 +2,11 @@
 //! what is new, which makes it cheap enough to look at every acknowledgement.
 
 use crate::model::{Command, Condition, GROUP, Key, Keys, Value};
+use crate::record::USUAL_ENTRIES;
 use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
 use reprise_host::NodeId;
 use reprise_sim::Inspector;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::VecDeque;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,7 +25,6 @@ impl Fingerprint {
     }
 }
 
-#[derive(Default)]
 pub struct DurableLogs {
     logs: [Log; NODES],
     /// The index and commands of every request that was ever seen on any disk.
@@ -54,6 +54,17 @@ struct Segment {
     after: u64,
     last_batch: u64,
     end: u64,
+}
+
+impl Default for DurableLogs {
+    fn default() -> DurableLogs {
+        DurableLogs {
+            logs: Default::default(),
+            requests: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
+            commands: Vec::with_capacity(2 * USUAL_ENTRIES),
+            buffer: Vec::new(),
+        }
+    }
 }
 
 impl DurableLogs {
@@ -105,6 +116,9 @@ impl DurableLogs {
             self.logs[node.index()].generation = generation;
         }
         self.read_on(world, node);
+        if self.logs[node.index()].unread.is_empty() {
+            return;
+        }
         // A file is often listed before it has a batch. It becomes the cursor's only once it has.
         let mut empty = Vec::new();
         while let Some(next) = self.logs[node.index()].unread.pop() {

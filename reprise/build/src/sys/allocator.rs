@@ -9,6 +9,7 @@
 use crate::death::{die, end_trial};
 use reprise_plan::protocol::{Cause, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
@@ -112,6 +113,13 @@ pub fn keep_freed_memory() {
     }
 }
 
+/// Starts to fetch memory that will soon be used. Any address will do.
+#[inline]
+pub fn prefetch<T>(address: *const T) {
+    // SAFETY: every x86-64 processor has the instruction, and it never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+}
+
 #[inline]
 fn class_of(size: usize, align: usize) -> Option<usize> {
     (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
@@ -163,7 +171,9 @@ impl Heap {
         let block = self.free[class].get();
         if !block.is_null() {
             // SAFETY: `push` wrote this address, and nobody owns a free block.
-            self.free[class].set(unsafe { block.cast::<*mut u8>().read() });
+            let next = unsafe { block.cast::<*mut u8>().read() };
+            self.free[class].set(next);
+            prefetch(next);
         }
         block
     }

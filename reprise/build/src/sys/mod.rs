@@ -15,7 +15,9 @@ mod process;
 mod signals;
 mod wrappers;
 
-pub use allocator::{allow_memory, begin_trial, keep_freed_memory, trial_allocations, vary_heap};
+pub use allocator::{
+    allow_memory, begin_trial, keep_freed_memory, prefetch, trial_allocations, vary_heap,
+};
 pub use image::{Statics, reprise_stop, walk_stack};
 pub use process::{
     EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,

@@ -94,7 +94,7 @@ impl FileSystem {
     }
 
     pub fn read_durable(&mut self, name: &str, offset: u64, into: &mut Vec<u8>) {
-        if let Some(ino) = self.durable_names.file(name) {
+        if let Some(ino) = self.durable_names.file_again(name) {
             self.inode(ino).read_durable(offset as usize, into);
         }
     }

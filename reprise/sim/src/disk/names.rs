@@ -8,6 +8,8 @@ use std::sync::Arc;
 pub(super) struct Names {
     files: BTreeMap<Arc<str>, Ino>,
     names: BTreeMap<Ino, Arc<str>>,
+    /// The last answer of [`Names::file_again`].
+    latest: Option<(Arc<str>, Ino)>,
 }
 
 /// Gives a file a name, or none, in place of the one that it had. So a rename is atomic.
@@ -20,6 +22,14 @@ pub(super) struct NameChange {
 impl Names {
     pub fn file(&self, name: &str) -> Option<Ino> {
         self.files.get(name).copied()
+    }
+
+    /// As [`Names::file`], for a caller that keeps asking for the same one.
+    pub fn file_again(&mut self, name: &str) -> Option<Ino> {
+        if self.latest.as_ref().is_none_or(|(latest, _)| **latest != *name) {
+            self.latest = self.files.get_key_value(name).map(|(name, &ino)| (name.clone(), ino));
+        }
+        self.latest.as_ref().map(|&(_, ino)| ino)
     }
 
     pub fn name(&self, ino: Ino) -> Option<&str> {
@@ -41,6 +51,7 @@ impl Names {
 
     /// Returns the file that lost its name to this one, if any did.
     pub fn apply(&mut self, change: &NameChange) -> Option<Ino> {
+        self.latest = None;
         if let Some(old) = self.names.remove(&change.ino) {
             self.files.remove(&old);
         }

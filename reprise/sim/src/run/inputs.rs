@@ -159,10 +159,9 @@ impl Simulation<'_, '_> {
                 Event::JobDone(outputs.remove(place).1)
             }
         };
-        let processes = &mut *self.processes;
-        Context::run(&mut self.world, self.checks, node, Task::Handler, |host| {
-            processes.handle(node, host, event);
-        });
+        let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
+        self.processes.handle(node, &mut host, event);
+        host.leave();
         self.trace_state(node);
     }
 
@@ -185,8 +184,9 @@ impl Simulation<'_, '_> {
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let job = machine.jobs.remove(place);
         self.begin(Actor::Node(node), EventKind::Job, "job", id.into(), Some(job.cause));
-        let output =
-            Context::run(&mut self.world, self.checks, node, Task::Job, |host| (job.work)(host));
+        let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
+        let output = (job.work)(&mut host);
+        host.leave();
 
         let machine = self.world.machine(node);
         machine.outputs.push((id, output));

@@ -31,12 +31,11 @@ impl Simulation<'_, '_> {
         if !self.observe(Observation::Booting(node)) {
             return;
         }
-        let processes = &mut *self.processes;
-        Context::run(&mut self.world, self.checks, node, Task::Handler, |host| {
-            if !processes.boot(node, host) {
-                host.exit(format_args!("it did not start"));
-            }
-        });
+        let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
+        if !self.processes.boot(node, &mut host) {
+            host.exit(format_args!("it did not start"));
+        }
+        host.leave();
         self.states[node.index()] = None;
         self.trace_state(node);
     }

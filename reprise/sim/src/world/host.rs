@@ -26,15 +26,15 @@ pub(crate) struct Context<'c, 'a> {
 }
 
 impl<'c, 'a> Context<'c, 'a> {
-    /// Runs some of a node's code, as part of the event that has just begun.
+    /// Prepares to run some of a node's code, as part of the event that has just begun.
+    /// [`Context::leave`] must follow.
     #[inline]
-    pub fn run<T>(
+    pub fn enter(
         world: &'c mut World<'a>,
         checks: &'c mut dyn Checks,
         node: NodeId,
         task: Task,
-        code: impl FnOnce(&mut Context<'c, 'a>) -> T,
-    ) -> T {
+    ) -> Self {
         let (now, machine) = (world.now, &mut world.machines[node.index()]);
         machine.local_time = now;
         machine.mount.set_now(now);
@@ -44,11 +44,13 @@ impl<'c, 'a> Context<'c, 'a> {
         });
         world.running = Some(node);
 
-        let mut context = Context { world, checks, node, task };
-        let result = code(&mut context);
-        context.settle(Boundary::End);
+        Context { world, checks, node, task }
+    }
 
-        let world = context.world;
+    #[inline]
+    pub fn leave(&mut self) {
+        self.settle(Boundary::End);
+        let (now, node, world) = (self.world.now, self.node, &mut *self.world);
         world.running = None;
         let machine = &mut world.machines[node.index()];
         world.recorder.describe(|_| machine.mount.drive().orders.tracing = false);
@@ -56,7 +58,6 @@ impl<'c, 'a> Context<'c, 'a> {
             let until = machine.local_time;
             world.block(node, until);
         }
-        result
     }
 
     /// Brings the world up to date with the process, and says whether that still lives.

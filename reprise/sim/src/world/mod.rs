@@ -17,6 +17,7 @@ mod targets;
 mod time_sync;
 mod timers;
 mod triggers;
+mod wheel;
 
 pub(crate) use due::{Due, Flow, Input, Outgoing};
 pub(crate) use host::Context;

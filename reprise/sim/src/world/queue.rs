@@ -1,12 +1,10 @@
 //! What is going to happen, in order.
 
 use super::due::Due;
+use super::wheel::Wheel;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-/// Entries due sooner than this go in the short sorted list, while that has room.
-const NEAR_MICROS: u64 = 20_000;
-const NEAR_CAPACITY: usize = 16;
 /// Larger buffers are freed and not kept for reuse.
 const POOLED_BYTES: usize = 16 << 10;
 const LANE_BITS: u32 = 20;
@@ -32,8 +30,8 @@ impl Parcel {
 /// the order of two parties' events does not depend on which was scheduled first.
 #[derive(Default)]
 pub(crate) struct Queue {
-    /// Latest first.
-    near: Vec<u128>,
+    near: Wheel,
+    /// The keys that the wheel would not take.
     far: BinaryHeap<Reverse<u128>>,
     /// A free slot keeps its buffer, so that a steady flow of messages allocates nothing.
     slots: Vec<Parcel>,
@@ -45,42 +43,41 @@ pub(crate) struct Queue {
 impl Queue {
     const SLOT_BITS: u32 = 26;
 
-    #[inline]
+    // Inlined, so that `due` is built where it will stay.
+    #[inline(always)]
     pub fn push(&mut self, at: u64, due: Due, cause: u64) -> &mut Parcel {
-        assert!(at >= self.now, "nothing can be scheduled in the past");
-        let slot = self.free.pop().map_or_else(|| self.grow(), |slot| slot as usize);
-        self.inserted += 1;
-        let when = at.min(LATEST) << LANE_BITS | u64::from(due.lane());
-        let key =
-            u128::from(when) << 64 | u128::from(self.inserted << Self::SLOT_BITS | slot as u64);
-        if at - self.now < NEAR_MICROS && self.near.len() < NEAR_CAPACITY {
-            let mut place = self.near.len();
-            self.near.push(key);
-            while place > 0 && self.near[place - 1] < key {
-                self.near[place] = self.near[place - 1];
-                place -= 1;
-            }
-            self.near[place] = key;
-        } else {
-            self.far.push(Reverse(key));
-        }
-        let parcel = &mut self.slots[slot];
+        let parcel = self.take_slot(at, due.lane());
         (parcel.due, parcel.cause, parcel.digest) = (due, cause, 0);
         parcel.bytes.clear();
         parcel
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push_bytes(&mut self, at: u64, due: Due, cause: u64, digest: u64, bytes: &[u8]) {
         let parcel = self.push(at, due, cause);
         parcel.digest = digest;
         parcel.bytes.extend_from_slice(bytes);
     }
 
+    #[inline(never)]
+    fn take_slot(&mut self, at: u64, lane: u32) -> &mut Parcel {
+        assert!(at >= self.now, "nothing can be scheduled in the past");
+        let slot = self.free.pop().map_or_else(|| self.grow(), |slot| slot as usize);
+        self.inserted += 1;
+        let when = at.min(LATEST) << LANE_BITS | u64::from(lane);
+        let key =
+            u128::from(when) << 64 | u128::from(self.inserted << Self::SLOT_BITS | slot as u64);
+        if !self.near.try_insert(self.now, at, key, slot as u32) {
+            self.far.push(Reverse(key));
+        }
+        &mut self.slots[slot]
+    }
+
     #[cold]
     fn grow(&mut self) -> usize {
         assert!(self.slots.len() < 1 << Self::SLOT_BITS, "too many events are pending");
         self.slots.push(Parcel::new(Due::End));
+        self.near.add_slot();
         self.slots.len() - 1
     }
 
@@ -90,7 +87,7 @@ impl Queue {
         let Reverse(far) = *self.far.peek().unwrap_or(&Reverse(u128::MAX));
         let key = self
             .near
-            .pop_if(|near| *near < far)
+            .pop_below(self.now, far)
             .unwrap_or_else(|| self.far.pop().expect("the end of the run is always pending").0);
         let slot = key as u32 & ((1 << Self::SLOT_BITS) - 1);
         if parcel.bytes.capacity() > POOLED_BYTES {

@@ -8,6 +8,8 @@ use reprise_host::{NodeId, Site, SiteKind, sites};
 use reprise_plan::{Action, Catalog, Effect, Plan, SiteInfo};
 
 pub(crate) struct Sites {
+    /// The linker's table, which costs a check each time that it is asked for.
+    table: &'static [Site],
     /// From the linker's order to the catalog's.
     numbers: Vec<usize>,
     pub probes: Vec<Probe>,
@@ -46,10 +48,17 @@ impl Sites {
             }
         }
         Sites {
+            table: sites(),
             numbers: sites().iter().map(number).collect(),
             probes: catalog.probes.iter().map(probe).collect(),
             buggify,
         }
+    }
+
+    /// A site's place among those of its kind in the catalog.
+    #[inline]
+    fn number(&self, site: &'static Site) -> usize {
+        self.numbers[self.table.element_offset(site).expect("only the macros make sites")]
     }
 
     pub(super) fn enable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {
@@ -72,7 +81,7 @@ impl Sites {
 impl World<'_> {
     #[inline]
     pub(super) fn hit_probe(&mut self, site: &'static Site, node: NodeId, task: Task) {
-        let number = self.sites.numbers[site.index()];
+        let number = self.sites.number(site);
         let probe = &mut self.sites.probes[number];
         probe.hits = probe.hits.saturating_add(1);
         probe.last_hit = self.now;
@@ -85,7 +94,8 @@ impl World<'_> {
 
     #[inline]
     pub(super) fn reach_buggify(&mut self, site: &'static Site, node: NodeId) -> bool {
-        let state = &mut self.sites.buggify[self.sites.numbers[site.index()]];
+        let number = self.sites.number(site);
+        let state = &mut self.sites.buggify[number];
         self.recorder.digest.add(!state.name_hash);
         let Some((draws, in_force)) = state.nodes.get_mut(node.index()) else { return false };
         // Drawn outside a fault's window too, so that narrowing the window changes no decision.
