@@ -28,7 +28,11 @@ This is a simulation build. It is usually run by `reprise`. By hand:
     BUILD run PLAN.json [EVENT]
 
 runs a plan with no traps or watchdog, and prints the outcome. Given an event's number, it calls
-`reprise_stop` just before that handler, for a debugger to break on.";
+`reprise_stop` just before that handler, for a debugger to break on.
+
+    BUILD train
+
+runs the seeds from which `reprise tune` takes its counts.";
 
 /// Runs system `S` as the command line asks.
 pub fn main<S: System + 'static>() -> ! {

@@ -1,11 +1,11 @@
 //! Running cargo so that the same source gives the same executable in any directory.
 //!
 //! Compilation happens in slots under `target/reprise/`, each with its own lock and its own
-//! compiled dependencies: one for the working tree, and a few for patched copies of it.
+//! compiled dependencies: one for the working tree, one for tuning it, and a few for patched copies.
 
 use super::error::At;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Source, patched};
+use super::{BuildError, Source, patched, tuning};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -15,8 +15,11 @@ use std::time::Duration;
 /// environment variables can override these.
 struct Profile(&'static str, &'static [&'static str]);
 
-/// Link-time optimisation across crates doubles the cost of a rebuild, and gains too little.
+/// Without a tuning, link-time optimisation doubles the cost of a rebuild and gains too little.
 const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto=false"]);
+/// With several codegen units, an edit could move functions between them, and so rename them.
+const TUNED: Profile =
+    Profile("reprise", &["debug='line-tables-only'", "lto='thin'", "codegen-units=1"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
 /// Backtraces need the symbols, and `always!` unwinds.
 const EVERY_PROFILE: [&str; 5] = [
@@ -29,18 +32,42 @@ const EVERY_PROFILE: [&str; 5] = [
 
 /// Returns the executable's contents.
 pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
+    compile_as(source, false)
+}
+
+/// Likewise, but the executable counts what it does, for a tuning.
+pub fn compile_to_count(source: &Source) -> Result<Vec<u8>, BuildError> {
+    compile_as(source, true)
+}
+
+fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let workspace = Workspace::of(source)?;
-    let slot = Slot::take(&workspace, source)?;
+    let slot = Slot::take(&workspace, source, counts)?;
     let tree = match source.patches[..] {
         [] => workspace.root.clone(),
         _ => patched::copy(&workspace, &source.patches, &slot.directory)?,
     };
-    let Profile(profile, settings) = if source.debuggable { DEBUGGABLE } else { FAST };
+    let tuning = tree.join(&workspace.tuning);
+    let is_tuned = !counts && !source.debuggable && tuning.exists();
+    let mut flags = flags(&workspace, &tree, &slot.directory)?;
+    let Profile(profile, settings) = if counts {
+        flags.push("-Cprofile-generate".into());
+        TUNED
+    } else if is_tuned {
+        flags.push(format!("-Cprofile-use={}", tuning.display()));
+        // A function that has been edited since merely goes without.
+        flags.push("-Cllvm-args=-no-pgo-warn-mismatch".into());
+        TUNED
+    } else if source.debuggable {
+        DEBUGGABLE
+    } else {
+        FAST
+    };
     let output_directory = slot.directory.join("target");
 
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
     cargo.current_dir(&tree).env("CARGO_INCREMENTAL", "0");
-    cargo.env("CARGO_ENCODED_RUSTFLAGS", flags(&workspace, &tree, &slot.directory)?.join("\x1f"));
+    cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
     cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);
     let is_left_to_us = |setting: &&&str| {
@@ -69,7 +96,17 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     }
     // Read while the slot is still ours, since the next build overwrites it.
     let executable = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    fs::read(&executable).at(&executable)
+    let executable = fs::read(&executable).at(&executable)?;
+    if is_tuned
+        && source.show_progress
+        && tuning::is_stale(&fs::read(&tuning).at(&tuning)?, &executable, &workspace.package)
+    {
+        eprintln!(
+            "{} is out of date, so seeds cost more. Run `reprise tune`.",
+            workspace.tuning.display()
+        );
+    }
+    Ok(executable)
 }
 
 /// The user's own flags, static linking, and fixed names for every directory that varies.
@@ -118,9 +155,10 @@ struct Slot {
 
 impl Slot {
     /// Takes the first free slot, since that is the likeliest to have compiled dependencies.
-    fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
+    fn take(workspace: &Workspace, source: &Source, counts: bool) -> Result<Slot, BuildError> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let names: Vec<String> = match source.patches[..] {
+            [] if counts => vec!["counting".into()],
             [] => vec!["tree".into()],
             _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
         };

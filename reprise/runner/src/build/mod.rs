@@ -6,6 +6,7 @@ mod error;
 mod id;
 mod patched;
 mod symbols;
+mod tuning;
 mod workspace;
 
 pub use cache::BuildCache;
@@ -38,6 +39,12 @@ impl Source {
     /// The working tree of the workspace that holds `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Source {
         Source { directory: directory.into(), ..Source::default() }
+    }
+
+    /// Runs some seeds in a build that counts what it executes, and saves the counts beside the
+    /// package's manifest, to guide the compiler from then on. Gives the file's path.
+    pub fn tune(&self) -> Result<PathBuf, BuildError> {
+        tuning::tune(self)
     }
 
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.

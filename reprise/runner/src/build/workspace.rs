@@ -1,6 +1,6 @@
 //! What cargo knows about the workspace that holds a simulation.
 
-use super::{BuildError, Source};
+use super::{BuildError, Source, tuning};
 use cargo_metadata::{Metadata, MetadataCommand, Package};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -15,6 +15,8 @@ pub struct Workspace {
     pub package: String,
     /// Its one binary.
     pub binary: String,
+    /// Where its tuning belongs, from the root.
+    pub tuning: PathBuf,
     /// The C functions that its version of `reprise-build` wants wrapped.
     pub wrapped: Vec<String>,
     /// The folders into which cargo has put the sources of downloaded packages.
@@ -55,6 +57,10 @@ impl Workspace {
             target_directory: metadata.target_directory.clone().into(),
             package: package.name.to_string(),
             binary: binary.name.clone(),
+            tuning: folder(package)
+                .strip_prefix(&root)
+                .unwrap_or(&folder(package))
+                .join(tuning::FILE),
             wrapped: wrapped(&metadata),
             downloads: downloads.collect(),
             neighbours: local.into_iter().map(folder).filter(|f| !f.starts_with(&root)).collect(),
