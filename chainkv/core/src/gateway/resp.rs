@@ -2,7 +2,7 @@
 //! nesting to be attacked through, and borrows everything from the connection's buffer.
 
 use crate::Reply;
-use crate::command::{REPLIES_BYTES, VALUES_BYTES_MAX, integer};
+use crate::command::{REPLIES_BYTES, VALUES_BYTES_MAX};
 use alloc::format;
 use alloc::vec::Vec;
 use core::fmt::Display;
@@ -10,6 +10,7 @@ use core::fmt::Display;
 /// The most bytes in one request.
 pub(super) const REQUEST_BYTES_MAX: usize = 1 << 20;
 const WORDS_MAX: usize = 1 << 14;
+const USUAL_WORDS: usize = 10;
 
 /// Bytes that are not a request. Nothing after them can be understood either.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +53,7 @@ fn parse_list<'a>(
     words: &mut Vec<&'a [u8]>,
 ) -> Result<Option<&'a [u8]>, Malformed> {
     let Some((count, mut rest)) = length(input, b'*', WORDS_MAX)? else { return Ok(None) };
+    words.reserve(USUAL_WORDS);
     for _ in 0..count {
         let Some((size, body)) = length(rest, b'$', REQUEST_BYTES_MAX)? else { return Ok(None) };
         let Some((word, after)) = body.split_at_checked(size) else { return Ok(None) };
@@ -68,15 +70,17 @@ fn parse_list<'a>(
 /// A line such as `$12`, and what follows it.
 fn length(input: &[u8], sigil: u8, max: usize) -> Result<Option<(usize, &[u8])>, Malformed> {
     let Some((&first, line)) = input.split_first() else { return Ok(None) };
-    let (digits, rest) =
-        line.split_at(line.iter().take_while(|byte| byte.is_ascii_digit()).count());
-    match rest {
+    let (mut length, mut digits) = (0_usize, 0);
+    while let Some(digit @ b'0'..=b'9') = line.get(digits) {
+        length = length.saturating_mul(10).saturating_add(usize::from(digit - b'0'));
+        digits += 1;
+    }
+    match line.split_at(digits) {
         _ if first != sigil => Err(Malformed::Syntax),
-        [] | [b'\r'] => Ok(None),
-        [b'\r', b'\n', rest @ ..] => match integer(digits).ok_or(Malformed::Syntax)? as usize {
-            length if length <= max => Ok(Some((length, rest))),
-            _ => Err(Malformed::TooLarge),
-        },
+        (_, [] | [b'\r']) => Ok(None),
+        ([] | [b'0', _, ..], _) => Err(Malformed::Syntax),
+        (_, [b'\r', b'\n', rest @ ..]) if length <= max => Ok(Some((length, rest))),
+        (_, [b'\r', b'\n', ..]) => Err(Malformed::TooLarge),
         _ => Err(Malformed::Syntax),
     }
 }

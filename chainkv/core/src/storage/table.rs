@@ -9,9 +9,13 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use reprise_host::{Host, sometimes};
+use smallvec::SmallVec;
+
+/// A short key lies in the map itself, which saves an allocation and a cache miss.
+type Key = SmallVec<[u8; 16]>;
 
 /// Never iterated without sorting, so its order cannot leak into a run.
-type Changes = hashbrown::HashMap<Box<[u8]>, Option<Vec<u8>>, FixedState>;
+type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 
 pub(super) struct Table {
     recent: Changes,
@@ -92,7 +96,7 @@ impl Keyspace for Table {
         match (self.recent.get_mut(key), value) {
             // A hot key's buffer is used again.
             (Some(Some(old)), Some(new)) => new.clone_into(old),
-            _ => drop(self.recent.insert(key.into(), value.map(Vec::from))),
+            _ => drop(self.recent.insert(Key::from_slice(key), value.map(Vec::from))),
         }
     }
 }

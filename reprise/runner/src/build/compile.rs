@@ -17,9 +17,10 @@ struct Profile(&'static str, &'static [&'static str]);
 
 /// Without a tuning, link-time optimisation doubles the cost of a rebuild and gains too little.
 const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto=false"]);
-/// With several codegen units, an edit could move functions between them, and so rename them.
+/// One codegen unit makes a rebuild too slow. With many, an edit often moves functions between
+/// them, which renames those in the tuning.
 const TUNED: Profile =
-    Profile("reprise", &["debug='line-tables-only'", "lto='thin'", "codegen-units=1"]);
+    Profile("reprise", &["debug='line-tables-only'", "lto='thin'", "codegen-units=4"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
 /// Backtraces need the symbols, and `always!` unwinds.
 const EVERY_PROFILE: [&str; 5] = [

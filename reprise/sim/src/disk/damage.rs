@@ -4,7 +4,7 @@ use super::FileSystem;
 use super::filesystem::Ino;
 use super::image::PAGE;
 use crate::Dice;
-use std::sync::Arc;
+use std::rc::Rc;
 
 /// A write that is to be found in the wrong place.
 pub(crate) struct StrayWrite {
@@ -16,7 +16,7 @@ pub(crate) struct StrayWrite {
 
 /// A durable byte.
 struct Spot {
-    name: Arc<str>,
+    name: Rc<str>,
     ino: Ino,
     offset: usize,
     byte: u8,

@@ -1,14 +1,14 @@
 //! A file's bytes, in sparse pages that copies share until one of them writes.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::rc::Rc;
 
 pub(super) const PAGE: usize = 4096;
 
 /// Bytes past `len` are always zero, so growing needs no work.
 #[derive(Clone, Default)]
 pub(super) struct Image {
-    pages: Vec<Option<Arc<[u8; PAGE]>>>,
+    pages: Vec<Option<Rc<[u8; PAGE]>>>,
     len: usize,
 }
 
@@ -59,8 +59,16 @@ impl Image {
             if self.pages.len() <= number {
                 self.pages.resize(number + 1, None);
             }
-            let page = self.pages[number].get_or_insert_with(blank_page);
-            Arc::make_mut(page)[inside].copy_from_slice(&bytes[outside]);
+            match &mut self.pages[number] {
+                // A whole page needs no zeros under it.
+                hole @ None if inside.len() == PAGE => {
+                    *hole = Rc::<[u8]>::from(&bytes[outside]).try_into().ok()
+                }
+                page => {
+                    let page = Rc::make_mut(page.get_or_insert_with(blank_page));
+                    page[inside].copy_from_slice(&bytes[outside]);
+                }
+            }
         }
     }
 
@@ -75,7 +83,7 @@ impl Image {
         if len < self.len {
             self.pages.truncate(len.div_ceil(PAGE));
             if let Some(Some(last)) = self.pages.get_mut(len / PAGE) {
-                Arc::make_mut(last)[len % PAGE..].fill(0);
+                Rc::make_mut(last)[len % PAGE..].fill(0);
             }
         }
         self.len = len;
@@ -87,8 +95,8 @@ impl Image {
     }
 }
 
-/// Built in place: `Arc::new` would fill a page on the stack and then copy it.
-fn blank_page() -> Arc<[u8; PAGE]> {
-    let zeros: Arc<[u8]> = std::iter::repeat_n(0, PAGE).collect();
+/// Built in place: `Rc::new` would fill a page on the stack and then copy it.
+fn blank_page() -> Rc<[u8; PAGE]> {
+    let zeros: Rc<[u8]> = std::iter::repeat_n(0, PAGE).collect();
     zeros.try_into().expect("it is one page long")
 }

@@ -1,18 +1,20 @@
 //! One process's handles on its drive.
 //!
-//! The host interface wants handles that could cross threads, hence the lock. A simulation has
-//! one thread, so the atomics are only a way to share the commonest news without taking it.
+//! The host interface wants handles that could cross threads. A simulation has one thread, so in
+//! place of a lock there is a check of that, and the atomics are only cells for the commonest news.
 
 use super::filesystem::Ino;
 use super::{Drive, Gravity, SyncPoint};
 use crate::digest::{Digest, hash_bytes};
+use fragile::Fragile;
 use reprise_host::{Disk, DiskError, File};
+use std::cell::{RefCell, RefMut};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(crate) struct Mount {
-    drive: Mutex<Drive>,
+    drive: Fragile<RefCell<Drive>>,
     /// How often the drive has been taken by anyone but a check.
     uses: AtomicU64,
     /// The caller's time, which blocking calls advance.
@@ -30,7 +32,7 @@ pub(crate) struct Mount {
 impl Mount {
     pub fn new(drive: Drive) -> Arc<Mount> {
         Arc::new(Mount {
-            drive: Mutex::new(drive),
+            drive: Fragile::new(RefCell::new(drive)),
             uses: AtomicU64::new(0),
             now: AtomicU64::new(0),
             digest: AtomicU64::new(0),
@@ -44,7 +46,7 @@ impl Mount {
         Arc::new(Directory(self.clone()))
     }
 
-    pub fn drive(&self) -> MutexGuard<'_, Drive> {
+    pub fn drive(&self) -> RefMut<'_, Drive> {
         self.uses.store(self.uses() + 1, Relaxed);
         self.inspect()
     }
@@ -55,8 +57,8 @@ impl Mount {
     }
 
     /// The drive, for a caller that will change nothing.
-    pub fn inspect(&self) -> MutexGuard<'_, Drive> {
-        self.drive.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn inspect(&self) -> RefMut<'_, Drive> {
+        self.drive.get().borrow_mut()
     }
 
     #[inline]

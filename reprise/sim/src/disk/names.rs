@@ -2,21 +2,21 @@
 
 use super::filesystem::Ino;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::rc::Rc;
 
 #[derive(Clone, Default)]
 pub(super) struct Names {
-    files: BTreeMap<Arc<str>, Ino>,
-    names: BTreeMap<Ino, Arc<str>>,
+    files: BTreeMap<Rc<str>, Ino>,
+    names: BTreeMap<Ino, Rc<str>>,
     /// The last answer of [`Names::file_again`].
-    latest: Option<(Arc<str>, Ino)>,
+    latest: Option<(Rc<str>, Ino)>,
 }
 
 /// Gives a file a name, or none, in place of the one that it had. So a rename is atomic.
 #[derive(Clone)]
 pub(super) struct NameChange {
     pub ino: Ino,
-    pub name: Option<Arc<str>>,
+    pub name: Option<Rc<str>>,
 }
 
 impl Names {
@@ -37,7 +37,7 @@ impl Names {
     }
 
     /// In order of name.
-    pub fn entries(&self) -> Vec<(Arc<str>, Ino)> {
+    pub fn entries(&self) -> Vec<(Rc<str>, Ino)> {
         self.files.iter().map(|(name, &ino)| (name.clone(), ino)).collect()
     }
 
@@ -46,7 +46,7 @@ impl Names {
     }
 
     pub fn list_from(&self, first: &str) -> Vec<String> {
-        self.files.range(Arc::from(first)..).map(|(name, _)| String::from(&**name)).collect()
+        self.files.range(Rc::from(first)..).map(|(name, _)| String::from(&**name)).collect()
     }
 
     /// Returns the file that lost its name to this one, if any did.

@@ -4,10 +4,11 @@ use super::World;
 use crate::disk::{Drive, Mount};
 use crate::{Damage, Inspector, Survival};
 use reprise_host::{Disk, NodeId, Span};
-use std::sync::{Arc, MutexGuard};
+use std::cell::RefMut;
+use std::sync::Arc;
 
 impl World<'_> {
-    fn drive(&self, node: NodeId) -> MutexGuard<'_, Drive> {
+    fn drive(&self, node: NodeId) -> RefMut<'_, Drive> {
         self.machines[node.index()].mount.inspect()
     }
 
