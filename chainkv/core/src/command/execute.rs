@@ -28,7 +28,7 @@ pub(crate) fn read_some(
     commands: &[u8],
     limit: usize,
 ) -> Result<Vec<u8>, StorageError> {
-    let (mut replies, mut fitted) = (Vec::with_capacity(64), true);
+    let (mut replies, mut fitted) = (Vec::with_capacity(256), true);
     for (answered, command) in (0..).zip(Command::decode_all(commands)) {
         if replies.len() > limit || !fitted {
             let mut marked = Vec::new();

@@ -99,3 +99,29 @@ impl Queue {
         self.now
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Due, Parcel, Queue};
+    use crate::Dice;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn things_come_out_by_time_then_lane_then_insertion_however_near_or_crowded() {
+        let (mut queue, mut expected) = (Queue::default(), BTreeSet::new());
+        let (mut dice, mut now, mut parcel) = (Dice::new(1), 0, Parcel::new(Due::End));
+        for number in 0..200_000 {
+            let reach = [1, 20, 600, 33_000, 300_000][number as usize / 1_000 % 5];
+            let at = now + dice.below(reach);
+            let due = Due::Arrival { source: dice.below(3) as usize };
+            queue.push(at, due, number);
+            expected.insert((at, due.lane(), number));
+            while dice.below(2) == 0
+                && let Some((at, _, number)) = expected.pop_first()
+            {
+                now = queue.pop(&mut parcel);
+                assert_eq!((now, parcel.cause), (at, number));
+            }
+        }
+    }
+}
