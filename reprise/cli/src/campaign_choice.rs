@@ -3,12 +3,14 @@
 use crate::Context;
 use crate::farm::FarmChoice;
 use anyhow::{Context as _, Result};
-use reprise_campaign::{Campaign, State};
+use reprise_campaign::{Campaign, CampaignId, ParseCampaignError, State};
+use reprise_farm_api::FarmId;
 
 /// A campaign in the state directory, or on a farm.
 #[derive(Clone, Debug, clap::Args)]
 pub struct CampaignChoice {
     /// The campaign [default: the latest]
+    #[arg(value_parser = campaign_name)]
     campaign: Option<String>,
     #[command(flatten)]
     pub farm: FarmChoice,
@@ -26,6 +28,14 @@ impl CampaignChoice {
             }),
         }
     }
+}
+
+/// Accepts a local campaign's name or a farm's. A bare number may be either.
+pub fn campaign_name(text: &str) -> Result<String, ParseCampaignError> {
+    if text.parse::<FarmId>().is_err() {
+        text.parse::<CampaignId>()?;
+    }
+    Ok(text.into())
 }
 
 /// A campaign that was run here, or the latest copy of a farm's with this name.

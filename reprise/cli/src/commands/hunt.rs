@@ -1,7 +1,7 @@
 //! `reprise hunt`
 
 use crate::build_choice::BuildChoice;
-use crate::campaign_choice::find_local;
+use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{Farm, FarmChoice, Follower, Stake};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
@@ -42,6 +42,7 @@ pub struct Args {
         long,
         alias = "attach",
         value_name = "CAMPAIGN",
+        value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
             "detach", "background",
