@@ -50,6 +50,10 @@ an acknowledged commit, in any run. The longest pause in writes, over all runs:
 | The primary's disk fills | 3 |
 | Every disk is full for 20 s | 29 to 31 |
 
+A real farm ran on it too, with its members on a real disk and four workers under Slurm. The primary came
+back once with an old disk and once with none. Every seed had one result, and the 264 failing seeds of
+the 20,000 that spanned the second failover were those of a local hunt.
+
 The 76 s was not traced. It fits a cold start, which begins after 60 s without a primary.
 
 The 20 to 30 s is Patroni's shortest leader lease, 20 s. A restarted primary could give up its own key
@@ -62,5 +66,7 @@ at once, but it cannot know that its former self is dead.
   waits for a successor, and that setting loses 110,964 of 357,475 acknowledged commits.
 - Two mistakes were found by reading. Dumping one log file misses a last commit that runs into the
   next file. And a limit of 60 s without a primary would have restarted a long recovery for ever.
+- After all three were frozen for two minutes, a member gave up at its first look for a primary, since it
+  counted the frozen time as time without one. That cost a needless copy, and it now counts from that look.
 - A full disk need not stop PostgreSQL: it can fail every write while Patroni sees it as healthy.
   So the member watches its free space, and leaves.

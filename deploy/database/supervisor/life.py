@@ -53,7 +53,8 @@ class Life:
         self.settings = settings
         self.status = {"life": secrets.token_hex(8), "state": "starting"}
         self.etcd = self.patroni = self.fetch = None
-        self.primary_seen = time.monotonic()
+        # From the first look that found none, so that time spent frozen does not count.
+        self.leaderless_since = None
 
     def become(self, state, **facts):
         if state != self.status["state"]:
@@ -95,7 +96,6 @@ class Life:
             if cold := self.cold_start():
                 self.become("in a cold start", cold_start=cold)
                 self.etcd = etcd.found(self.settings, "-".join(cold["lives"]))
-                self.primary_seen = time.monotonic()
                 return cold["leader"]
             if reign and (joined := etcd.join(self.settings, reign.leader)):
                 self.become("joining etcd")
@@ -168,6 +168,7 @@ class Life:
         return reign
 
     def consider_a_cold_start(self):
+        self.leaderless_since = self.leaderless_since or time.monotonic()
         statuses = [web.ask(member.status, "/") for member in self.settings.others]
         others = {status and status["state"] for status in statuses}
         # Leaving gives up a vote, which only helps if a cold start can follow.
@@ -179,14 +180,14 @@ class Life:
             patience = RECOVERY_SECONDS
         else:
             patience = LEADERLESS_SECONDS
-        if time.monotonic() - self.primary_seen > patience:
+        if time.monotonic() - self.leaderless_since > patience:
             raise StartOver("there is no primary, and all three members are here")
 
     def reign(self):
         """The holder of the leader key, if it is running as the primary."""
         reign = etcd.reign(self.settings)
         if reign and patroni.is_primary(reign.leader):
-            self.primary_seen = time.monotonic()
+            self.leaderless_since = None
             return reign
         return None
 
