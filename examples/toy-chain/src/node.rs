@@ -19,8 +19,8 @@ pub struct Link {
     values: BTreeMap<u64, u64>,
     log: Arc<dyn File>,
     logged: u64,
-    /// Writes that wait for a sync, by its token.
-    syncing: BTreeMap<u64, Message>,
+    /// Writes that wait for a sync, with its token. There are seldom more than two.
+    syncing: Vec<(u64, Message)>,
     beats: u32,
     streams: Streams,
 }
@@ -33,7 +33,7 @@ impl Link {
             values: BTreeMap::new(),
             log: host.disk().create("log").expect("the disk has no faults"),
             logged: 0,
-            syncing: BTreeMap::new(),
+            syncing: Vec::new(),
             beats: 0,
             streams: Streams::default(),
         }
@@ -57,7 +57,7 @@ impl Link {
         let offset = self.logged % LOG_SLOTS * SIZE as u64;
         self.log.write(offset, &request.encode()).expect("the disk has no faults");
         host.sync(&self.log, self.logged);
-        self.syncing.insert(self.logged, request);
+        self.syncing.push((self.logged, request));
         self.logged += 1;
     }
 
@@ -100,7 +100,8 @@ impl Node for Link {
                 _ => {}
             },
             Event::Synced { token, .. } => {
-                let write = self.syncing.remove(&token).expect("each sync is answered once");
+                let place = self.syncing.iter().position(|&(waiting, _)| waiting == token);
+                let (_, write) = self.syncing.swap_remove(place.expect("one answer for a sync"));
                 self.pass_on(host, write);
             }
             Event::Opened(_) | Event::Closed(_) | Event::JobDone(_) => {}
