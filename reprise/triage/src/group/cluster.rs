@@ -13,6 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The least share of a plan's variations that must fail in another way to link the two.
 const TURNING_MIN: f64 = 0.04;
+/// A class that seeds meet this often shows in the variations of any plan. That is no reason to
+/// hide in it another that is this many times rarer.
+const FLOOD_HAZARD: f64 = 0.1;
+const SWAMPED_RATIO: usize = 50;
 /// The kinds of fault that many bugs need, and that the shrinker puts in the place of others.
 const PLAIN_FAULTS: [&str; 4] = ["crash", "power_loss", "pause", "partition"];
 
@@ -52,8 +56,11 @@ pub(super) fn cluster(
             let is_lawful =
                 |&to: &usize| strains[to].class == *class && strains[to].breaks.is_empty();
             let lawful = (0..strains.len()).filter(is_lawful);
+            let seeds = floods.get(&strain.class).map_or(0, Flood::len);
+            let is_swamped = hazard >= FLOOD_HAZARD && seeds * SWAMPED_RATIO <= flood.len();
             if let Some(to) = lawful.max_by_key(|&to| likeness(&strain.cause, &strains[to].cause))
                 && strain.turns_into(samples, &strains[to], hazard)
+                && (!is_swamped || strain.shares_an_uncommon_fault(&strains[to]))
                 && strain.approaches(samples, &laws[class])
             {
                 links.extend([(from, to), (to, from)]);
@@ -94,11 +101,15 @@ impl Strain {
         let turned: usize = failed.filter(|(its, _)| its == class).map(|(_, count)| count).sum();
         // A few seconds of these plans do half as well as a whole seed, so they are made for it.
         // No plan can show that of a flood, but both may need the same uncommon fault.
-        let mut shared = self.cause.faults.intersection(&other.cause.faults);
-        let hazard = if shared.any(|kind| !PLAIN_FAULTS.contains(&&**kind)) { 0.0 } else { hazard };
+        let hazard = if self.shares_an_uncommon_fault(other) { 0.0 } else { hazard };
         let enriched = turned as f64 >= tried as f64 * (hazard / 2.0).max(TURNING_MIN);
         // One sample's proof can be luck: a flood wakes under almost any plan.
         (turned >= 2 && enriched) || (proven >= 2 && 2 * proven >= self.members.len())
+    }
+
+    fn shares_an_uncommon_fault(&self, other: &Strain) -> bool {
+        let mut shared = self.cause.faults.intersection(&other.cause.faults);
+        shared.any(|kind| !PLAIN_FAULTS.contains(&&**kind))
     }
 
     /// Whether most of its plans meet something that another class's laws demand.
