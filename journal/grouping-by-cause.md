@@ -50,6 +50,5 @@ the two bugs that cause it. The bugs of one property were 250 and 380 times rare
 1,000; the one 2,000 times rarer broke another property. Only the toy in `tests/triage` has a rare
 bug, open to one seed in 500, that is told from a flood with its very symptom.
 
-The miss: `copier-commits-past-match` also causes the flood's symptom, by way of the same retries.
-Those seeds stay in the flood's finding. This is one combination of bugs, and the rule of two
-samples was added after seeing it; the findings were the same before and after.
+The miss: `copier-commits-past-match` also caused the flood's symptom, by way of the same retries,
+and those seeds stayed in the flood's finding. [Laws](laws-of-a-flood.md) came of that.

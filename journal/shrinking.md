@@ -18,10 +18,14 @@ at a time each fault that had an effect and was over 30 s before the failure.
 
 About 63% in all, which is not high. It was 100% for partitions (10 deletions), 81% for buggify
 (11), 65% for crashes (23), 28% for wipes (7) and 23% for power losses (17). The simulator's own
-tests show that its draws stay put. Our reading, not tested separately, is that the store
+tests show that its draws stay put. Our reading is that the store
 remembers: after a power loss another node is head, and the logs and checkpoints have other
 boundaries, for the rest of the run. Keyed randomness cannot undo that. At 63% a fault, deleting
 half of a plan almost never works, so plain delta debugging is slow.
+
+A later test bore that reading out. Of 131 deletions in three bugs, 75 left the faults of the last
+30 s striking the same nodes in the same roles, and the failure survived 81% of those. It survived 19%
+of the other 56. The rates are as they were: the shrinker works round this by renumbering nodes.
 
 ## Starting late
 
@@ -56,9 +60,37 @@ the simulated operator, which forced a second first boot, and has since been fix
 needs: a median of 1 fault and 3.5 core-seconds, a mean of 9.1, and at worst 4 faults and 48. Every
 plan passed on the clean build. In three, removing a fault gave another symptom rather than a pass.
 
-## What still goes badly
+## Failures that survived no cut
 
-A failure that needs the exact state left by minutes of history does not survive any cut. In earlier
-batches two seeds of 36 stayed at 20 and 23 faults, after 30 to 53 core-seconds. Five times the
-retries helped neither. A hunt hides this by showing its smallest sample;
-`--first` cannot. Trying permutations of the node numbers is the next thing to try.
+Two seeds of 36 had stayed at 20 and 23 faults, and five times the retries helped neither. A new batch
+of 42 had two more, at 20 and 12. Their last faults relied on history: one waited for a log to be
+trimmed, and the other named nodes whose roles the past had dealt. Retries varied neither. Also, a
+fault that sent to "the prober" became invalid when its trigger was dropped, so the build refused
+those endings without our noticing.
+
+Endings are now improvised by the hundred (`shrink/improvise.rs`), with nodes renumbered, each fault
+aimed by node, role or trigger, and a warm-up of load. That took the place of the extra retries. Its
+first version let an ending run on to the original's calm, and one batch cost 57 whole runs.
+
+Four of the 42 were not minimal. In the two that we replayed, removing a fault showed the same bug's
+other symptom. The search for luck that avoids this had been only 24 rerolls, and none once the
+budget was spent. It now has a budget of its own, and also tries variations and luck that changes
+at a fault.
+
+| Reference seeds | Median faults | Over 5 faults | Not minimal | Core-seconds: median, worst |
+|---|--:|---|--:|--:|
+| The 42, before | 1.5 | 12, 20 | 4 | 4.3, 40 |
+| The 42, after | 1 | 6 | 0 | 4.7, 41 |
+| 30 new ones, after | 2 | 10, 14 | 1 | 3.5, 42 |
+
+So the new seeds show **no gain in the share that stays large**. In one of the two, the last fault
+came 84 s before the failure. Improvising around earlier faults as well shrank neither, and was left
+out.
+
+## Hangs
+
+Each failing candidate had to be waited out: 5 s for a spinning handler, and 41 s for a message storm
+to exhaust memory. Candidates now run with an eighth of the memory and events and a 25th of the CPU
+time, and the result is confirmed under the real limits, stepping back if need be. A spin went from
+3 faults in 82 core-seconds to 1 in 29, and two more seeds took 26 and 25. The storm, whose shrink had
+timed out, went from 47 faults to 2 in 65.
