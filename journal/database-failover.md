@@ -33,28 +33,30 @@ even empty. Commits wait for both standbys while both are there, so any one inta
 
 ## Figures
 
-Two or three runs of each story, with nine writers, three at each member, on one busy 32-core machine, with disks in memory. No story lost
+Three or more runs of each story, with nine writers, three at each member, on one busy 32-core machine, with disks in memory. No story lost
 an acknowledged commit, in any run. The longest pause in writes, over all runs:
 
 | Story | Seconds |
 |---|--:|
 | The primary is killed | 20 to 26 |
 | It is frozen, and returns | 22 to 29 |
-| It is cut off, and returns | 22 to 26 |
+| It is cut off, and returns | 22 to 27 |
 | It is back at once with an old or an empty disk | 19 to 26 |
-| Its PostgreSQL, Patroni and etcd are killed, one after another | 20, and once 76 |
+| Its PostgreSQL, Patroni and etcd are killed, one after another | 20 once, and 71 to 80 five times |
 | A standby is frozen | 9 to 10 |
-| The only synchronous standby gets an old disk as the primary dies, for 35 s | 62 to 64 |
+| The only synchronous standby gets an old disk as the primary dies, for 35 s | 61 to 64 |
 | All lose power; the only current disk is back 25 s late | 33 to 43 |
 | All lose power after a failover | 19 to 26 |
 | The primary's disk fills | 3 |
-| Every disk is full for 20 s | 29 to 31 |
+| Every disk is full for 20 s | 29 to 33 |
 
 A real farm ran on it too, with its members on a real disk and four workers under Slurm. The primary came
 back once with an old disk and once with none. Every seed had one result, and the 264 failing seeds of
 the 20,000 that spanned the second failover were those of a local hunt.
 
-The 76 s was not traced. It fits a cold start, which begins after 60 s without a primary.
+The long pauses are a second fault within seconds of the first. After PostgreSQL restarts, Patroni names
+no standby as synchronous until they reconnect. If the primary dies just then, none may be promoted, and
+a cold start follows after 60 s.
 
 The 20 to 30 s is Patroni's shortest leader lease, 20 s. A restarted primary could give up its own key
 at once, but it cannot know that its former self is dead.
