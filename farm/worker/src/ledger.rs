@@ -2,7 +2,9 @@
 //! a network or a disk.
 
 use crate::lease::{Lease, Stage};
-use reprise_farm_api::{Assignment, End, LeaseId, Orders, PIECES_MAX, Piece, REQUEST_BYTES_MAX};
+use reprise_farm_api::{
+    Assignment, End, LeaseId, Orders, PIECES_MAX, Piece, REQUEST_BYTES_MAX, Task,
+};
 use reprise_runner::BuildId;
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard};
@@ -10,6 +12,8 @@ use std::time::{Duration, Instant};
 
 /// A lease that no core has taken by then is given back, since another worker may be idle.
 const WAITING_MAX: Duration = Duration::from_secs(6);
+/// More would keep short jobs from workers that are idle.
+const LEASES_PER_CORE_MAX: u32 = 6;
 /// How long a lease may be passed over for those of a build that a core has warmed up.
 const PASSED_OVER_MAX: Duration = Duration::from_secs(1);
 /// A lease that is this late may be stuck, and no other should be lined up behind it.
@@ -53,11 +57,15 @@ impl Ledger {
 
     /// How many more leases it takes for no core to be idle within `lead`.
     pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
-        let horizon = Instant::now() + lead;
-        let lasts = |it: &&Lease| {
-            !it.has_ended() && it.due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE)
+        let (horizon, leases) = (Instant::now() + lead, self.leases());
+        let lasts = |lease: &&Lease| match (&lease.assignment.task, lease.due) {
+            // It is one check, which is over before another lease could be had.
+            (Task::Repeat { .. }, _) => lease.heard.elapsed() > OVERDUE,
+            (_, due) => due.is_none_or(|due| due > horizon || due.elapsed() > OVERDUE),
         };
-        cores.saturating_sub(self.leases().values().filter(lasts).count() as u32)
+        let live = || leases.values().filter(|lease| !lease.has_ended());
+        let room = (cores * LEASES_PER_CORE_MAX).saturating_sub(live().count() as u32);
+        cores.saturating_sub(live().filter(lasts).count() as u32).min(room)
     }
 
     /// Ends the leases that are getting nowhere.
