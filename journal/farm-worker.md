@@ -30,6 +30,15 @@ The same 160 reference seeds of a planted bug, on two cores each, all three at t
 An earlier run of the first design gave 89%. The machine had a load of 90 on 32 cores, so only the ratios mean
 anything. A worker that changes builds at every lease, as it may with more users than cores, still pays for cold starts.
 
+## Short jobs
+
+The testbed's seeds take a millisecond, which shows up fixed costs. On 60,000 of them a farm made 82% of a local
+hunt's rate. Sampled passes come back as leases of one check each, and a worker that had one in line asked for
+nothing more, so it idled for a round trip after each. Not counting them as work in hand gave 88%, and a log of
+each wait showed none between a campaign's first and last half second. I did not find what the rest is.
+
+On 300 reference seeds of the correct store, with a load of 25 to 50, a local hunt then took 62.7 s and a farm 62.6 s.
+
 ## The spool
 
 The obvious design is that a restarted worker keeps its key and takes up its leases. With an old disk it
