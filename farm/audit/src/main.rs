@@ -1,0 +1,81 @@
+//! An outside witness for a farm. docs/farm-audit.md lists the promises, and says how to run it.
+//!
+//! A `tap` stands before each coordinator and writes a `record` of every call, while `users` load
+//! the farm and somebody else harms it. The `history` of each campaign is then put to the `checks`,
+//! which must also catch each `forgery` of it. Speed is reported as `figures`, and is not judged.
+
+mod checks;
+mod figures;
+mod forgery;
+mod history;
+mod http;
+mod local;
+mod record;
+mod tap;
+mod users;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use history::History;
+use std::path::PathBuf;
+
+/// Records what a farm's users and workers are told, and judges that.
+#[derive(Parser)]
+enum Command {
+    /// Relay calls to coordinators, and record each with its answer
+    Tap(tap::Args),
+    /// Have users hunt on a farm until a file appears, and then ask for their final results
+    Users(users::Args),
+    /// Check a record against the farm's promises
+    Judge {
+        record: PathBuf,
+        /// For each undisturbed local hunt, what `hunt --json` and then `seeds --json` printed
+        #[arg(long, num_args = 1.., value_name = "FILE", required = true)]
+        local: Vec<PathBuf>,
+        /// The coordinators' setting
+        #[arg(long, value_name = "SECONDS", default_value_t = 20.0)]
+        lease_life: f64,
+    },
+    /// Print the speeds, waits and shares in a stretch of a record
+    Figures {
+        record: PathBuf,
+        /// In seconds since 1970
+        #[arg(long, default_value_t = 0.0)]
+        from: f64,
+        #[arg(long, default_value_t = f64::MAX, hide_default_value = true)]
+        to: f64,
+    },
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Tap(args) => tap::run(args),
+        Command::Users(args) => users::run(&args),
+        Command::Judge { record, local, lease_life } => {
+            let local = local.iter().map(|path| local::Hunt::read(path)).collect::<Result<_>>()?;
+            judge(&History::of(record::read(&record)?, lease_life, local))
+        }
+        Command::Figures { record, from, to } => {
+            figures::print(&History::of(record::read(&record)?, 20.0, Vec::new()), from..to);
+            Ok(())
+        }
+    }
+}
+
+fn judge(history: &History) -> Result<()> {
+    let mut sound = true;
+    for (promise, check) in checks::ALL {
+        let verdict = checks::apply(*check, history);
+        let fires = forgery::is_caught(promise, *check, history);
+        let word = match (verdict.broken.is_empty(), fires) {
+            (false, _) => "BROKEN",
+            (true, false) => "UNTRIED",
+            (true, true) => "kept",
+        };
+        println!("{word:8}{promise:18}{:>9} cases, {} wrong", verdict.cases, verdict.broken.len());
+        verdict.broken.iter().take(5).for_each(|why| println!("          {why}"));
+        sound &= word == "kept";
+    }
+    ensure!(sound, "a promise was broken, or this record could not have shown it");
+    Ok(())
+}
