@@ -2,6 +2,7 @@
 
 use crate::local::Hunt;
 use crate::record::{Call, Grant, Line, Piece, Status};
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
@@ -135,8 +136,8 @@ impl Reader {
     }
 
     fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {
-        if !self.leases.contains_key(&grant.lease) {
-            self.leases.insert(grant.lease, (grant.campaign.clone(), during.start));
+        if let Entry::Vacant(lease) = self.leases.entry(grant.lease) {
+            lease.insert((grant.campaign.clone(), during.start));
             self.campaign(&grant.campaign).grants.push((during, grant.clone()));
         }
         self.history.leases.push((grant, key));

@@ -14,10 +14,11 @@ mod record;
 mod tap;
 mod users;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Parser;
 use history::History;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 /// Records what a farm's users and workers are told, and judges that.
 #[derive(Parser)]
@@ -44,25 +45,29 @@ enum Command {
         from: f64,
         #[arg(long, default_value_t = f64::MAX, hide_default_value = true)]
         to: f64,
+        /// The coordinators' setting
+        #[arg(long, value_name = "SECONDS", default_value_t = 20.0)]
+        lease_life: f64,
     },
 }
 
-fn main() -> Result<()> {
+fn main() -> Result<ExitCode> {
     match Command::parse() {
-        Command::Tap(args) => tap::run(args),
-        Command::Users(args) => users::run(&args),
+        Command::Tap(args) => tap::run(args)?,
+        Command::Users(args) => users::run(&args)?,
         Command::Judge { record, local, lease_life } => {
             let local = local.iter().map(|path| local::Hunt::read(path)).collect::<Result<_>>()?;
-            judge(&History::of(record::read(&record)?, lease_life, local))
+            return Ok(judge(&History::of(record::read(&record)?, lease_life, local)));
         }
-        Command::Figures { record, from, to } => {
-            figures::print(&History::of(record::read(&record)?, 20.0, Vec::new()), from..to);
-            Ok(())
+        Command::Figures { record, from, to, lease_life } => {
+            figures::print(&History::of(record::read(&record)?, lease_life, Vec::new()), from..to);
         }
     }
+    Ok(ExitCode::SUCCESS)
 }
 
-fn judge(history: &History) -> Result<()> {
+/// It fails if a promise was broken, or if this record could not have shown that.
+fn judge(history: &History) -> ExitCode {
     let mut sound = true;
     for (promise, check) in checks::ALL {
         let verdict = checks::apply(*check, history);
@@ -76,6 +81,5 @@ fn judge(history: &History) -> Result<()> {
         verdict.broken.iter().take(5).for_each(|why| println!("          {why}"));
         sound &= word == "kept";
     }
-    ensure!(sound, "a promise was broken, or this record could not have shown it");
-    Ok(())
+    if sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
