@@ -43,7 +43,8 @@ pub struct Exchange {
 pub struct Orders {
     /// New leases. One whose first announcement was lost is announced again.
     pub assignments: Vec<Assignment>,
-    /// Leases to end as [`End::Done`] as soon as the seed under way, if any, has its result.
+    /// Leases to end as [`End::Done`] as soon as the seed under way, if any, has its result. A
+    /// guided seed is called off.
     pub wind_up: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs and forget them.
     pub withdrawn: Vec<LeaseId>,

@@ -1,8 +1,8 @@
 //! The sending half of the socket to the driver. Sending never allocates, so the dying can use it.
 
 use crate::sys;
-use reprise_plan::TraceEvent;
 use reprise_plan::protocol::{REPLY_MARK, Reply};
+use reprise_plan::{Plan, TraceEvent};
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -19,6 +19,10 @@ pub fn open(socket: &'static File) {
 
 pub fn send_event(event: &TraceEvent) {
     with_writer(|writer| write_line(writer, event));
+}
+
+pub fn send_plan(plan: &Plan) {
+    with_writer(|writer| write_line(writer, plan).and_then(|()| writer.flush()));
 }
 
 pub fn reply(reply: &Reply<'_>) {

@@ -6,7 +6,7 @@ use crate::sys::{self, Statics};
 use crate::{Status, channel, death, output, system_calls, watchdog};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
 use reprise_plan::{Plan, PlanError, Seed};
-use reprise_sim::{Profile, System};
+use reprise_sim::{Expedition, Profile, System};
 use std::borrow::Cow;
 use std::fs::File;
 use std::hint::black_box;
@@ -18,6 +18,8 @@ use std::sync::mpsc;
 const STACK_BYTES: usize = 8 << 20;
 /// Far from any that a hunt or a benchmark is likely to use.
 const TRAINING_SEEDS: std::ops::Range<u64> = 1 << 62..(1 << 62) + 32;
+/// An expedition reports this often, so that the driver can charge for it and call it off.
+const EVENTS_PER_ANSWER: u64 = 50_000;
 
 /// Processes of different variants lay out their memory differently.
 pub fn serve<S: System + 'static>(variant: &str) -> Status {
@@ -36,7 +38,8 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
         death::catch_panics();
         sys::catch_signals(STACK_BYTES);
         sys::vary_heap(variant);
-        let mut server = Server { recorder, statics: Statics::snapshot(), profile: None };
+        let mut server =
+            Server { recorder, statics: Statics::snapshot(), profile: None, expedition: None };
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
         sys::trap_cycle_counter();
         system_calls::trap(socket.as_raw_fd());
@@ -51,7 +54,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
 pub fn train<S: System>() -> Status {
     sys::vary_heap(1);
     let (recorder, statics) = (Recorder::unshared(), Statics::snapshot());
-    let mut server = Server { recorder, statics, profile: None };
+    let mut server = Server { recorder, statics, profile: None, expedition: None };
     for seed in TRAINING_SEEDS {
         let subject = Subject::Seed(Seed(seed), None);
         server.answer::<S>(Request::Run(subject, Tracing::Off, Limits::default()))?;
@@ -75,6 +78,8 @@ struct Server {
     statics: Statics,
     /// The latest profile, with its text unless it is the reference.
     profile: Option<(Option<String>, Profile)>,
+    /// The expedition under way, with its seed and its profile's text.
+    expedition: Option<(Seed, Option<String>, Expedition)>,
 }
 
 impl Server {
@@ -97,6 +102,9 @@ impl Server {
             Request::Run(subject, tracing, limits) => {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, None, &[])
+            }
+            Request::Explore { seed, profile, after_runs, limits } => {
+                self.explore::<S>(seed, profile.map(Cow::into_owned), after_runs, limits)
             }
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;
@@ -127,6 +135,36 @@ impl Server {
             self.profile = Some((text, profile));
             Ok(plan)
         })
+    }
+
+    fn explore<S: System>(
+        &mut self,
+        seed: Seed,
+        text: Option<String>,
+        after_runs: u64,
+        limits: Limits,
+    ) -> Result<Reply<'static>, PlanError> {
+        let mut expedition = match self.expedition.take() {
+            Some((known, its_text, it)) if (known, &its_text) == (seed, &text) => it,
+            _ => supervised(Limits::default(), || {
+                let profile = Profile::parse::<S>(text.as_deref().unwrap_or_default())?;
+                Ok(Expedition::new::<S>(profile, seed))
+            })?,
+        };
+        let pause_at = expedition.logbook().sum.events + EVENTS_PER_ANSWER;
+        while let Some(plan) = expedition.next_plan() {
+            channel::send_plan(plan);
+            self.recorder.begin_run();
+            let mut observer = Observer::new(plan, Tracing::Off, limits, &mut self.recorder);
+            supervised(limits, || expedition.advance::<S>(&mut observer))?;
+            if expedition.logbook().runs > after_runs && expedition.logbook().sum.events >= pause_at
+            {
+                break;
+            }
+        }
+        let logbook = expedition.logbook().clone();
+        self.expedition = (!logbook.ended).then_some((seed, text, expedition));
+        Ok(Reply::Explored { logbook, cpu_micros: sys::process_cpu_micros() })
     }
 
     fn run<S: System>(

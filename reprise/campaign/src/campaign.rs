@@ -63,6 +63,9 @@ pub struct Goal {
     pub seeds: SeedRange,
     /// Their profile. By default, the reference profile.
     pub profile: Option<Profile>,
+    /// Each seed stands for an expedition of guided search, and not for one plan.
+    #[serde(default)]
+    pub guided: bool,
     /// Stop after this much CPU time.
     pub budget: Option<Duration>,
     /// Stop after this much real time.
@@ -81,6 +84,7 @@ impl Goal {
         Goal {
             seeds,
             profile: None,
+            guided: false,
             budget: None,
             time_limit: None,
             first: false,
@@ -91,12 +95,21 @@ impl Goal {
 
     /// Checks one of its seeds. A local hunt and a farm's worker both come through here.
     pub fn check(&self, runner: &mut Runner, seed: Seed) -> Result<Run, RunError> {
-        runner.check(&Input::seed(seed, Profile::text(&self.profile)))
+        let profile = Profile::text(&self.profile);
+        match self.guided {
+            true => runner.explore(seed, profile).finish(),
+            false => runner.check(&Input::seed(seed, profile)),
+        }
     }
 
-    /// The plan whose result [`Goal::check`] gives for a seed.
+    /// The plan whose result [`Goal::check`] gives for a seed. For a guided seed that takes its
+    /// whole expedition again, unless it is the last that `runner` has checked.
     pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
-        runner.expand(seed, Profile::text(&self.profile))
+        let profile = Profile::text(&self.profile);
+        match self.guided {
+            true => runner.last_plan_of(seed, profile),
+            false => runner.expand(seed, profile),
+        }
     }
 
     /// How near the nearest limit is, from 0 to 1.

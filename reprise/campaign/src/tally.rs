@@ -1,7 +1,7 @@
 //! Statistics over many seeds. Tallies add up, so they can be gathered anywhere, in any order.
 
 use reprise_plan::{Outcome, Seed};
-use reprise_runner::Run;
+use reprise_runner::{GUIDED_RUNS, Run};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -85,6 +85,11 @@ impl Tally {
         }
     }
 
+    /// Counts the runs of an expedition that was called off, and so is no checked seed.
+    pub fn add_called_off(&mut self, runs: u64) {
+        slot(&mut self.totals.stats, GUIDED_RUNS).add(Count { seeds: 0, total: runs });
+    }
+
     fn add_outcome(&mut self, outcome: &Outcome) {
         let totals = &mut self.totals;
         totals.seeds_measured += 1;
@@ -129,6 +134,11 @@ impl Tally {
 }
 
 impl Totals {
+    /// The short runs that a guided search has made.
+    pub fn guided_runs(&self) -> u64 {
+        self.stats.get(GUIDED_RUNS).map_or(0, |count| count.total)
+    }
+
     /// Adds the totals of other seeds.
     pub fn add(&mut self, other: &Totals) {
         self.seeds_checked += other.seeds_checked;

@@ -1,5 +1,6 @@
 //! Reading `--profile`.
 
+use crate::show::spinner;
 use anyhow::{Context as _, Result};
 use reprise_campaign::Profile;
 use reprise_plan::{Plan, Seed};
@@ -12,6 +13,10 @@ pub struct ProfileChoice {
     /// A TOML file that says what seeds do [default: the build's reference profile]
     #[arg(long, value_name = "FILE")]
     pub profile: Option<PathBuf>,
+    /// Let a seed stand for an expedition: thousands of short runs, dense with faults, that branch
+    /// from each other's rarest moments. It finds deep bugs far sooner
+    #[arg(long)]
+    pub guided: bool,
 }
 
 impl ProfileChoice {
@@ -31,7 +36,17 @@ impl ProfileChoice {
 
 /// A seed's plan. If the build refuses the profile, the error names the file and the field.
 pub fn expand(build: &Build, seed: Seed, profile: &Option<Profile>) -> Result<Plan> {
-    match (Runner::new(build).expand(seed, Profile::text(profile)), profile) {
+    blame(Runner::new(build).expand(seed, Profile::text(profile)), profile)
+}
+
+/// The plan with which a guided seed's expedition ends.
+pub fn explore(build: &Build, seed: Seed, profile: &Option<Profile>) -> Result<Plan> {
+    let _spinner = spinner("Exploring", format!("seed {seed}, to find its last plan"));
+    blame(Runner::new(build).last_plan_of(seed, Profile::text(profile)), profile)
+}
+
+fn blame(plan: Result<Plan, RunError>, profile: &Option<Profile>) -> Result<Plan> {
+    match (plan, profile) {
         (Err(RunError::Invalid(error)), Some(Profile { name, .. })) => {
             Err(error).context(format!("profile {name}"))
         }

@@ -30,6 +30,8 @@ pub struct SubjectChoice {
 pub enum Named {
     /// A seed, under a profile or the reference profile.
     Seed(Seed, Option<Profile>),
+    /// The same in a guided search, where a seed stands for the last plan of its expedition.
+    Guided(Seed, Option<Profile>),
     /// A finding, as it was last seen.
     Finding(Box<Sighting>),
     /// A plan file.
@@ -58,6 +60,7 @@ impl SubjectChoice {
         };
         let plan = match &named {
             Named::Seed(seed, profile) => profile::expand(&build, *seed, profile)?,
+            Named::Guided(seed, profile) => profile::explore(&build, *seed, profile)?,
             Named::Finding(sighting) => sighting.finding.plan.clone(),
             Named::Plan(_, plan) => Plan::clone(plan),
         };
@@ -68,6 +71,9 @@ impl SubjectChoice {
     pub fn name(&self, cx: &Context) -> Result<Named> {
         let (text, path) = (&self.subject, Path::new(&self.subject));
         let not_a_seed = match text.parse() {
+            Ok(seed) if self.profile.guided => {
+                return Ok(Named::Guided(seed, self.profile.read()?));
+            }
             Ok(seed) => return Ok(Named::Seed(seed, self.profile.read()?)),
             Err(error) => error,
         };
@@ -80,6 +86,9 @@ impl SubjectChoice {
         };
         if self.profile.profile.is_some() {
             note("note: --profile is ignored, since only a seed is expanded by one");
+        }
+        if self.profile.guided {
+            note("note: --guided is ignored, since it only changes what a seed stands for");
         }
         Ok(named)
     }
@@ -104,15 +113,17 @@ impl SubjectChoice {
 impl Subject {
     /// The arguments that name this very run, whatever becomes of the working tree.
     pub fn arguments(&self) -> String {
+        let option = |profile: &Option<Profile>| match profile {
+            Some(profile) => format!(" --profile {}", quoted(Path::new(&profile.name))),
+            None => String::new(),
+        };
         let named = match &self.named {
             Named::Finding(sighting) if sighting.build_id == *self.build.id() => {
                 return sighting.finding.id.to_string();
             }
             Named::Finding(sighting) => sighting.finding.id.to_string(),
-            Named::Seed(seed, None) => seed.to_string(),
-            Named::Seed(seed, Some(profile)) => {
-                format!("{seed} --profile {}", quoted(Path::new(&profile.name)))
-            }
+            Named::Seed(seed, profile) => format!("{seed}{}", option(profile)),
+            Named::Guided(seed, profile) => format!("{seed} --guided{}", option(profile)),
             Named::Plan(path, _) => quoted(path),
         };
         format!("{named} --build {}", self.build.id().short())
@@ -132,6 +143,9 @@ impl std::fmt::Display for Named {
         match self {
             Named::Seed(seed, None) => write!(f, "seed {seed}"),
             Named::Seed(seed, Some(profile)) => write!(f, "seed {seed} of {}", profile.name),
+            Named::Guided(seed, profile) => {
+                write!(f, "guided {}", Named::Seed(*seed, profile.clone()))
+            }
             Named::Finding(sighting) => write!(f, "finding {}", sighting.finding.id),
             Named::Plan(path, _) => write!(f, "plan {}", path.display()),
         }

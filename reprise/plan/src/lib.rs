@@ -6,6 +6,7 @@
 mod catalog;
 mod failure;
 mod fault;
+mod logbook;
 mod outcome;
 mod plan;
 pub mod protocol;
@@ -17,6 +18,7 @@ mod workload;
 pub use catalog::{Catalog, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, Fault, Pick, Target, Trigger};
+pub use logbook::Logbook;
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{LuckChange, Plan, PlanError};
 pub use reprise_host::{NodeId, Span};

@@ -5,7 +5,7 @@
 //! reach and says [`Reply::Ready`]. Each [`Request`] is then a line of JSON, answered by any
 //! number of trace events, a line each, and one line that holds [`REPLY_MARK`] and a [`Reply`].
 
-use crate::{Catalog, Outcome, Plan, PlanError, Seed, TraceOptions};
+use crate::{Catalog, Logbook, Outcome, Plan, PlanError, Seed, TraceOptions};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -38,6 +38,18 @@ pub enum Request<'a> {
     Expand(Subject<'a>),
     /// Run the plan.
     Run(Subject<'a>, Tracing, Limits),
+    /// Carry a guided seed's expedition on for a moment. Each plan is sent, as a line of JSON, just
+    /// before it runs, so that the driver has it whatever the run does to the process.
+    Explore {
+        /// The seed.
+        seed: Seed,
+        /// A profile's text, unless it is the reference profile.
+        profile: Option<Cow<'a, str>>,
+        /// The runs that the driver has heard of. A new process makes those again first.
+        after_runs: u64,
+        /// What each run may use.
+        limits: Limits,
+    },
     /// Run the start of the plan on a heap made to order, and exit.
     Try(Subject<'a>, Tracing, Limits, Trial),
     /// Say which of these differ from what the process started with.
@@ -131,6 +143,13 @@ pub enum Reply<'a> {
         outcome: Outcome,
         /// It changed a static or thread-local word that no earlier run had changed.
         left_residue: bool,
+        /// The process's CPU time since it started.
+        cpu_micros: u64,
+    },
+    /// An expedition has ended, or waits to be carried on.
+    Explored {
+        /// What it has done.
+        logbook: Logbook,
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },

@@ -2,6 +2,7 @@
 //!
 //! - `api` is what a system implements and is handed.
 //! - `profile` and `expand` turn a seed into a plan; `validate` checks a plan from anywhere.
+//! - `explore` turns a guided seed into many short plans, each chosen by what the earlier showed.
 //! - `run` is the event loop, `world` all that it acts on, and `disk` the largest part of that.
 //!
 //! There is one thread, no floating point and no global state. Times are microseconds.
@@ -13,6 +14,7 @@ mod clock;
 mod digest;
 mod disk;
 mod expand;
+mod explore;
 mod luck;
 mod profile;
 mod regressions;
@@ -24,6 +26,7 @@ mod world;
 pub use api::*;
 pub use catalog::catalog;
 pub use expand::expand;
+pub use explore::Expedition;
 pub use profile::Profile;
 pub use regressions::check_regressions;
 pub use run::run;

@@ -174,7 +174,7 @@ impl Progress {
         let count = (target.div_duration_f64(each) as u64)
             .min(self.seeds_checked.saturating_mul(2))
             .min(self.available().div_ceil(cores))
-            .clamp(1, LEASE_SEEDS_MAX);
+            .clamp(1, if self.goal.guided { 1 } else { LEASE_SEEDS_MAX });
         let Range { start, end } = self.unissued.first().expect("some are available").clone();
         let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
         self.unissued.remove(seeds.numbers());

@@ -96,7 +96,9 @@ impl Turn<'_> {
             let (campaign, since) = (lease.campaign, self.now - lease.renewed);
             let is_job = matches!(lease.work, Work::Job(_));
             let is_over = self.campaigns[&campaign].ending.is_some();
-            if !is_job && (is_over || self.now - lease.granted > OVERDUE) {
+            // A guided lease is one long seed, and winding it up would only start it again.
+            let is_guided = self.campaigns[&campaign].goal.guided;
+            if !is_job && (is_over || !is_guided && self.now - lease.granted > OVERDUE) {
                 orders.wind_up.push(id);
             }
             if self.is_due(lease.renewed) {

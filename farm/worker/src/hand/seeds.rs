@@ -1,10 +1,10 @@
 //! Checking a range of seeds.
 
 use super::process::{Report, Trouble, is_winding_up};
-use reprise_campaign::{Goal, SeedRange};
+use reprise_campaign::{Goal, Profile, SeedRange};
 use reprise_farm_api::Witness;
 use reprise_plan::{Failure, Seed};
-use reprise_runner::Runner;
+use reprise_runner::{Run, Runner};
 use reprise_triage::Class;
 
 /// A panic's message may hold a whole data structure. A replay shows all of it.
@@ -20,7 +20,11 @@ pub fn check(
 ) -> Result<(), Trouble> {
     let catalog = runner.catalog()?;
     for seed in seeds.numbers().map(Seed).take_while(|_| !is_winding_up()) {
-        let mut run = goal.check(runner, seed).map_err(|error| format!("seed {seed}: {error}"))?;
+        let run = match goal.guided {
+            true => explore(runner, goal, seed, report),
+            false => goal.check(runner, seed).map(Some).map_err(Trouble::from),
+        };
+        let Some(mut run) = run.map_err(|error| format!("seed {seed}: {error}"))? else { break };
         match &mut run.failure {
             Some(failure) => {
                 abridge(failure);
@@ -34,6 +38,26 @@ pub fn check(
         report.send_if_due()?;
     }
     Ok(())
+}
+
+/// Checks a guided seed. That takes so long that its cost is reported as it goes, and that it is
+/// called off, with no result, when the lease is wound up.
+fn explore(
+    runner: &mut Runner,
+    goal: &Goal,
+    seed: Seed,
+    report: &mut Report,
+) -> Result<Option<Run>, Trouble> {
+    let mut expedition = runner.explore(seed, Profile::text(&goal.profile));
+    while expedition.advance()? {
+        report.charge(expedition.take_cpu());
+        if is_winding_up() {
+            report.piece.batch.tally.add_called_off(expedition.runs());
+            return Ok(None);
+        }
+        report.send_if_due()?;
+    }
+    Ok(Some(expedition.finish()?))
 }
 
 /// Cuts a failure's particulars to what a farm keeps. Its class stays as it is.

@@ -1,10 +1,11 @@
 //! The threads that make runs, and the ledger in which they leave their results.
 
-use super::cores::Cores;
+use super::cores::{Core, Cores};
+use super::plans::Plans;
 use super::search::Search;
-use crate::{Batch, Campaign, Error, Examination, Sighting};
+use crate::{Batch, Campaign, Error, Examination, Profile, Sighting};
 use reprise_plan::{Catalog, Plan, Seed};
-use reprise_runner::{Build, Input, Run, Runner};
+use reprise_runner::{Build, Input, Run, RunError, Runner};
 use reprise_triage::{BuildOracle, Oracle, TriageError, examine};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -17,6 +18,7 @@ pub(super) struct Crew {
     pub build: Build,
     cores: Cores,
     ledger: Mutex<Ledger>,
+    plans: Mutex<Plans>,
     stop: AtomicBool,
     /// The thread to wake when one of the crew has finished.
     recorder: Thread,
@@ -64,6 +66,7 @@ impl Crew {
             build,
             cores: Cores::new(jobs),
             ledger: Mutex::new(ledger),
+            plans: Mutex::default(),
             stop: AtomicBool::new(false),
             recorder: thread::current(),
         });
@@ -119,7 +122,7 @@ impl Crew {
     fn search(&self) -> Result<(), Error> {
         let mut runner = Runner::new(&self.build);
         loop {
-            let _core = self.cores.take_to_search();
+            let core = self.cores.take_to_search();
             if self.is_stopped() {
                 return Ok(());
             }
@@ -129,12 +132,50 @@ impl Crew {
                 continue;
             }
             let Some(seed) = self.ledger().search.next() else { return Ok(()) };
-            let run = self.campaign.goal.check(&mut runner, seed);
-            let run = run.map_err(|error| Error::Seed(seed, error))?;
+            let run = if self.campaign.goal.guided {
+                self.explore(&mut runner, seed, core)
+            } else {
+                self.campaign.goal.check(&mut runner, seed).map(Some)
+            };
+            let Some(run) = run.map_err(|error| Error::Seed(seed, error))? else { return Ok(()) };
             let mut ledger = self.ledger();
             ledger.search.checked(run.failure.is_some(), run.cpu);
             ledger.batch.add(&self.campaign.catalog, seed, run);
         }
+    }
+
+    /// Checks a guided seed. That takes so long that it gives way to shrinkers as it goes, and is
+    /// called off, with no result, when the hunt stops or reaches a limit.
+    fn explore<'a>(
+        &'a self,
+        runner: &mut Runner,
+        seed: Seed,
+        mut core: Core<'a>,
+    ) -> Result<Option<Run>, RunError> {
+        let goal = &self.campaign.goal;
+        let mut expedition = runner.explore(seed, Profile::text(&goal.profile));
+        while expedition.advance()? {
+            let mut ledger = self.ledger();
+            ledger.charge(expedition.take_cpu());
+            if self.is_stopped() || ledger.search.at_limit() {
+                ledger.batch.tally.add_called_off(expedition.runs());
+                return Ok(None);
+            }
+            drop((ledger, core));
+            core = self.cores.take_to_search();
+        }
+        let run = expedition.finish()?;
+        if run.failure.is_some() {
+            let plan = goal.plan(runner, seed)?;
+            self.plans.lock().expect("it is only a map").keep(seed, &run, plan);
+        }
+        Ok(Some(run))
+    }
+
+    /// See [`Goal::plan`](crate::Goal::plan).
+    pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
+        let kept = self.plans.lock().expect("it is only a map").get(seed);
+        kept.map_or_else(|| self.campaign.goal.plan(runner, seed), Ok)
     }
 
     fn recheck(&self, runner: &mut Runner, sighting: Sighting) -> Result<(), Error> {
@@ -148,7 +189,7 @@ impl Crew {
     /// Shrinks a seed, and then sees whether the result replays.
     fn examine(&self, seed: Seed, jobs: usize) -> Result<Examination, TriageError> {
         let mut runner = Runner::new(&self.build);
-        let plan = self.campaign.goal.plan(&mut runner, seed)?;
+        let plan = self.plan(&mut runner, seed)?;
         let oracle = SharingOracle { crew: self, runs: BuildOracle::new(&self.build, jobs)? };
         let sample = examine(&oracle, &plan)?;
         let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&sample.plan))?))?;

@@ -6,6 +6,7 @@
 mod cores;
 mod crew;
 mod meter;
+mod plans;
 mod search;
 
 use crate::{Campaign, CampaignId, Error, Grouping, News, Pace, Recheck, Sighting, State};
@@ -172,7 +173,7 @@ impl Hunt<'_> {
         }
         let (campaign, mut runner) = (&self.crew.campaign, Runner::new(&self.crew.build));
         let checked = self.state.totals(campaign.id)?.seeds_checked;
-        let plan_of = |seed| campaign.goal.plan(&mut runner, seed);
+        let plan_of = |seed| self.crew.plan(&mut runner, seed);
         let findings = self.grouping.findings(checked, plan_of)?;
         self.findings = findings.len();
         self.state.replace_findings(campaign.id, &findings)

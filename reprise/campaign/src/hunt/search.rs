@@ -62,7 +62,9 @@ impl Search {
     pub fn at_limit(&self) -> bool {
         // The seeds in flight are as good as paid for. On many cores they are much of a budget.
         let each = (self.cpu - self.shrink_cpu).div_f64(self.seeds_checked.max(1) as f64);
-        self.goal.budget.is_some_and(|budget| self.cpu + each * self.in_flight >= budget)
+        // An expedition is charged as it goes, and called off at the limit.
+        let committed = if self.goal.guided { self.cpu } else { self.cpu + each * self.in_flight };
+        self.goal.budget.is_some_and(|budget| committed >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed >= limit)
             || (self.goal.first && self.seeds_failed > 0)
     }

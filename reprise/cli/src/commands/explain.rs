@@ -94,7 +94,7 @@ fn can_shrink(run: &Run) -> bool {
 
 fn needs_shrinking(subject: &Subject) -> bool {
     match &subject.named {
-        Named::Seed(..) => true,
+        Named::Seed(..) | Named::Guided(..) => true,
         Named::Finding(sighting) => !sighting.finding.shrunk,
         Named::Plan(_, plan) => plan.faults.len() > FEW_FAULTS,
     }

@@ -45,7 +45,7 @@ pub struct Args {
         value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
-            "detach", "background",
+            "detach", "background", "guided",
         ]
     )]
     resume: Option<Option<String>>,
@@ -65,7 +65,7 @@ pub struct Args {
     background: bool,
 }
 
-fn seconds(text: &str) -> Result<Duration, &'static str> {
+pub(super) fn seconds(text: &str) -> Result<Duration, &'static str> {
     let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     time.filter(|time| !time.is_zero()).ok_or("it must be a number of seconds, more than zero")
 }
@@ -125,6 +125,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         profile: args.profile.read()?,
+        guided: args.profile.guided,
         budget: args.budget,
         time_limit: args.seconds.or(unlimited.then_some(DEFAULT_TIME)),
         first: args.first,

@@ -40,7 +40,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let named = SubjectChoice { subject, profile: ProfileChoice::default(), build, tree: false }
         .name(cx)?;
     let (name, plan, own_build) = match &named {
-        Named::Seed(seed, _) => bail!(
+        Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(
             "a seed means something else on each build; verify the plan that `{}` writes",
             cx.command(format_args!("shrink {seed}"))
         ),

@@ -29,7 +29,7 @@ impl ProgressView {
     ) -> ProgressView {
         note(format_args!(
             "{:>12} {system} with build {} and profile {}, on {place}, as {name}",
-            style("Hunting").green().bold().for_stderr(),
+            style(if goal.guided { "Exploring" } else { "Hunting" }).green().bold().for_stderr(),
             build.short(),
             profile_name(goal),
         ));

@@ -78,6 +78,10 @@ fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
     let (checked, failed) = (grouped(totals.seeds_checked), grouped(totals.seeds_failed));
     let (elapsed, first) = (time(totals.elapsed), campaign.goal.seeds.numbers().start);
     line("seeds", format!("{checked} checked in {elapsed}, from {first} on; {failed} failed"));
+    if campaign.goal.guided {
+        let runs = counted(totals.guided_runs(), "short run");
+        line("guided", format!("{runs}; each seed is an expedition, and counts once it has ended"));
+    }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
         cpu => format!(", of which {} shrinking", time(cpu)),
@@ -122,7 +126,13 @@ fn earlier(cx: &Context, report: &Report) -> String {
 
 fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String {
     let Report { campaign, totals, findings, .. } = report;
-    let checked = counted(totals.seeds_checked, "checked seed");
+    let checked = match campaign.goal.guided {
+        true => {
+            let runs = counted(totals.guided_runs(), "short run");
+            format!("{} ({runs})", counted(totals.seeds_checked, "guided seed"))
+        }
+        false => counted(totals.seeds_checked, "checked seed"),
+    };
     let lingers = report.earlier.iter().any(|(label, _)| *label == Label::Known);
     let verdict = if totals.seeds_failed == 0 && lingers {
         style(format!("No failure in {checked}, but a known plan still fails.")).yellow()
@@ -161,6 +171,8 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "status": status,
         "build_id": campaign.build_id,
         "profile": profile_name(&campaign.goal),
+        "guided": campaign.goal.guided,
+        "guided_runs": totals.guided_runs(),
         "first_seed": campaign.goal.seeds.numbers().start.to_string(),
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,

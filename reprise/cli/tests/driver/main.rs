@@ -4,6 +4,7 @@ mod bad_input;
 mod desk;
 mod explaining;
 mod findings;
+mod guided;
 mod hunting;
 mod replaying;
 mod stopping;

@@ -10,6 +10,7 @@ on_both_databases! {
     a_campaign_can_be_left_looked_at_followed_and_cancelled,
     ctrl_c_stops_a_hunt_as_it_does_a_local_one,
     crashes_and_leaks_are_findings_on_a_farm_too,
+    a_guided_hunt_on_a_farm_ends_like_a_local_one,
 }
 
 fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
@@ -109,4 +110,22 @@ fn crashes_and_leaks_are_findings_on_a_farm_too(rig: Rig) {
         assert_eq!(finding["kind"], kind);
         assert!(text(&finding["summary"]).contains("mishaps"), "{finding}");
     }
+}
+
+fn a_guided_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
+    let _workers = [rig.work("east"), rig.work("west")];
+    let hunt = "--guided --build BUGGY --seeds 0..12";
+    let summary = rig.json(1, &format!("hunt {hunt}"));
+    rig.assert_matches_local(&summary, hunt);
+    let finding = &summary["findings"][0];
+    assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding}");
+    rig.desk.json(1, &format!("replay {}", text(&finding["id"])));
+
+    // No such expedition would end in the test's lifetime, so the budget must call them off.
+    rig.desk.write("long.toml", "guided.events = 10000000000");
+    let cut_short = rig.json(0, "hunt --guided --build CLEAN --profile long.toml --budget 2");
+    assert!(
+        cut_short["seeds_checked"] == 0 && number(&cut_short["guided_runs"]) > 0,
+        "{cut_short}"
+    );
 }

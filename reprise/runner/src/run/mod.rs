@@ -3,6 +3,7 @@
 mod check;
 mod death;
 mod diagnosis;
+mod explore;
 mod keeper;
 mod mismatch;
 mod process;
@@ -13,6 +14,7 @@ mod sides;
 mod trials;
 mod wording;
 
+pub use explore::{Expedition, GUIDED_RUNS};
 pub use keeper::{Keeper, Wait};
 pub use runner::Runner;
 

@@ -1,5 +1,6 @@
 //! One job's processes, and single runs on them.
 
+use super::explore::Ending;
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
 use super::{Input, Run, RunError, death};
@@ -31,13 +32,15 @@ const USUAL_RUNS: u64 = 3;
 /// Only one is busy at a time. Ctrl-C does not reach them, and they exit if the driver does.
 #[derive(Debug)]
 pub struct Runner {
-    build: Build,
+    pub(super) build: Build,
     /// The executable, after the emulator and its arguments if there is one.
     program: Vec<OsString>,
     pub(super) limits: Limits,
     pub(super) processes: [Option<Process>; LASTING + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) turn: usize,
+    /// The latest expedition, whose plan would be dear to find again.
+    pub(super) ending: Option<Ending>,
 }
 
 /// One run in one process.
@@ -55,8 +58,8 @@ impl Runner {
     /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
     pub fn new(build: &Build) -> Runner {
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (limits, processes) = Default::default();
-        let runner = Runner { build: build.clone(), program: vec![], limits, processes, turn: 0 };
+        let (program, limits, processes, turn, ending) = Default::default();
+        let runner = Runner { build: build.clone(), program, limits, processes, turn, ending };
         runner.under(&emulator)
     }
 
@@ -220,7 +223,7 @@ impl Runner {
 
     /// A process that vanishes may have been killed from outside, so the request is repeated. It
     /// is to blame only if two fresh processes in a row end in the same way at the same handler.
-    fn ask(
+    pub(super) fn ask(
         &mut self,
         place: usize,
         request: &Request<'_>,

@@ -1,6 +1,7 @@
 //! How whoever starts a run follows it.
 
-use reprise_host::Span;
+use crate::{DamageKind, Survival};
+use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, EventKind, TraceEvent, TraceHash, TraceOptions};
 
 /// Follows a run. Nothing that it does changes the run.
@@ -15,6 +16,37 @@ pub trait Watcher {
 
     /// Called after each handler that the trace options select.
     fn traced(&mut self, _event: TraceEvent) {}
+
+    /// Whether to call the next two, asked once at the start.
+    fn surveys(&self) -> bool {
+        false
+    }
+
+    /// Called when a node hits the probe with this place in the catalog. Answering `true` asks for
+    /// a survey as soon as the handler returns.
+    fn probed(&mut self, _node: NodeId, _probe: usize) -> bool {
+        false
+    }
+
+    /// Called between handlers: after each fault and boot, and otherwise now and then.
+    fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival) {}
+}
+
+/// How a node stands, in terms that mean the same for every system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// A bit for each of the first 32 of [`Spec::roles`](crate::Spec::roles) that it has.
+    pub roles: u32,
+    /// It has no process.
+    pub down: bool,
+    /// Its process is paused or suspended.
+    pub stopped: bool,
+    /// A partition or a swizzle has singled it out.
+    pub cut_off: bool,
+    /// The latest damage to its disk.
+    pub damage: Option<DamageKind>,
+    /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
+    pub scar: u32,
 }
 
 /// Watches nothing.

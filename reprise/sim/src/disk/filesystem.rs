@@ -16,6 +16,8 @@ pub(crate) struct FileSystem {
     pub(super) unsynced: Vec<NameChange>,
     /// See [`Inspector::durable_generation`](crate::Inspector::durable_generation).
     pub(super) generation: u64,
+    /// See [`Condition::scar`](crate::Condition::scar).
+    pub scar: u32,
 }
 
 impl FileSystem {

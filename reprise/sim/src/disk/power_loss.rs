@@ -34,7 +34,7 @@ impl FileSystem {
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
     /// did not survive whole.
     pub fn lose_power(&mut self, dice: &mut Dice) -> usize {
-        let mut harmed = 0;
+        let (mut harmed, mut scar) = (0, 0);
         for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), dice)) {
             match fate {
                 Fate::Kept => drop(self.durable_names.apply(change)),
@@ -50,6 +50,9 @@ impl FileSystem {
             let durable_len = device.len();
             for (change, fate) in changes.iter().zip(fates(changes.len(), dice)) {
                 harmed += usize::from(fate != Fate::Kept);
+                if let (Change::Write { offset, .. }, Fate::Dropped | Fate::Torn) = (change, fate) {
+                    scar = scar.max(scar_of(*offset, durable_len, fate));
+                }
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
                     (Change::Write { offset, bytes }, Fate::Torn) => {
@@ -65,8 +68,22 @@ impl FileSystem {
             **inode = Inode::holding(device);
         }
         self.generation += 1;
+        if harmed > 0 {
+            self.scar = scar << 2 | harmed.min(3) as u32;
+        }
         harmed
     }
+}
+
+/// Ranks a harmed write. Files keep their headers at the start, so places there are told apart.
+fn scar_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
+    const HEADER_SECTORS: usize = 32;
+    let place = match offset {
+        _ if offset >= durable_len => 0,
+        _ if offset.is_multiple_of(SECTOR) => 1 + HEADER_SECTORS.saturating_sub(offset / SECTOR),
+        _ => 1,
+    };
+    (place as u32) << 1 | u32::from(fate == Fate::Torn)
 }
 
 /// Makes part of a write. Nothing outside its range is touched.

@@ -4,8 +4,11 @@
 //! sites, and draws its own rates for the rest, since a bug often needs something *not* to happen.
 
 mod actions;
+mod breed;
 mod load;
 mod schedule;
+
+pub(crate) use breed::{Breeder, Moment, beat};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
@@ -19,6 +22,7 @@ pub fn expand<S: System>(profile: &Profile, seed: Seed) -> Plan {
     Expansion { rules: &profile.0, catalog: &catalog::<S>(), seed }.plan()
 }
 
+#[derive(Clone, Copy)]
 struct Expansion<'a> {
     rules: &'a Rules,
     catalog: &'a Catalog,
@@ -30,8 +34,7 @@ impl Expansion<'_> {
         let mut faults = self.schedule();
         let workload = self.workload(&faults);
         faults.extend(self.buggify());
-        faults.sort_by_key(|fault| fault.at);
-        Plan {
+        let mut plan = Plan {
             note: String::new(),
             luck: self.seed,
             luck_changes: Vec::new(),
@@ -41,7 +44,10 @@ impl Expansion<'_> {
             settings: self.settings(),
             workload,
             faults,
-        }
+        };
+        self.add_patterns(&mut plan);
+        plan.faults.sort_by_key(|fault| fault.at);
+        plan
     }
 
     /// Each topic has its own dice, so that a new setting or site leaves the others' draws alone.

@@ -102,12 +102,12 @@ impl Expansion<'_> {
 
     /// Log-uniform draws alone would mostly be too short to outlast any timeout, so some come from
     /// the top thirtyfold of the range.
-    fn length(&self, range: Range<Span>, dice: &mut Dice) -> Span {
+    pub(super) fn length(&self, range: Range<Span>, dice: &mut Dice) -> Span {
         let low = if dice.percent(50) { range.low } else { range.low.max(range.high / 30) };
         Range { low, ..range }.log_uniform(dice)
     }
 
-    fn trigger(&self, dice: &mut Dice) -> Option<Trigger> {
+    pub(super) fn trigger(&self, dice: &mut Dice) -> Option<Trigger> {
         let probe = dice.pick(&self.catalog.probes)?.name.clone();
         let after_calls = if dice.percent(25) { 0 } else { dice.log_uniform(1, 40) as u32 };
         let delay = if dice.percent(75) { 0 } else { dice.log_uniform(100, 500_000) };

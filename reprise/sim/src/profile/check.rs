@@ -10,6 +10,8 @@ use std::fmt::Display;
 
 /// The most faults of one kind, or bursts, in a seed.
 const MAX_COUNT: u32 = 2_000;
+/// Some hours of one core.
+const MAX_EXPEDITION_EVENTS: u64 = 10_000_000_000;
 const MAX_WEIGHT: u32 = 1_000_000;
 
 type Checked = Result<(), PlanError>;
@@ -31,9 +33,15 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     percent("aim.probe_percent", rules.aim.probe_percent)?;
     percent("aim.episode_percent", rules.aim.episode_percent)?;
     span("aim.episode_gap", rules.aim.episode_gap)?;
+    rules.aim.patterns.check("aim.patterns", 0, MAX_COUNT)?;
+    rules.guided.events.check("guided.events", 1, MAX_EXPEDITION_EVENTS)?;
+    percent("guided.fresh_percent", rules.guided.fresh_percent)?;
     for (name, rule) in &rules.settings {
         let limits = setting(name, catalog)?;
         rule.range.check(format_args!("settings.{name}"), limits.min, limits.max)?;
+        if let Some(range) = rule.guided {
+            range.check(format_args!("settings.{name}.guided"), limits.min, limits.max)?;
+        }
         percent(format_args!("settings.{name}.percent"), rule.percent.unwrap_or(100))?;
     }
     buggify(rules, catalog)?;

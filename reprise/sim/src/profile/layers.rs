@@ -46,6 +46,10 @@ fn overlay(below: &mut Table, above: Table, path: &str) -> Result<(), PlanError>
         }
         match (below.get_mut(&key), value) {
             (Some(Value::Table(below)), Value::Table(above)) if field != "workload.mix" => {
+                // Whoever gives a setting a range means it for guided runs too.
+                if path == "settings" && above.contains_key("range") {
+                    below.remove("guided");
+                }
                 overlay(below, above, &field)?;
             }
             (_, value) => drop(below.insert(key, value)),

@@ -49,6 +49,7 @@ pub(crate) struct Rules {
     pub bursts: BurstRules,
     pub spells: SpellRules,
     pub aim: AimRules,
+    pub guided: GuidedRules,
     pub settings: BTreeMap<String, SettingRule>,
     pub buggify: BuggifyRules,
     pub faults: BTreeMap<String, FaultRule>,
@@ -93,6 +94,29 @@ pub(crate) struct AimRules {
     pub probe_percent: u32,
     pub episode_percent: u32,
     pub episode_gap: Range<Span>,
+    pub patterns: Range<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct GuidedRules {
+    pub events: Range<u64>,
+    pub fresh_percent: u32,
+    pub signals: Vec<Signal>,
+}
+
+/// A way in which a moment of a run can be new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Signal {
+    /// A node hit a probe, or got a stale message of some kind.
+    Probes,
+    /// On one node, one such thing, a fault or a sync came straight after another.
+    Sequences,
+    /// A node began a job on a disk that a power loss had harmed in some way.
+    Disks,
+    /// The nodes had some combination of roles, absences and damage.
+    States,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -101,6 +125,8 @@ pub(crate) struct SettingRule {
     pub range: Range<u64>,
     /// Every seed, unless given.
     pub percent: Option<u32>,
+    /// The range for the short runs of a guided search, if it differs.
+    pub guided: Option<Range<u64>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -65,6 +65,11 @@ impl<T: Quantity> Range<T> {
         if dice.percent(percent) { self.high } else { self.log_uniform(dice) }
     }
 
+    /// The value in the range that is nearest to this one.
+    pub fn clamp(self, value: T) -> T {
+        T::from_number(value.to_number().clamp(self.low.to_number(), self.high.to_number()))
+    }
+
     pub fn check(self, field: impl Display, min: T, max: T) -> Result<(), PlanError> {
         within(&field, self.low, min, max)?;
         within(&field, self.high, min, max)

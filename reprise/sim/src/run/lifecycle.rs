@@ -27,6 +27,7 @@ impl Simulation<'_, '_> {
 
         self.begin(Actor::Node(node), EventKind::Boot, "boot", 0, (!first).then_some(cause));
         self.world.counts.boots += 1;
+        self.world.survey_soon();
         self.world.reset_connections(node);
         if !self.observe(Observation::Booting(node)) {
             return;

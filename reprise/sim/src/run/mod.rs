@@ -11,7 +11,7 @@ use crate::validate::validate;
 use crate::world::{Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
 use crate::{ClientEvent, Observation, Setup, System, Watcher, catalog};
 use reprise_host::{ConnId, NodeId, Span};
-use reprise_plan::{Actor, EventKind, Outcome, Plan, PlanError, TraceHash};
+use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use subject::{ProcessTable, Processes};
 
@@ -21,8 +21,16 @@ use subject::{ProcessTable, Processes};
 ///
 /// If the system does.
 pub fn run<S: System>(plan: &Plan, watcher: &mut dyn Watcher) -> Result<Outcome, PlanError> {
-    let catalog = catalog::<S>();
-    let settings = validate(plan, &catalog)?;
+    run_in::<S>(&catalog::<S>(), plan, watcher)
+}
+
+/// As [`run`], for a caller that makes so many short runs that it keeps the catalog.
+pub(crate) fn run_in<S: System>(
+    catalog: &Catalog,
+    plan: &Plan,
+    watcher: &mut dyn Watcher,
+) -> Result<Outcome, PlanError> {
+    let settings = validate(plan, catalog)?;
     let mut system = S::new(&Setup {
         settings: &settings,
         workload: &plan.workload,
@@ -30,7 +38,7 @@ pub fn run<S: System>(plan: &Plan, watcher: &mut dyn Watcher) -> Result<Outcome,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
     let mut processes = ProcessTable::<S, _>::new(system.booter(), catalog.nodes);
-    let world = World::new(plan, &catalog, &settings, Vocabulary::of::<S>(), watcher);
+    let world = World::new(plan, catalog, &settings, Vocabulary::of::<S>(), watcher);
     let mut outcome = simulate(world, &mut system, &mut processes);
     system.stats(&mut outcome.stats);
     Ok(outcome)
@@ -87,6 +95,10 @@ impl Simulation<'_, '_> {
                 }
                 Due::End => return self.finish(),
                 _ => self.handle_rare(&parcel),
+            }
+            if self.world.now >= self.world.next_survey {
+                let processes = &*self.processes;
+                self.world.survey(&|node, role| processes.has_role(node, role));
             }
         }
     }
@@ -151,6 +163,7 @@ impl Simulation<'_, '_> {
 
     fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {
         self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0, cause);
+        self.world.survey_soon();
     }
 
     #[inline]

@@ -13,6 +13,7 @@ mod network;
 mod queue;
 mod recorder;
 mod sites;
+mod survey;
 mod targets;
 mod time_sync;
 mod timers;
@@ -47,6 +48,8 @@ pub(crate) struct World<'a> {
     pub recorder: recorder::Recorder<'a>,
     /// The node whose handler or job is running.
     pub running: Option<NodeId>,
+    /// When the watcher is next told how the nodes stand: [`NEVER`], unless it asked.
+    pub next_survey: u64,
 
     pub machines: Vec<machine::Machine>,
     links: Vec<network::Link>,
@@ -143,6 +146,7 @@ impl<'a> World<'a> {
             now: plan.starts_at.as_micros(),
             luck: 0,
             queue: queue::Queue::default(),
+            next_survey: if watcher.surveys() { 0 } else { NEVER },
             recorder: recorder::Recorder::new(watcher),
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),

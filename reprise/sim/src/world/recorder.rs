@@ -7,7 +7,7 @@ use crate::{Handler, Watcher};
 use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
 
 pub(crate) struct Recorder<'a> {
-    watcher: &'a mut dyn Watcher,
+    pub watcher: &'a mut dyn Watcher,
     options: Option<TraceOptions>,
     pub digest: Digest,
     /// How many events have begun.

@@ -1,6 +1,6 @@
 //! The state of every probe and buggify site.
 
-use super::{Task, World};
+use super::{NEVER, Task, World};
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
 use crate::luck::{Draws, Purpose};
@@ -87,6 +87,9 @@ impl World<'_> {
         probe.last_hit = self.now;
         self.recorder.digest.add(probe.name_hash);
         self.recorder.note(|| Effect::Probe(site.name.into()));
+        if self.next_survey != NEVER && self.recorder.watcher.probed(node, number) {
+            self.next_survey = 0;
+        }
         if !probe.waiting.is_empty() {
             self.trigger(number, node, task);
         }

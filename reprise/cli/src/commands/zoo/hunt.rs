@@ -10,11 +10,16 @@ use reprise_campaign::{Goal, Report, SeedRange, Sighting};
 use reprise_runner::{Input, Runner};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+/// A limit on seeds is none for a guided search, whose seeds take a hundred times as long.
+const GUIDED_BUDGET: Duration = Duration::from_secs(3_600);
 
 /// One bug's hunt.
 struct Row<'a> {
     bug: &'a Bug,
     seeds: u64,
+    guided_runs: u64,
     /// Core-seconds up to the first failure, and after it.
     searching: f64,
     shrinking: f64,
@@ -29,7 +34,9 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     let interrupted = interrupted()?;
     let mut clean = Runner::new(&args.build(cx, None)?);
     let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
-    let goal = Goal { first: true, ..Goal::new(seeds) };
+    let (profile, guided) = (args.profile.read()?, args.profile.guided);
+    let budget = args.budget.or(guided.then_some(GUIDED_BUDGET));
+    let goal = Goal { first: true, profile, guided, budget, ..Goal::new(seeds) };
     let mut rows = Vec::new();
     for &bug in bugs {
         let spinner = show::spinner("Hunting", format!("{}: compiling", bug.name));
@@ -52,7 +59,8 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         }
         let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
         let shrinking = totals.shrink_cpu.as_secs_f64();
-        let row = Row { bug, seeds: totals.seeds_checked, searching, shrinking, catch };
+        let (seeds, guided_runs) = (totals.seeds_checked, totals.guided_runs());
+        let row = Row { bug, seeds, guided_runs, searching, shrinking, catch };
         let result = if row.is_found() { style("Found").green() } else { style("Missed").yellow() };
         let result = result.bold().for_stderr();
         note(format_args!("{result:>12} {} in {} seeds", bug.name, grouped(row.seeds)));
@@ -97,6 +105,7 @@ impl Row<'_> {
             "area": self.bug.area,
             "found": self.is_found(),
             "seeds": self.seeds,
+            "guided_runs": self.guided_runs,
             "cpu_seconds": self.searching + self.shrinking,
             "search_cpu_seconds": self.searching,
             "shrink_cpu_seconds": self.shrinking,

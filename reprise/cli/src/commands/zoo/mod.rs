@@ -6,12 +6,13 @@ mod hunt;
 
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
+use crate::profile::ProfileChoice;
 use crate::{Answer, Context};
 use anyhow::{Result, ensure};
 use bug::Bug;
 use reprise_runner::Build;
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,17 +25,22 @@ pub struct Args {
     /// Whose turn it is in the rotation [default: changes daily]
     #[arg(long, value_name = "N", requires = "rotate")]
     turn: Option<usize>,
-    /// Give up on a bug after this many reference seeds
+    /// Give up on a bug after this many seeds
     #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
     /// The first of those seeds
     #[arg(long, value_name = "SEED", default_value = "0")]
     from: reprise_plan::Seed,
+    /// Give up on a bug after this much CPU time [default: 3600 with --guided, or else never]
+    #[arg(long, value_name = "CORE_SECONDS", value_parser = super::hunt::seconds)]
+    budget: Option<Duration>,
+    #[command(flatten)]
+    profile: ProfileChoice,
     /// Hunt nothing; check that every patch applies, and that directed plans fail only with theirs
-    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "profile"])]
     check: bool,
     /// Check only that every patch applies, without compiling
-    #[arg(long, conflicts_with_all = ["seeds", "from", "rotate", "only"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "profile", "rotate", "only"])]
     apply_only: bool,
     /// Where the patches are
     #[arg(long, value_name = "DIR", default_value = "zoo")]

@@ -1,0 +1,98 @@
+//! A plan's children. Luck is local, so a child runs as its parent did up to the first change, and
+//! much as it did afterwards. That is what makes replay as good as a snapshot.
+
+use super::{Breeder, Moment, is_event};
+use crate::expand::Expansion;
+use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Trigger, Workload};
+
+impl Breeder<'_> {
+    /// A plan that is likely to come to its parent's `moment` again, and to go on differently.
+    pub fn branch(mut self, moment: &Moment) -> Plan {
+        self.cut_back(moment.at);
+        if moment.on_disk && self.dice.percent(70) {
+            self.add_ambush(moment);
+            if self.dice.percent(70) {
+                return self.close(moment.at);
+            }
+        } else if self.dice.percent(25) {
+            self.add_blanket(moment);
+            return self.close(moment.at);
+        }
+
+        // A rare moment is often the end of a chain of causes, and a bug needs one more among them.
+        let start = match self.dice.percent(35) {
+            true => {
+                Moment { at: moment.at.saturating_sub(self.beats(1, 100)), probe: None, ..*moment }
+            }
+            false => *moment,
+        };
+        if self.dice.percent(20) {
+            self.add_load(start.at, 4);
+        }
+        let tweaks =
+            if !moment.on_disk && self.dice.percent(65) { self.dice.log_uniform(1, 3) } else { 0 };
+        (0..tweaks).for_each(|_| self.tweak(&start));
+        if tweaks == 0 || self.dice.percent(50) {
+            let count = self.dice.log_uniform(1, 5);
+            self.add_patterns(&start, count);
+        }
+        self.close(moment.at)
+    }
+
+    /// Drops some of the parent, and perhaps changes its luck from `at` on.
+    fn cut_back(&mut self, at: Span) {
+        let (plan, dice) = (&mut self.plan, &mut self.dice);
+        for fault in plan.faults.iter_mut().filter(|fault| is_event(fault)) {
+            // The parent's calm ended them, and the child's may come later.
+            fault.lasts = fault.lasts.min(plan.calm_at.saturating_sub(fault.at));
+        }
+        if dice.percent(35) {
+            plan.faults.retain(|fault| fault.at <= at);
+            plan.workload.bursts.retain(|burst| burst.at <= at);
+        }
+        plan.luck_changes.retain(|change| change.at <= at);
+        if dice.percent(30) {
+            let change = LuckChange { at: at + Span::micros(1), luck: Seed(dice.roll()) };
+            plan.luck_changes.push(change);
+        }
+        // A child that gets there with less takes its parent's place, so plans stay lean.
+        let count = plan.faults.len() as u64;
+        if count > 0 && dice.percent(30) {
+            for left in (1..=count).rev().take(dice.log_uniform(1, count / 2 + 1) as usize) {
+                plan.faults.remove(dice.below(left) as usize);
+            }
+        }
+    }
+
+    /// Changes the workload, a setting, or one thing about a fault, most often a late one.
+    fn tweak(&mut self, moment: &Moment) {
+        let count = self.plan.faults.len() as u64;
+        if self.dice.percent(10) {
+            let other = Expansion { seed: Seed(self.dice.roll()), ..self.swarm }.light_workload();
+            let bursts = std::mem::take(&mut self.plan.workload.bursts);
+            self.plan.workload = Workload { bursts, ..other };
+            return;
+        }
+        if count == 0 || self.dice.percent(12) {
+            let names: Vec<_> = self.swarm.rules.settings.keys().collect();
+            return self.dice.pick(&names).into_iter().for_each(|name| self.vary_setting(name));
+        }
+        let index = self.dice.below(count).max(self.dice.below(count)) as usize;
+        let old = self.plan.faults[index].clone();
+        self.plan.faults[index] = match self.dice.below(7) {
+            0 => return drop(self.plan.faults.remove(index)),
+            1 => Fault { lasts: self.lasts(old.action.kind()), ..old },
+            2 => Fault { target: self.target(moment), ..old },
+            3 => {
+                let Some((lasts, target, action)) = self.any_fault(old.target) else { return };
+                Fault { lasts, target, action, ..old }
+            }
+            4 if self.dice.percent(50) => Fault { at: old.at + self.beats(0, 50), ..old },
+            4 => Fault { at: old.at.saturating_sub(self.beats(0, 50)), ..old },
+            _ => {
+                let on = old.on.map(|on| Trigger { after_calls: self.calls(), ..on });
+                Fault { on, salt: self.salt(), ..old }
+            }
+        };
+    }
+}

@@ -1,0 +1,228 @@
+//! Figures of several faults. Each is a way in which distributed systems are known to go wrong, and
+//! which independent faults would take millions of tries to form.
+
+use super::{Breeder, Moment, is_event};
+use crate::expand::rounded;
+use reprise_plan::{Action, Chance, Fault, NodeId, Pick, Span, Target};
+
+impl Breeder<'_> {
+    /// Adds patterns, one after another, until there are about `count` more faults.
+    pub(super) fn add_patterns(&mut self, moment: &Moment, count: u64) {
+        let (mut moment, enough) = (*moment, self.plan.faults.len() as u64 + count);
+        for _ in 0..count {
+            let left = enough.saturating_sub(self.plan.faults.len() as u64);
+            let at = if left == 0 {
+                return;
+            } else if moment.message.is_some() && self.dice.percent(AIMED_HOLD_PERCENT) {
+                self.add_hold(&moment)
+            } else if self.dice.percent(25) {
+                self.add_hold(&Moment { message: None, ..moment })
+            } else if self.dice.percent(40) {
+                let rounds = self.dice.between(1, left.min(4));
+                self.add_rounds(&moment, rounds)
+            } else if moment.probe.is_some() && self.dice.percent(10) {
+                self.add_volley(&moment)
+            } else {
+                let count = self.dice.between(1, left.min(5));
+                self.add_episode(&moment, count)
+            };
+            moment = Moment { conditions: moment.conditions, ..Moment::plain(at, moment.node) };
+        }
+    }
+
+    /// Adds one of the patterns that a seed's own episodes do not form.
+    pub(super) fn add_long_pattern(&mut self, moment: &Moment) {
+        if self.dice.percent(40) {
+            self.add_hold(moment);
+        } else {
+            let rounds = self.dice.between(2, 3);
+            self.add_rounds(moment, rounds);
+        }
+    }
+
+    /// Rounds, in each of which other nodes are away. Between two, everything changes at once and
+    /// some of the rest restart, so that a quorum is left to those who know least.
+    fn add_rounds(&mut self, moment: &Moment, rounds: u64) -> Span {
+        let mut next = moment.at + self.beats(0, 25);
+        let mut at = next;
+        for _ in 0..rounds {
+            let lasts = self.beats(40, 150);
+            (at, next) = (next, next + lasts);
+            self.hand_over(at, at, at);
+            let away = self.victims(moment, 35);
+            let everyone = (0..self.swarm.catalog.nodes).map(NodeId);
+            let mut rest: Vec<_> = everyone.filter(|node| !away.contains(node)).collect();
+            let absences = ["partition", "partition", "crash", "power_loss", "pause"];
+            if let Some(action) = self.plain(&absences) {
+                let lasts = if self.dice.percent(25) { lasts * 3 } else { lasts };
+                self.add(at, lasts, Target::Nodes(away), action);
+            }
+            self.dice.shuffle(&mut rest);
+            let restarts = ["crash", "power_loss", "wipe", "rollback", "rollback"];
+            while self.dice.percent(52)
+                && let Some((node, mut action)) = rest.pop().zip(self.plain(&restarts))
+            {
+                self.aim_rollback(&mut action, at);
+                let lasts = self.beats(0, 20);
+                self.add(at, lasts, Target::Nodes(vec![node]), action);
+            }
+            self.add_load(at, 1);
+        }
+        at
+    }
+
+    /// Holds messages back, and changes the world before they arrive.
+    fn add_hold(&mut self, moment: &Moment) -> Span {
+        let (kinds, aimed) = (&self.swarm.catalog.message_kinds, moment.message.is_some());
+        let (node, kind) = match moment.message {
+            Some(kind) => (Target::Nodes(vec![moment.node]), Some(&kinds[kind])),
+            None => (self.target(moment), self.dice.pick(kinds).filter(|_| self.dice.percent(40))),
+        };
+        let (from, to) = match self.dice.below(5) {
+            0 => (Target::All, None),
+            1 | 2 if !aimed => (node.clone(), None),
+            _ => (Target::All, Some(node.clone())),
+        };
+        let pick = Pick { per_million: Chance::CERTAIN, to, kind: kind.cloned() };
+        let Some(action) = self.on_messages(pick) else { return moment.at };
+        let (at, lasts) = (moment.at.saturating_sub(self.beats(1, 10)), self.beats(5, 200));
+        self.add(at, lasts, from, action);
+        self.add_load(at, 1);
+
+        let mut latest = moment.at;
+        let upheavals =
+            if aimed && self.dice.percent(40) { 0 } else { self.dice.log_uniform(1, 3) };
+        for _ in 0..upheavals {
+            let kinds = ["crash", "crash", "power_loss", "pause", "partition"];
+            let Some(action) = self.plain(&kinds) else { break };
+            let target = if self.dice.percent(60) { node.clone() } else { self.target(moment) };
+            let at = at + self.share_of(lasts, 5, 95);
+            let lasts = match action {
+                Action::Crash | Action::PowerLoss => self.beats(0, 50),
+                _ => self.beats(20, 150),
+            };
+            self.add(at, lasts, target, action);
+            self.add_load(at, 1);
+            latest = latest.max(at);
+        }
+        latest
+    }
+
+    fn on_messages(&mut self, pick: Pick) -> Option<Action> {
+        Some(match self.one_of(&["clog", "duplicate", "loss", "reorder"])? {
+            "clog" => Action::Clog(pick),
+            "duplicate" => Action::Duplicate(pick),
+            "loss" => Action::Loss(pick),
+            _ => Action::Reorder { pick, by: self.beats(5, 200) },
+        })
+    }
+
+    /// The same blow at the same place in the code, again and again, for harm that builds up.
+    fn add_volley(&mut self, moment: &Moment) -> Span {
+        let Some(action) = self.plain(&["power_loss", "power_loss", "crash"]) else {
+            return moment.at;
+        };
+        let (on, mut at) = (self.trigger(moment.probe), moment.at.min(self.plan.calm_at));
+        for _ in 0..self.dice.between(2, 6) {
+            let lasts = self.beats(0, 5);
+            self.add_on(at, on.clone(), lasts, Target::Prober, action.clone());
+            at += self.beats(1, 50);
+        }
+        at
+    }
+
+    /// Kills a node in the middle of the disk work that it was about to do.
+    pub(super) fn add_ambush(&mut self, moment: &Moment) {
+        if let Some(action) = self.plain(&["power_loss", "power_loss", "power_loss", "crash"]) {
+            let (at, lasts) = (moment.at.saturating_sub(Span::micros(1)), self.beats(0, 10));
+            self.add(at, lasts, Target::Nodes(vec![moment.node]), action);
+            self.add_load(at + lasts, 2);
+        }
+    }
+
+    /// Lets the moment come again, under more load and hardship too mild to prevent it.
+    pub(super) fn add_blanket(&mut self, moment: &Moment) {
+        let (kinds, node) = (&self.swarm.catalog.message_kinds, Target::Nodes(vec![moment.node]));
+        let at = moment.at.saturating_sub(self.beats(2, 50));
+        let lasts = moment.at - at + self.beats(2, 50);
+        if self.dice.percent(70) {
+            self.add_spell(at, lasts);
+        }
+        for _ in 0..self.dice.log_uniform(1, 3) {
+            let kind = match self.dice.below(3) {
+                0 => None,
+                1 => self.dice.pick(kinds).cloned(),
+                _ => moment.message.map(|kind| kinds[kind].clone()),
+            };
+            let (from, to) = match self.dice.below(3) {
+                0 => (Target::All, None),
+                1 => (node.clone(), None),
+                _ => (Target::All, Some(node.clone())),
+            };
+            let per_million = match kind.is_some() && self.dice.percent(30) {
+                true => Chance::CERTAIN,
+                false => Chance(self.dice.between(100_000, 700_000) as u32),
+            };
+            let (target, action) = match self.dice.below(10) {
+                0..=2 => (Target::All, self.buggify()),
+                3 => (node.clone(), self.plain(&["disk_stall"])),
+                _ => (from, self.on_messages(Pick { per_million, to, kind })),
+            };
+            if let Some(action) = action {
+                self.add(at, lasts, target, action);
+            }
+        }
+    }
+
+    /// Faults of any kind, close together and sometimes at once.
+    fn add_episode(&mut self, moment: &Moment, count: u64) -> Span {
+        let (mut at, mut on) = (moment.at, None);
+        for number in 0..count {
+            let together = number > 0 && self.dice.percent(35);
+            if !together {
+                on = None;
+                if number == 0 && moment.probe.is_some() && self.dice.percent(40) {
+                    // A probe of the calm will now be hit at another time, so it is awaited early.
+                    (at, on) = (at.min(self.plan.calm_at), self.trigger(moment.probe));
+                } else if number == 0 && self.dice.percent(15) {
+                    at = at.saturating_sub(self.beats(0, 25));
+                } else if self.dice.percent(35) {
+                    on = self.trigger(None);
+                } else {
+                    at = self.soon_after(at);
+                }
+                if on.is_none() && self.dice.percent(30) {
+                    let overlap =
+                        if self.dice.percent(50) { self.beats(0, 50) } else { Span::ZERO };
+                    self.hand_over(at.saturating_sub(self.beat() / 2), at, at + overlap);
+                }
+                self.add_load(at, 1);
+            }
+
+            let earlier: Vec<_> = self.plan.faults.iter().filter(|it| is_event(it)).collect();
+            if let Some(&fault) = self.dice.pick(&earlier).filter(|_| self.dice.percent(15)) {
+                let Fault { on, lasts, target, action, .. } = fault.clone();
+                self.add_on(at, on, lasts, target, action);
+                continue;
+            }
+            let on_prober = on.is_some() && !together && self.dice.percent(60);
+            let victims = if on_prober { Target::Prober } else { self.target(moment) };
+            let Some((lasts, target, mut action)) = self.any_fault(victims) else { break };
+            self.aim_rollback(&mut action, at);
+            self.add_on(at, on.clone(), lasts, target, action);
+        }
+        at
+    }
+
+    /// A little after `at`, or after the end of a fault that is in force then.
+    fn soon_after(&mut self, at: Span) -> Span {
+        let begun = self.plan.faults.iter().filter(|fault| fault.at <= at);
+        let ends = begun.map(|fault| fault.at + fault.lasts);
+        let ends: Vec<_> = ends.filter(|end| (at..at + self.beat() * 2).contains(end)).collect();
+        let from = self.dice.pick(&ends).filter(|_| self.dice.percent(25)).map_or(at, |&end| end);
+        from + rounded(self.swarm.length(self.swarm.rules.aim.episode_gap, &mut self.dice))
+    }
+}
+
+/// How often a moment's own kind of message is the one held back.
+const AIMED_HOLD_PERCENT: u32 = 15;

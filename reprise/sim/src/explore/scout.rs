@@ -1,0 +1,206 @@
+//! Follows one run, and lists the features that it shows. A feature is a hash of something that
+//! happened, free of times and node numbers, so that runs can be compared by them.
+
+use crate::digest::hash_bytes;
+use crate::expand::Moment;
+use crate::luck::mix;
+use crate::profile::Signal;
+use crate::{Condition, Handler, Survival, Watcher};
+use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
+
+/// A feature, and where a run showed it.
+pub(super) struct Sighting {
+    pub signal: Signal,
+    pub feature: u64,
+    pub moment: Moment,
+    /// The events that it took to get there.
+    pub events: u64,
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    /// Others took new roles while it was away, and it has taken none since.
+    missed_a_change: bool,
+    /// The event that started its process.
+    booted: u64,
+    /// The last thing that happened to it, and the last that a sync followed.
+    latest: u64,
+    latest_synced: u64,
+    /// For each probe, when a hit will next be news, and how often one has been.
+    probes: Vec<(Span, u32)>,
+}
+
+pub(super) struct Scout<'a> {
+    supervisor: &'a mut dyn Watcher,
+    catalog: &'a Catalog,
+    signals: &'a [Signal],
+    clients: u32,
+    /// A probe is news after this long without it, and a message is stale after one or two.
+    lull: Span,
+
+    /// Rare states from which nothing can be learnt would otherwise get all the attention. So
+    /// nothing counts until a client has heard from a node, or once the system may stop serving.
+    is_serving: bool,
+    may_stop: bool,
+    present: Moment,
+    events: u64,
+    /// The first events of the last lull and of this one, and when this one ends.
+    lulls: (u64, u64, Span),
+    nodes: Vec<Node>,
+    state: u64,
+    pub sightings: Vec<Sighting>,
+}
+
+impl<'a> Scout<'a> {
+    pub fn new(
+        supervisor: &'a mut dyn Watcher,
+        catalog: &'a Catalog,
+        signals: &'a [Signal],
+        plan: &Plan,
+        lull: Span,
+    ) -> Scout<'a> {
+        let node = Node { probes: vec![(Span::ZERO, 0); catalog.probes.len()], ..Node::default() };
+        Scout {
+            supervisor,
+            catalog,
+            signals,
+            clients: plan.workload.clients,
+            lull,
+            is_serving: false,
+            may_stop: false,
+            present: Moment::plain(Span::ZERO, NodeId(0)),
+            events: 0,
+            lulls: (0, 0, Span::ZERO),
+            nodes: vec![node; catalog.nodes.into()],
+            state: 0,
+            sightings: Vec::new(),
+        }
+    }
+
+    fn sight(&mut self, signal: Signal, feature: u64) {
+        if self.is_serving && !self.may_stop && self.signals.contains(&signal) {
+            let (moment, events) = (self.present, self.events);
+            self.sightings.push(Sighting { signal, feature, moment, events });
+        }
+    }
+
+    fn node(&mut self) -> &mut Node {
+        &mut self.nodes[self.present.node.index()]
+    }
+
+    fn happened(&mut self, what: u64) {
+        let before = std::mem::replace(&mut self.node().latest, what);
+        self.sight(Signal::Sequences, mix(before, what));
+    }
+
+    /// A message that was sent long ago, or to an earlier process, is as good as a probe.
+    fn receives(&mut self, handler: &Handler) {
+        let kinds = &self.catalog.message_kinds;
+        self.present.message = kinds.iter().position(|kind| kind == handler.label);
+        let sent = handler.cause.unwrap_or(handler.number);
+        let outlived_a_process = sent < self.node().booted;
+        if outlived_a_process || sent < self.lulls.0 {
+            let what = mix(hash_bytes(handler.label.as_bytes()), outlived_a_process.into());
+            if self.node().latest != what {
+                self.sight(Signal::Probes, what);
+                self.happened(what);
+            }
+        }
+    }
+
+    /// A node's abstract state. What one that is away believes makes no difference to the others.
+    fn key(&self, node: usize) -> u64 {
+        let condition @ Condition { roles, damage, .. } = self.present.conditions[node];
+        let damage = damage.map_or(0, |kind| 1 + kind as u64);
+        let roles = if is_away(condition) { u64::MAX } else { roles.into() };
+        mix(roles, damage << 1 | u64::from(self.nodes[node].missed_a_change))
+    }
+}
+
+fn is_away(condition: Condition) -> bool {
+    condition.down || condition.stopped || condition.cut_off
+}
+
+impl Watcher for Scout<'_> {
+    fn entering(&mut self, handler: &Handler) {
+        self.supervisor.entering(handler);
+        self.events = handler.number;
+        let present = &mut self.present;
+        (present.at, present.message, present.on_disk) = (handler.at, None, false);
+        if handler.at >= self.lulls.2 {
+            self.lulls = (self.lulls.1, handler.number, handler.at + self.lull);
+        }
+        match handler.actor {
+            Actor::Node(node) => present.node = node,
+            Actor::Client(client) if client < self.clients => {
+                return self.is_serving |= handler.kind == EventKind::Connection;
+            }
+            _ => return,
+        }
+        match handler.kind {
+            EventKind::Boot => self.node().booted = handler.number,
+            EventKind::Fault => self.happened(hash_bytes(handler.label.as_bytes())),
+            EventKind::Message => self.receives(handler),
+            EventKind::Job => {
+                present.on_disk = true;
+                let scar = present.conditions[present.node.index()].scar;
+                self.sight(Signal::Disks, scar.into());
+            }
+            EventKind::Synced => {
+                present.on_disk = true;
+                let after = self.node().latest;
+                if std::mem::replace(&mut self.node().latest_synced, after) != after {
+                    self.sight(Signal::Sequences, after);
+                }
+            }
+            _ => {}
+        }
+        self.present.on_disk = false;
+    }
+
+    fn surveys(&self) -> bool {
+        !self.signals.is_empty()
+    }
+
+    fn probed(&mut self, _node: NodeId, probe: usize) -> bool {
+        let (now, lull) = (self.present.at, self.lull);
+        let (news_from, count) = &mut self.node().probes[probe];
+        if std::mem::replace(news_from, now + lull) > now {
+            return false;
+        }
+        *count += 1;
+        let count = *count;
+        self.present.probe = Some(probe);
+        // A node that has been somewhere before is in another position from one that has not.
+        if count <= 2 {
+            self.sight(Signal::Probes, mix(probe as u64, count.into()));
+        }
+        self.happened(probe as u64);
+        self.present.probe = None;
+        true
+    }
+
+    fn surveyed(&mut self, conditions: &[Condition], survival: Survival) {
+        self.may_stop |= survival != Survival::Everything;
+        let before = self.present.conditions;
+        let changed = |&node: &usize| before[node] != conditions[node];
+        let Some(changed) = (0..conditions.len()).find(changed) else { return };
+        self.present.conditions[..conditions.len()].copy_from_slice(conditions);
+
+        let took_a_role = |node: usize| {
+            let (before, now) = (before[node], conditions[node]);
+            now.roles & !before.roles != 0 && !before.down && !is_away(now)
+        };
+        let any_did = (0..conditions.len()).any(took_a_role);
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            node.missed_a_change |= any_did && is_away(conditions[index]);
+            node.missed_a_change &= !took_a_role(index);
+        }
+        // A sum is the same whichever node is which.
+        let state = (0..conditions.len()).fold(0u64, |sum, node| sum.wrapping_add(self.key(node)));
+        if std::mem::replace(&mut self.state, state) != state {
+            self.present.node = NodeId(changed as u8);
+            self.sight(Signal::States, state);
+        }
+    }
+}

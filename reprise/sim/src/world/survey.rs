@@ -1,0 +1,44 @@
+//! Telling a watcher how the nodes stand. Nothing here may feed the hash or the run.
+
+use super::{NEVER, Power, World};
+use crate::Condition;
+use reprise_host::NodeId;
+use reprise_plan::Action;
+
+/// The longest that a change of role goes unnoticed, if no probe marks it.
+const SURVEY_EVERY: u64 = 50_000;
+
+impl World<'_> {
+    /// Has the next survey, if there is to be one, follow the present event.
+    #[inline]
+    pub fn survey_soon(&mut self) {
+        if self.next_survey != NEVER {
+            self.next_survey = 0;
+        }
+    }
+
+    #[cold]
+    pub fn survey(&mut self, has_role: &dyn Fn(NodeId, &str) -> bool) {
+        self.next_survey = self.now + SURVEY_EVERY;
+        let mut nodes = [Condition::default(); 16];
+        for (node, condition) in self.nodes().zip(&mut nodes) {
+            let machine = &self.machines[node.index()];
+            condition.down = machine.power != Power::Running;
+            condition.stopped = machine.was_paused;
+            condition.scar = machine.mount.drive().files.scar;
+            let roles = self.vocabulary.spec.roles.iter().zip(0..u32::BITS);
+            // A process that was cut off has run on, so its state never existed.
+            let held = roles.filter(|(role, _)| !condition.down && has_role(node, role));
+            condition.roles = held.map(|(_, bit)| 1 << bit).sum();
+        }
+        for state in self.faults.iter().filter(|state| state.active) {
+            if matches!(state.fault.action, Action::Partition { .. } | Action::Swizzle) {
+                state.nodes.iter().for_each(|node| nodes[node.index()].cut_off = true);
+            }
+        }
+        for damage in &self.damage {
+            nodes[damage.node.index()].damage = Some(damage.kind);
+        }
+        self.recorder.watcher.surveyed(&nodes[..self.machines.len()], self.survival);
+    }
+}
