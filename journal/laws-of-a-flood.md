@@ -53,8 +53,9 @@ Then came a pair that we had not looked at, `forward-unsynced-entries` and `rese
 **It failed:** in 50,000 failing seeds the rare bug got no finding, since its classes were merged into
 the flood's. In a smaller rerun two of its three samples showed the flood only with their one fault
 in place, which we had taken for proof. A class 50 times rarer than a flood now joins it only if
-both need the same uncommon fault. On that rerun, of 3,186 failing seeds at 190 to 1, each bug then
-had its own finding, with three in all. The first and third rows above did not change.
+both need the same uncommon fault. With that, 50,024 failing seeds gave the flood a finding of
+49,851, the rare bug one of 171, and each bug one more of a single seed: 2.0 a bug. The first and third
+rows above did not change. No pair has been tried since that the rules were not made on.
 
 **The aim of 1.5 findings a bug is missed where a bug has many symptoms.** `boot-commits-whole-log`
 has seven, and got three or four findings: beside a flood, its variations mostly die of the flood
