@@ -102,7 +102,7 @@ fn check_results(batch: &Batch) -> Result<(), String> {
         let once = batch.checked.contains(&seed.0) && failing.insert(*seed);
         require(once, "a failure must be of one of the piece's seeds, and the only one")?;
         require(batch.examples.contains_key(&signature.class), "a class must have an example")?;
-        within(2050, "a signature's marks", &signature.marks)?;
+        require(signature.marks.numbers().len() <= 512, "a signature may have 512 marks")?;
     }
     for (class, example) in &batch.examples {
         let is_it = |(seed, signature): &(_, reprise_triage::Signature)| {

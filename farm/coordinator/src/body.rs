@@ -18,9 +18,21 @@ const HEAD_START: Duration = Duration::from_secs(10);
 const EACH_BYTE: Duration = Duration::from_micros(10);
 
 /// A body of JSON, and the room in memory that it takes.
-pub(crate) struct Message<T>(pub T, pub OwnedSemaphorePermit);
+pub(crate) struct Message {
+    bytes: Vec<u8>,
+    _room: OwnedSemaphorePermit,
+}
 
-impl<T: DeserializeOwned> FromRequest<Arc<App>> for Message<T> {
+impl Message {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
+        // Keeping track of the field that is being read is slow, so it is done only to complain.
+        let complain = |_| axum::Json::from_bytes(&self.bytes).map(|json| json.0);
+        let parsed = serde_json::from_slice(&self.bytes).or_else(complain);
+        parsed.map_err(|rejection| Refusal::malformed(rejection.body_text()))
+    }
+}
+
+impl FromRequest<Arc<App>> for Message {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, app: &Arc<App>) -> Result<Self, Refusal> {
@@ -33,10 +45,7 @@ impl<T: DeserializeOwned> FromRequest<Arc<App>> for Message<T> {
             Ok(())
         };
         receive(request.into_body(), REQUEST_BYTES_MAX, keep).await?;
-        // Keeping track of the field that is being read is slow, so it is done only to complain.
-        let complain = |_| axum::Json::from_bytes(&bytes).map(|json| json.0);
-        let message = serde_json::from_slice(&bytes).or_else(complain);
-        Ok(Message(message.map_err(|it| Refusal::malformed(it.body_text()))?, room))
+        Ok(Message { bytes, _room: room })
     }
 }
 

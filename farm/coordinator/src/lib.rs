@@ -28,8 +28,8 @@ use tokio::runtime::Runtime;
 
 /// Long enough for the database to fail over.
 const STARTING_PATIENCE: Duration = Duration::from_secs(45);
-/// A flood keeps less than one busy. The rest are for a machine that is busy with other things.
-const THREADS: usize = 6;
+/// They only move bytes. With more, waking them costs more than their work.
+const THREADS: usize = 2;
 
 /// How a coordinator is to run.
 #[derive(Clone)]

@@ -1,13 +1,17 @@
 //! Gathers workers' exchanges, so that one transaction serves all who are waiting.
+//!
+//! They are parsed here too. A flood then leaves the threads that answer users nearly idle, and
+//! the hundreds of small allocations in a report are freed by the thread that made them.
 
 use crate::app::in_time;
+use crate::body::Message;
 use crate::refusal::Refusal;
 use reprise_farm_api::{Exchange, Orders};
 use reprise_farm_record::{Error, Record};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 /// The rest between turns lets exchanges gather, and other writers have the lock. A turn's cost
 /// is mostly for each campaign, so a busy coordinator rests longer, and takes fewer.
@@ -20,9 +24,8 @@ pub(crate) struct Turns(Sender<Waiting>);
 
 struct Waiting {
     token: u32,
-    exchange: Exchange,
-    answer: oneshot::Sender<Result<Orders, Error>>,
-    _room: OwnedSemaphorePermit,
+    message: Message,
+    answer: oneshot::Sender<Result<Orders, Refusal>>,
 }
 
 impl Turns {
@@ -34,15 +37,10 @@ impl Turns {
     }
 
     /// The answer comes only once the transaction has committed.
-    pub async fn exchange(
-        &self,
-        token: u32,
-        exchange: Exchange,
-        room: OwnedSemaphorePermit,
-    ) -> Result<Orders, Refusal> {
+    pub async fn exchange(&self, token: u32, message: Message) -> Result<Orders, Refusal> {
         let (answer, answered) = oneshot::channel();
-        self.0.send(Waiting { token, exchange, answer, _room: room }).expect("the thread lives");
-        in_time(async { Ok(answered.await.expect("everyone is answered")?) }).await
+        self.0.send(Waiting { token, message, answer }).expect("the thread lives");
+        in_time(async { answered.await.expect("everyone is answered") }).await
     }
 }
 
@@ -50,28 +48,40 @@ fn take_turns(record: &Record, queue: &Receiver<Waiting>) {
     while let Ok(first) = queue.recv() {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
-        let all: Vec<_> = all.take(EXCHANGES_MAX).collect();
+        let all: Vec<_> = all.take(EXCHANGES_MAX).filter_map(read).collect();
         let (start, rest) = (Instant::now(), (REST_FOR_EACH * all.len() as u32).min(REST_MAX));
         serve(record, all);
         std::thread::sleep(rest.saturating_sub(start.elapsed()).max(REST_MIN));
     }
 }
 
-fn serve(record: &Record, mut waiting: Vec<Waiting>) {
-    let exchanges: Vec<_> = waiting.iter().map(|it| (it.token, &it.exchange)).collect();
+/// Answers at once if it is malformed.
+fn read(waiting: Waiting) -> Option<(Waiting, Exchange)> {
+    let check = |it: Exchange| it.check().map(|()| it).map_err(Refusal::malformed);
+    let parsed = catch_unwind(AssertUnwindSafe(|| waiting.message.parse().and_then(check)));
+    match parsed.unwrap_or_else(|_| Err(Refusal::malformed("it could not be read"))) {
+        Ok(exchange) => Some((waiting, exchange)),
+        Err(refusal) => {
+            let _ = waiting.answer.send(Err(refusal));
+            None
+        }
+    }
+}
+
+fn serve(record: &Record, mut all: Vec<(Waiting, Exchange)>) {
+    let exchanges: Vec<_> = all.iter().map(|(it, exchange)| (it.token, exchange)).collect();
     let orders = catch_unwind(AssertUnwindSafe(|| record.exchange(&exchanges)));
-    match orders.unwrap_or_else(|_| Err(Error::Inconsistent("an exchange broke a rule".into()))) {
-        Ok(orders) => {
-            for (waiting, orders) in waiting.into_iter().zip(orders) {
-                let _ = waiting.answer.send(Ok(orders));
-            }
-        }
+    let broken = |_| Err(Error::Inconsistent("an exchange broke a rule".into()));
+    let answers: Vec<_> = match orders.unwrap_or_else(broken) {
+        Ok(orders) => orders.into_iter().map(Ok).collect(),
         // One exchange that cannot be recorded must not take the rest with it, time after time.
-        Err(Error::Inconsistent(_)) if waiting.len() > 1 => {
-            let half = waiting.split_off(waiting.len() / 2);
-            serve(record, waiting);
-            serve(record, half);
+        Err(Error::Inconsistent(_)) if all.len() > 1 => {
+            let half = all.split_off(all.len() / 2);
+            return [all, half].into_iter().for_each(|half| serve(record, half));
         }
-        Err(error) => waiting.into_iter().for_each(|it| drop(it.answer.send(Err(error.clone())))),
+        Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
+    };
+    for ((waiting, _), answer) in all.into_iter().zip(answers) {
+        let _ = waiting.answer.send(answer);
     }
 }

@@ -146,10 +146,9 @@ impl FromStr for Marks {
     type Err = ParseMarksError;
 
     fn from_str(text: &str) -> Result<Marks, ParseMarksError> {
-        let parse =
-            |start: usize| u16::from_str_radix(text.get(start..start + 4)?, 16).ok().map(Mark);
-        let marks: Option<BTreeSet<_>> = (0..text.len()).step_by(4).map(parse).collect();
-        Ok(Marks(marks.ok_or_else(|| ParseMarksError(text.into()))?.into_iter().collect()))
+        let parse = |start: usize| u16::from_str_radix(text.get(start..start + 4)?, 16).ok();
+        let numbers: Option<_> = (0..text.len()).step_by(4).map(parse).collect();
+        numbers.map(Marks::from_numbers).ok_or_else(|| ParseMarksError(text.into()))
     }
 }
 

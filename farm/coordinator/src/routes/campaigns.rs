@@ -16,8 +16,9 @@ type Id = Named<FarmId>;
 pub(super) async fn submit(
     State(app): Shared,
     User(user): User,
-    Message(submission, _room): Message<Submission>,
+    message: Message,
 ) -> Answer<Status> {
+    let submission: Submission = message.parse()?;
     app.ask(Lane::Write, move |record| record.submit(&user.name, &submission)).await.map(Json)
 }
 

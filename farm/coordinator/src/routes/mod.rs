@@ -18,7 +18,7 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use reprise_farm_api::{Exchange, Orders};
+use reprise_farm_api::Orders;
 use std::sync::Arc;
 
 type Shared = State<Arc<App>>;
@@ -53,13 +53,8 @@ fn no_such_request(status: StatusCode) -> Refusal {
     Refusal(status, "there is no such request; this coordinator speaks version 1, under /v1".into())
 }
 
-async fn exchange(
-    State(app): Shared,
-    Worker(token): Worker,
-    Message(exchange, room): Message<Exchange>,
-) -> Answer<Orders> {
-    exchange.check().map_err(Refusal::malformed)?;
-    app.turns.exchange(token.id, exchange, room).await.map(Json)
+async fn exchange(State(app): Shared, Worker(token): Worker, message: Message) -> Answer<Orders> {
+    app.turns.exchange(token.id, message).await.map(Json)
 }
 
 async fn overview(State(app): Shared, _: User) -> Result<Response, Refusal> {

@@ -12,8 +12,9 @@ use reprise_farm_record::Record;
 pub(super) async fn create(
     State(app): Shared,
     Admin(admin): Admin,
-    Message(token, _room): Message<NewToken>,
+    message: Message,
 ) -> Answer<TokenInfo> {
+    let token: NewToken = message.parse()?;
     let made = app.ask(Lane::Write, move |record| record.create_token(&token)).await?;
     tracing::info!(by = admin.name, token = made.id, name = made.name, role = %made.role, "token made");
     Ok(Json(made))

@@ -26,8 +26,8 @@ const FAILURES_A_MILLISECOND: u64 = 20;
 const HELD_MAX: u64 = 400_000;
 /// A campaign with fewer failures than this never waits for room.
 const FLOOD_MIN: u64 = 2_000;
-/// Keeps choosing what to shrink, and refreshing findings, to a twentieth of a core each.
-const REST: u32 = 20;
+/// Keeps choosing what to shrink, and refreshing findings, to 3% of a core each.
+const REST: u32 = 33;
 
 /// One coordinator's part in grouping.
 pub struct Grouper {

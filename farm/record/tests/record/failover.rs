@@ -3,7 +3,8 @@
 use crate::farm::*;
 use reprise_farm_fixtures::{Database, Postgres, StandIn, pretend};
 use reprise_farm_record::{Error, Record, Settings};
-use std::io::Cursor;
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
+use std::sync::Barrier;
 use std::time::Duration;
 
 const WAITING: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
@@ -73,6 +74,49 @@ fn an_outage_longer_than_a_lease_costs_no_lease() {
     record.sweep().unwrap();
     assert!(is_acknowledged(&record, &worker));
     assert_eq!(failures(&record), 1);
+}
+
+/// A build that stops at a barrier, twice, when it is read again to be stored.
+struct Freezing<'a> {
+    packed: Cursor<Vec<u8>>,
+    rewinds: u32,
+    barrier: Option<&'a Barrier>,
+}
+
+impl Read for Freezing<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Some(barrier) = self.barrier.take_if(|_| self.rewinds == 2) {
+            barrier.wait();
+            barrier.wait();
+        }
+        self.packed.read(buffer)
+    }
+}
+
+impl Seek for Freezing<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.rewinds += u32::from(to == SeekFrom::Start(0));
+        self.packed.seek(to)
+    }
+}
+
+#[test]
+fn a_coordinator_that_freezes_in_its_turn_loses_it() {
+    let postgres = Postgres::start();
+    let [frozen, other] = [(); 2].map(|()| Record::open(&postgres.url()).unwrap());
+    let worker = with_one_result_in_hand(&other);
+    let ((id, packed), barrier) = (pretend::build("new"), Barrier::new(2));
+    let build = Freezing { packed: Cursor::new(packed), rewinds: 0, barrier: Some(&barrier) };
+
+    std::thread::scope(|scope| {
+        let storing = scope.spawn(|| frozen.store_build(&id, build));
+        barrier.wait();
+        let got_through = (0..10).any(|_| is_acknowledged(&other, &worker));
+        barrier.wait();
+        assert!(got_through);
+        assert!(matches!(storing.join().unwrap(), Err(Error::Unavailable(_))));
+    });
+    assert_eq!(other.build_size(&id).unwrap(), None);
 }
 
 reprise_farm_fixtures::on_both_databases!(a_report_that_cannot_all_be_written_leaves_no_trace);
