@@ -82,7 +82,7 @@ pub struct Status {
     pub submitted: i64,
     /// Why it hands out no more seeds, once that is so. Shrinking may go on.
     pub ending: Option<Ending>,
-    /// Whether its results are final.
+    /// Whether its results are final, unless a worker that was given up comes back with a failure.
     pub finished: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,

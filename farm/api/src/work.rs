@@ -38,7 +38,7 @@ pub struct Exchange {
 }
 
 /// The answer to an [`Exchange`]. It acknowledges all of its pieces: each is durably recorded, or
-/// was already, or belongs to a lease that has been withdrawn.
+/// was already, or belongs to a withdrawn lease, of which only the failures are recorded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Orders {
     /// New leases. One whose first announcement was lost is announced again.
@@ -46,7 +46,8 @@ pub struct Orders {
     /// Leases to end as [`End::Done`] as soon as the seed under way, if any, has its result. A
     /// guided seed is called off.
     pub wind_up: Vec<LeaseId>,
-    /// Leases that are not open: ended, cancelled or reissued. Kill their runs and forget them.
+    /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
+    /// those of their pieces that have failures.
     pub withdrawn: Vec<LeaseId>,
     /// When to make the next exchange, at the latest.
     pub again_in: Duration,

@@ -28,7 +28,7 @@ use state::Farm;
 use std::sync::Arc;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: i64 = 2;
+const LAYOUT: i64 = 3;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]

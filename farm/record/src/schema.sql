@@ -71,6 +71,19 @@ CREATE TABLE leases (
 );
 CREATE INDEX leases_by_worker ON leases (worker);
 
+-- Leases that were taken back, with the seeds that they had left, and the count of their campaign's
+-- failures at the time. Their workers may yet report that one of those seeds failed.
+CREATE TABLE lapsed (
+    id       BIGINT PRIMARY KEY,
+    worker   BIGINT NOT NULL,
+    campaign BIGINT NOT NULL,
+    next     BIGINT NOT NULL,
+    until    BIGINT NOT NULL,
+    failures BIGINT NOT NULL,
+    since    BIGINT NOT NULL
+);
+CREATE INDEX lapsed_by_age ON lapsed (since);
+
 -- Work other than seeds, waiting or leased. `subject` is the plan or finding that it is about.
 CREATE TABLE jobs (
     id      BIGINT PRIMARY KEY,

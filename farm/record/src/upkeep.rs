@@ -9,6 +9,7 @@ const EVERY: i64 = 5_000;
 /// The sum is larger than this many of its parts, and is not worth rewriting for fewer.
 const TALLIES_MIN: u64 = 32;
 const KEEP_WORKERS: i64 = 3_600_000;
+const KEEP_LAPSED: i64 = 30 * 24 * 3_600_000;
 const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
 
 impl Record {
@@ -23,6 +24,7 @@ impl Record {
             let (sql, now) = (&mut *turn.sql, turn.now);
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
+            sql.change("DELETE FROM lapsed WHERE since < $1", values![now - KEEP_LAPSED]);
             collect_builds(sql, now - millis(self.settings.keep_builds))?;
             Ok(Some(turn.campaigns.keys().copied().collect::<Vec<_>>()))
         })?;

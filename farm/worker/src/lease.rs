@@ -117,6 +117,13 @@ impl Lease {
         }
     }
 
+    /// Ends it, since the farm has. Only its failures are still wanted: they may not repeat.
+    pub fn withdraw(&mut self) {
+        self.end(End::Done);
+        self.seal();
+        self.sealed.retain(|parcel| !parcel.piece.batch.failures.is_empty());
+    }
+
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.
     pub fn has_news(&self) -> bool {
         self.open.as_ref().is_some_and(|open| is_precious(&open.piece) || open.piece.end.is_some())

@@ -108,6 +108,9 @@ impl Ledger {
         for id in orders.wind_up {
             leases.entry(id).and_modify(Lease::wind_up);
         }
-        leases.retain(|id, lease| !lease.is_settled() && !orders.withdrawn.contains(id));
+        for id in orders.withdrawn {
+            leases.entry(id).and_modify(Lease::withdraw);
+        }
+        leases.retain(|_, lease| !lease.is_settled());
     }
 }

@@ -26,8 +26,13 @@ impl Record {
         let callers = || ids.iter().copied().zip(exchanges.iter().map(|&(_, exchange)| exchange));
         self.turn(|turn| {
             turn.load_workers(&ids)?;
+            let were_open = turn.leases.keys().copied().collect();
             // All results come first, since they may end a campaign or make new work.
             let workers: Vec<_> = callers().map(|(id, exchange)| turn.hear(id, exchange)).collect();
+            let pieces = workers.iter().zip(exchanges).flat_map(|(worker, (_, exchange))| {
+                exchange.pieces.iter().map(move |piece| (worker, piece))
+            });
+            turn.take_late_failures(pieces, &were_open)?;
             let mut answers = Vec::new();
             for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
                 answers.push((turn.renew(worker, exchange), turn.supply(worker, exchange)));

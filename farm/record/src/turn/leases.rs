@@ -35,7 +35,7 @@ impl Turn<'_> {
     }
 
     /// Ends a lease, for whatever reason. What it did stays on record, and the rest can be issued
-    /// again. From now on nothing that is reported under its number counts.
+    /// again.
     pub(super) fn close(&mut self, id: LeaseId) -> Lease {
         let lease = self.leases.remove(&id).expect("it is open");
         let progress = self.campaigns.row(lease.campaign);

@@ -7,6 +7,7 @@
 mod campaigns;
 mod exchange;
 mod jobs;
+mod late;
 mod leases;
 mod results;
 mod schedule;
@@ -104,9 +105,10 @@ impl Turn<'_> {
     }
 
     fn save(mut self) {
+        self.save_failures();
         self.save_tallies();
         self.save_campaigns();
-        let Turn { sql, leases, workers, jobs, farm, checked, failures, .. } = self;
+        let Turn { sql, leases, workers, jobs, farm, checked, .. } = self;
         for (id, job) in jobs.changed() {
             sql.change("UPDATE jobs SET state = $2 WHERE id = $1", values![id, Json(job)]);
         }
@@ -133,8 +135,11 @@ impl Turn<'_> {
             workers.changed().map(row).collect(),
         );
         sql.insert("INSERT INTO checked VALUES ROWS", checked);
-        sql.insert("INSERT INTO failures VALUES ROWS", failures);
         sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
+    }
+
+    fn save_failures(&mut self) {
+        self.sql.insert("INSERT INTO failures VALUES ROWS", std::mem::take(&mut self.failures));
     }
 
     fn save_campaigns(&mut self) {

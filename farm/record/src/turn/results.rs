@@ -20,7 +20,7 @@ fn class_digest(class: &Class) -> i64 {
 
 impl Turn<'_> {
     /// A piece counts only if its lease is open, is this worker's, and is waiting for just that
-    /// piece. Anything else is late, repeated or forged, and changes nothing.
+    /// piece. Anything else is repeated, forged or late, and only a late one's failures are kept.
     pub(super) fn take_piece(&mut self, worker: &mut Worker, piece: &Piece) {
         let Some(lease) = self.leases.get(&piece.lease) else { return };
         if lease.worker != worker.id || lease.pieces != piece.number {
@@ -61,9 +61,8 @@ impl Turn<'_> {
         if !in_order {
             return Err("it reported seeds that were not the next of its lease");
         }
-        let classes = &self.campaigns[&campaign].classes;
         let is_whole = |(class, example): (&Class, &Example)| {
-            classes.contains(&class_digest(class)) || piece.plans.contains_key(&example.seed)
+            self.has_class(campaign, class) || piece.plans.contains_key(&example.seed)
         };
         let whole = piece.batch.examples.iter().all(is_whole);
         whole.then_some(()).ok_or("it reported a new kind of failure without its plan")
@@ -130,6 +129,10 @@ impl Turn<'_> {
             let chore = Chore::Compare(witness, worker.machine.clone());
             self.add_job(campaign, chore, Some(worker.origin()), &());
         }
+    }
+
+    pub(super) fn has_class(&self, campaign: FarmId, class: &Class) -> bool {
+        self.campaigns[&campaign].classes.contains(&class_digest(class))
     }
 
     /// The number of an example's class. If the class is new, there must be a plan.

@@ -45,7 +45,7 @@ impl Turn<'_> {
     fn expire(&mut self, before: i64) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE renewed < $1";
         for id in self.load_leases(query, values![before])? {
-            let lease = self.close(id);
+            let lease = self.lapse(id);
             tracing::warn!(lease = id.0, campaign = %lease.campaign, "lease expired");
             self.farm.leases_expired += 1;
             if let Work::Job(job) = lease.work {

@@ -3,6 +3,7 @@
 mod failover;
 mod farm;
 mod findings;
+mod late;
 mod leases;
 mod shares;
 mod upkeep;
