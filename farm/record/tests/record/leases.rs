@@ -58,12 +58,12 @@ fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: Databas
 fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: Database) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..1");
-    let mut sleeper = StandIn::new("sleeper", sevenths);
+    let mut sleeper = StandIn::new("sleeper", never);
     farm.talk(&mut sleeper);
     let lease = sleeper.leases[0].0.lease;
 
     farm.pass(2 * LEASE_LIFE);
-    let mut others = crew(1, never);
+    let mut others = crew(1, sevenths);
     farm.talk(&mut others[0]);
     assert_eq!(farm.hear(&sleeper).withdrawn, [lease]);
     sleeper.work(1);
@@ -71,8 +71,8 @@ fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: Database) {
     assert_eq!(farm.status(id).seeds_checked, 0);
 
     farm.pass(Duration::from_secs(1));
-    others.push(StandIn::new("second", never));
-    assert_eq!(farm.finish(id, &mut others).seeds_failed, 0);
+    others.push(StandIn::new("second", sevenths));
+    assert_eq!(farm.finish(id, &mut others).seeds_failed, 1);
 }
 
 fn a_worker_cannot_report_on_a_lease_of_another(database: Database) {
