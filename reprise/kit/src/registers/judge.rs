@@ -1,0 +1,89 @@
+//! The history, with what it takes to tell of a contradiction in it.
+
+use super::model::Registers;
+use super::{Op, TookEffect, Value};
+use reprise_host::{NodeId, Span};
+use reprise_linearizability::{DEFAULT_BUDGET, History, OpId, Outcome, Verdict, check};
+use reprise_plan::Violation;
+use reprise_sim::Inspector;
+
+pub(super) struct Judge {
+    history: History<Registers>,
+    /// By operation.
+    notes: Vec<Note>,
+}
+
+struct Note {
+    client: u32,
+    called: Span,
+    /// Who last answered, when, and in which event.
+    answer: Option<(NodeId, Span, u64)>,
+}
+
+impl Judge {
+    pub fn new() -> Judge {
+        Judge { history: History::new(Registers), notes: Vec::new() }
+    }
+
+    pub fn calls(&self) -> u32 {
+        self.notes.len() as u32
+    }
+
+    pub fn call(&mut self, world: &dyn Inspector, client: u32, op: Op) -> u32 {
+        self.notes.push(Note { client, called: world.now(), answer: None });
+        self.history.call(op).0
+    }
+
+    /// An operation with no output was refused.
+    pub fn end(&mut self, world: &dyn Inspector, id: u32, node: NodeId, output: Option<Value>) {
+        self.notes[id as usize].answer = Some((node, world.now(), world.event_number()));
+        match output {
+            Some(output) => self.history.finish(OpId(id), output),
+            None => self.history.refuse(OpId(id)),
+        }
+    }
+
+    pub fn hint(&mut self, TookEffect { id, position }: TookEffect) {
+        if id < self.calls() {
+            let is_read = matches!(self.history.input(OpId(id)), Op::Read { .. });
+            self.history.hint(OpId(id), position << 1 | u64::from(is_read));
+        }
+    }
+
+    pub fn verdict(&self) -> Result<(), Violation> {
+        let (found, doubt) = match check(&self.history, DEFAULT_BUDGET) {
+            Verdict::Linearizable => return Ok(()),
+            Verdict::Violated(found) => (found, ""),
+            Verdict::Undecided(found) => {
+                (found, " The search for one gave up; announcing `TookEffect` would settle it.")
+            }
+        };
+        let answer = |id: &OpId| self.notes[id.0 as usize].answer;
+        let (node, at, _) = answer(&found.culprit).expect("a culprit has an output");
+        let (op, symptom) = (self.history.input(found.culprit), found.symptom.to_string());
+        let summary = format!("No order of operations explains {node}'s reply to `{op}`.{doubt}");
+        Err(Violation {
+            evidence: found.operations.iter().map(|&id| self.describe(id)).collect(),
+            nodes: vec![node],
+            events: found.operations.iter().filter_map(answer).map(|(.., event)| event).collect(),
+            at: Some(at),
+            ..Violation::new(super::LINEARIZABILITY.0, &symptom, summary)
+        })
+    }
+
+    fn describe(&self, id: OpId) -> String {
+        let (Note { client, called, answer }, op) =
+            (&self.notes[id.0 as usize], self.history.input(id));
+        let ending = match (answer, self.history.outcome(id), op) {
+            (None, ..) => "no reply".into(),
+            (Some((node, at, _)), Outcome::Returned(_), Op::Write { .. }) => {
+                format!("{node} confirmed it at {at}")
+            }
+            (Some((node, at, _)), Outcome::Returned(value), _) => {
+                format!("{node} found {value} at {at}")
+            }
+            (Some((node, at, _)), ..) => format!("{node} refused it at {at}"),
+        };
+        format!("{called}: c{client} sent `{op}`; {ending}")
+    }
+}
