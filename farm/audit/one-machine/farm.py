@@ -1,12 +1,16 @@
 """Two coordinators behind a tap, three workers and three users, on a database of three members."""
 
+import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
 import urllib.request
+
+import psutil
 
 from cluster import PASSWORD, wait_for
 
@@ -17,6 +21,7 @@ COORDINATORS = [7700, 7701]
 # Each has its own ports on the tap, so that the firewall can tell them apart.
 CALLERS = {"users": 7710, "east": 7720, "west": 7730, "north": 7740}
 WORKERS = ["east", "west", "north"]
+ILLEGAL_INSTRUCTION = b"\x0f\x0b"
 
 
 def ports(caller):
@@ -46,7 +51,7 @@ class Farm:
         return subprocess.run([self.given.reprise, *command], cwd=self.directory, check=True,
                               env=self.environment, capture_output=True, text=True).stdout.strip()
 
-    def open(self):
+    def open(self, repeaters):
         self.admin, self.worker = self.token("admin"), self.token("worker")
         (self.directory / "record").touch()
         routes = [f"127.0.0.1:{port}=127.0.0.1:{behind}"
@@ -57,7 +62,8 @@ class Farm:
         for name in WORKERS:
             self.work(name)
         hunt = f"--build {self.given.build} --seeds"
-        plan = [f"shrinking {hunt} {SEEDS}", f"plain {hunt} {SEEDS} --no-shrink"] * 1000
+        plan = [f"shrinking {hunt} {SEEDS}", f"plain {hunt} {SEEDS} --no-shrink"]
+        plan *= 1000 if repeaters else 0
         plan.append(f"cancelling {hunt} 0..1000000000 --no-shrink")
         (self.directory / "plan").write_text("\n".join(plan))
         self.start("users", self.given.audit, "users", "plan", "--reprise", self.given.reprise,
@@ -87,14 +93,41 @@ class Farm:
     def thaw(self, name):
         self.processes[name].send_signal(signal.SIGCONT)
 
-    def deafen(self, name):
-        """What it sends still arrives."""
-        rule = "tcp sport {%d, %d} drop;" % tuple(ports(name))
-        table = f"table ip deaf {{ chain out {{ type filter hook output priority 0; {rule} }}; }}"
+    def cut(self, name, lose):
+        """Loses a worker's "answers" while its requests still arrive, or else its "requests"."""
+        rule = "tcp %s {%d, %d} drop;" % ({"answers": "sport", "requests": "dport"}[lose], *ports(name))
+        table = f"table ip worker {{ chain out {{ type filter hook output priority 0; {rule} }}; }}"
         subprocess.run(["nft", table], check=True)
 
     def heal(self):
-        subprocess.run(["nft", "delete table ip deaf"], check=True)
+        subprocess.run(["nft", "delete table ip worker"], check=True)
+
+    def crash_a_run(self, name):
+        """Spoils the code in the memory of a worker's builds, as a bad chip might.
+
+        Gives the seeds that this makes fail, and that never will again, from the worker's spool.
+        """
+        symbols = subprocess.run(["nm", "-C", self.given.build], capture_output=True, text=True)
+        handlers = re.findall(r"^(\w+) t .*reprise_testbed::node", symbols.stdout, re.I | re.M)
+        for process in psutil.Process(self.processes[name].pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error, OSError):
+                if process.username() == "nobody":
+                    code = next(it for it in process.memory_maps(grouped=False) if "memfd" in it.path)
+                    with open(f"/proc/{process.pid}/mem", "r+b", buffering=0) as memory:
+                        for handler in handlers:
+                            memory.seek(int(code.addr.split("-")[0], 16) + int(handler, 16))
+                            memory.write(ILLEGAL_INSTRUCTION)
+        time.sleep(1.5)
+        seeds = set()
+        for file in (self.directory / name).glob("workers/*/spool/*.json"):
+            for piece in json.loads(file.read_text())["pieces"]:
+                failures = piece["batch"]["failures"]
+                seeds |= {seed for seed, it in failures if it["class"]["kind"] == "nondeterminism"}
+        return seeds
+
+    def failing(self):
+        results = (self.directory / "results").glob("*.json")
+        return {seed for it in results for seed in json.loads(it.read_text().split("\n")[1])["failing"]}
 
     def await_expiry(self, *names):
         request = urllib.request.Request(f"http://127.0.0.1:{COORDINATORS[0]}/v1/overview",
@@ -130,9 +163,10 @@ class Farm:
         wait_for("the users to finish", lambda: self.processes["users"].poll() is not None)
         assert self.processes["users"].returncode == 0, (self.directory / "users.log").read_text()
 
-    def judge(self, local):
+    def judge(self):
         self.close()
-        command = [self.given.audit, "judge", "record", "--lease-life", LEASE_LIFE, "--local", local]
+        wait_for("the local hunt", (self.directory / "../local").exists)
+        command = [self.given.audit, "judge", "record", "--lease-life", LEASE_LIFE, "--local=../local"]
         verdict = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
         return verdict.returncode == 0, verdict.stdout + verdict.stderr
 
