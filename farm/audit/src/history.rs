@@ -66,11 +66,7 @@ impl Campaign {
 impl History {
     pub fn of(lines: Vec<Line>, lease_life: f64, local: Vec<Hunt>) -> History {
         let mut reader = Reader { lease_life, ..Reader::default() };
-        for line in lines.iter().rev() {
-            if let Call::Cancel { campaign, .. } = &line.call {
-                reader.cancelling.insert(campaign.clone(), line.sent);
-            }
-        }
+        lines.iter().for_each(|line| reader.look_ahead(line));
         lines.into_iter().for_each(|line| reader.take(line));
         reader.history.campaigns.retain(|_, campaign| !campaign.keys.is_empty());
         History { local, ..reader.history }
@@ -81,8 +77,11 @@ impl History {
 struct Reader {
     history: History,
     lease_life: f64,
-    /// Each lease's campaign, and when it was last known to be renewed.
-    leases: HashMap<u64, (String, f64)>,
+    grants: HashMap<u64, Grant>,
+    /// When each lease was last known to be renewed.
+    renewed: HashMap<u64, f64>,
+    /// Each failure that was ever sent, as its campaign, seed and lease.
+    failures: BTreeSet<(String, u64, u64)>,
     acknowledged: HashSet<(u64, u64)>,
     /// When a campaign's cancellation was first asked for.
     cancelling: HashMap<String, f64>,
@@ -91,6 +90,26 @@ struct Reader {
 impl Reader {
     fn campaign(&mut self, name: &str) -> &mut Campaign {
         self.history.campaigns.entry(name.into()).or_default()
+    }
+
+    /// Notes what may have closed a lease before its time, whenever that was answered.
+    fn look_ahead(&mut self, line: &Line) {
+        match &line.call {
+            Call::Cancel { campaign, .. } => {
+                let asked = self.cancelling.entry(campaign.clone()).or_insert(line.sent);
+                *asked = asked.min(line.sent);
+            }
+            Call::Exchange { pieces, orders, .. } => {
+                for grant in orders.iter().flat_map(|orders| &orders.granted) {
+                    self.grants.entry(grant.lease).or_insert(grant.clone());
+                }
+                for Piece { lease, failing, .. } in pieces {
+                    let Some(Grant { campaign, .. }) = self.grants.get(lease) else { continue };
+                    self.failures.extend(failing.iter().map(|&it| (campaign.clone(), it, *lease)));
+                }
+            }
+            _ => {}
+        }
     }
 
     fn take(&mut self, Line { sent, answered, call }: Line) {
@@ -105,7 +124,7 @@ impl Reader {
                     self.report(&worker, sent..answered, piece, open);
                 }
                 for lease in holding.iter().copied().filter(is_open) {
-                    self.leases.entry(lease).and_modify(|(_, renewed)| *renewed = sent);
+                    self.renewed.entry(lease).and_modify(|renewed| *renewed = sent);
                 }
                 for grant in orders.into_iter().flat_map(|orders| orders.granted) {
                     self.grant(key, sent..answered, grant);
@@ -136,8 +155,8 @@ impl Reader {
     }
 
     fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {
-        if let Entry::Vacant(lease) = self.leases.entry(grant.lease) {
-            lease.insert((grant.campaign.clone(), during.start));
+        if let Entry::Vacant(renewed) = self.renewed.entry(grant.lease) {
+            renewed.insert(during.start);
             self.campaign(&grant.campaign).grants.push((during, grant.clone()));
         }
         self.history.leases.push((grant, key));
@@ -145,11 +164,16 @@ impl Reader {
 
     /// The answer to a lease's last piece is "withdrawn" whether it was recorded or came too late.
     /// It cannot be too late within a lease's life of a renewal, less the fifth by which the farm
-    /// may put off writing one down, unless the campaign was cancelled.
+    /// may put off writing one down, unless the campaign was cancelled, or a former holder of its
+    /// seeds came back with a failure.
     fn report(&mut self, worker: &str, during: Range<f64>, piece: Piece, open: Option<bool>) {
-        let Some((name, renewed)) = self.leases.get(&piece.lease).cloned() else { return };
+        let Some(renewed) = self.renewed.get(&piece.lease) else { return };
+        let Grant { campaign: name, seeds, .. } = self.grants[&piece.lease].clone();
         let cancelling = self.cancelling.get(&name).copied().unwrap_or(f64::MAX);
-        let is_in_time = during.end < cancelling.min(renewed + self.lease_life * 0.8);
+        let mut failures =
+            self.failures.range((name.clone(), seeds.start, 0)..(name.clone(), seeds.end, 0));
+        let is_in_time = during.end < cancelling.min(renewed + self.lease_life * 0.8)
+            && failures.all(|&(_, _, lease)| lease >= piece.lease);
         let acknowledged = open.is_some_and(|open| open || is_in_time)
             && self.acknowledged.insert((piece.lease, piece.number));
         let report = Report { worker: worker.into(), during, piece, acknowledged };
