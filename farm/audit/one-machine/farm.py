@@ -110,9 +110,10 @@ class Farm:
         symbols = subprocess.run(["nm", "-C", self.given.build], capture_output=True, text=True)
         handlers = re.findall(r"^(\w+) t .*reprise_testbed::node", symbols.stdout, re.I | re.M)
         for process in psutil.Process(self.processes[name].pid).children(recursive=True):
-            with contextlib.suppress(psutil.Error, OSError):
+            with contextlib.suppress(psutil.Error, OSError, StopIteration):
                 if process.username() == "nobody":
-                    code = next(it for it in process.memory_maps(grouped=False) if "memfd" in it.path)
+                    maps = process.memory_maps(grouped=False)
+                    code = next(it for it in maps if "reprise-build" in it.path)
                     with open(f"/proc/{process.pid}/mem", "r+b", buffering=0) as memory:
                         for handler in handlers:
                             memory.seek(int(code.addr.split("-")[0], 16) + int(handler, 16))
