@@ -136,16 +136,19 @@ class Life:
     def serve(self):
         """Leaves things to Patroni, until it ends or its copy cannot follow the primary."""
         self.patroni = patroni.start(self.settings)
-        last_progress, last_place = time.monotonic(), None
+        last_progress, last_place, patience = time.monotonic(), None, STARTING_SECONDS
         while self.patroni.poll() is None:
             if reign := self.tick():
                 self.become("serving")
             health = patroni.health(self.settings.me)
+            if health:
+                # Only a first start may be slow. Patroni can hang after it has stopped a primary.
+                patience = STUCK_SECONDS
             place = health and health.get("xlog", {}).get("replayed_location")
             streaming = health and health.get("replication_state") == "streaming"
             if not reign or reign.leader == self.settings.me or streaming or place != last_place:
                 last_progress, last_place = time.monotonic(), place
-            elif time.monotonic() - last_progress > (STUCK_SECONDS if health else STARTING_SECONDS):
+            elif time.monotonic() - last_progress > patience:
                 logging.warning("this copy cannot follow %s", reign.leader.name)
                 break
         self.stop_database()
