@@ -69,9 +69,9 @@ impl Hint {
     }
 }
 
-pub type RequestKey = (u64, u64, u16);
+type RequestKey = (u64, u64, u16);
 
-pub fn request_key(request: RequestId) -> RequestKey {
+fn request_key(request: RequestId) -> RequestKey {
     (request.session, request.sequence, u16::from_le_bytes([request.node.0, request.lane]))
 }
 

@@ -5,14 +5,15 @@
 //! It leaves alone entries that are not committed, and disks that have fallen behind.
 
 use super::Chains;
+use super::rising_map::RisingMap;
 use crate::describe;
-use crate::record::{Moment, RequestKey, USUAL_ENTRIES, request_key};
+use crate::record::Moment;
 use bytes::Bytes;
 use chainkv_core::{Recovered, RequestId};
 use reprise_host::NodeId;
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 pub const PROPERTY: (&str, &str) =
@@ -20,9 +21,11 @@ pub const PROPERTY: (&str, &str) =
 
 pub type Contents = BTreeMap<Bytes, Bytes>;
 
+#[derive(Default)]
 pub struct Agreement {
-    by_index: FxHashMap<u64, Execution>,
-    index_of: FxHashMap<RequestKey, u64>,
+    by_index: RisingMap<Execution>,
+    /// By session and machine and lane, and then by sequence number.
+    index_of: FxHashMap<(u64, u8, u8), RisingMap<u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,16 +36,11 @@ struct Execution {
     moment: Moment,
 }
 
-impl Default for Agreement {
-    fn default() -> Agreement {
-        Agreement {
-            by_index: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
-            index_of: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
-        }
-    }
-}
-
 impl Agreement {
+    fn lane(&mut self, request: RequestId) -> &mut RisingMap<u64> {
+        self.index_of.entry((request.session, request.node.0, request.lane)).or_default()
+    }
+
     pub fn applied(
         &mut self,
         world: &dyn Inspector,
@@ -51,21 +49,22 @@ impl Agreement {
         index: u64,
         reply_hash: u64,
     ) -> Result<(), Violation> {
-        let (symptom, earlier_index) = match self.by_index.get(&index) {
+        let (symptom, earlier_index) = match self.by_index.get(index) {
             Some(first) if first.request != request => ("logs diverge", index),
             Some(first) if first.reply_hash != reply_hash => ("replies differ", index),
             Some(_) => return Ok(()),
-            None => match self.index_of.insert(request_key(request), index) {
-                Some(earlier) => ("request executed twice", earlier),
+            None => match self.lane(request).add(request.sequence, index) {
+                Some(&earlier) => ("request executed twice", earlier),
                 None => {
                     let moment = Moment::of(world);
-                    self.by_index.insert(index, Execution { node, request, reply_hash, moment });
+                    self.by_index.add(index, Execution { node, request, reply_hash, moment });
                     return Ok(());
                 }
             },
         };
         let again = Execution { node, request, reply_hash, moment: Moment::of(world) };
-        let both = [(earlier_index, self.by_index[&earlier_index]), (index, again)];
+        let first = *self.by_index.get(earlier_index).expect("it was executed");
+        let both = [(earlier_index, first), (index, again)];
         let line = |(index, Execution { node, request, reply_hash, moment }): (u64, Execution)| {
             let (request, at) = (describe::request(request), moment.at);
             format!("{node} executed {request} as #{index} at {at}, with replies {reply_hash:016x}")

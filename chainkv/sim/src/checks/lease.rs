@@ -8,6 +8,7 @@
 //! It leaves alone the value that was read, and reads that are refused.
 
 use super::Chains;
+use super::rising_map::RisingMap;
 use crate::record::{Hint, Moment, Record};
 use chainkv_core::{Epoch, NODES, ReadId, ReadMode};
 use reprise_host::{NodeId, Span};
@@ -47,8 +48,8 @@ struct Tail {
     /// The last-begun round that every member answered, and the last such with the skew in bounds.
     complete: Option<Round>,
     confirmed: Option<Round>,
-    /// How many rounds had begun when each read first arrived.
-    arrivals: FxHashMap<(u64, u64), u64>,
+    /// How many rounds had begun when each read first arrived, by its gateway and number.
+    arrivals: FxHashMap<u64, RisingMap<u64>>,
     last_arrival: Span,
     rounds_begun: u64,
     /// Reads served, less answers sent. Those to its own gateway are not sent.
@@ -152,7 +153,7 @@ impl Leases {
 
     pub fn read_arrived(&mut self, world: &dyn Inspector, node: NodeId, read: ReadId) {
         let tail = &mut self.tails[node.index()];
-        tail.arrivals.entry((read.boot.0, read.number)).or_insert(tail.rounds_begun);
+        tail.arrivals.entry(read.boot.0).or_default().add(read.number, tail.rounds_begun);
         tail.last_arrival = world.now();
     }
 
@@ -169,7 +170,7 @@ impl Leases {
         if leased {
             return tail.check_lease(world, chains, node);
         }
-        let arrival = tail.arrivals.get(&(read.boot.0, read.number));
+        let arrival = tail.arrivals.get(&read.boot.0).and_then(|reads| reads.get(read.number));
         if tail.complete.zip(arrival).is_some_and(|(round, &begun)| round.ordinal > begun) {
             return Ok(());
         }

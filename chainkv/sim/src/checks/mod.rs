@@ -13,6 +13,7 @@ pub mod liveness;
 mod membership;
 mod money;
 pub mod replies;
+mod rising_map;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;
