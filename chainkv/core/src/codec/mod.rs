@@ -41,7 +41,8 @@ pub(crate) fn encode(value: &impl Encode, buffer: &mut Vec<u8>) {
 
 /// Reads one value that fills `bytes` exactly.
 pub(crate) fn decode<'a, T: Decode<'a>>(mut bytes: &'a [u8]) -> Option<T> {
-    take(&mut bytes).filter(|_| bytes.is_empty())
+    let value = take(&mut bytes);
+    if bytes.is_empty() { value } else { None }
 }
 
 /// Reads one value from the front of `bytes`, and moves past it.

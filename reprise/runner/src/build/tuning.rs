@@ -25,7 +25,11 @@ pub fn tune(source: &Source) -> Result<PathBuf, BuildError> {
     run(Command::new(build.path()).arg("train").env("LLVM_PROFILE_FILE", &counts))?;
 
     let (merged, tuning) = (scratch.path().join(FILE), workspace.root.join(&workspace.tuning));
-    run(Command::new(merger).arg("merge").arg(&counts).arg("--output").arg(&merged))?;
+    run(Command::new(merger)
+        .args(["merge", "--sparse"])
+        .arg(&counts)
+        .arg("--output")
+        .arg(&merged))?;
     fs::copy(&merged, &tuning).at(&tuning)?;
     Ok(tuning)
 }
@@ -39,7 +43,8 @@ pub fn is_stale(tuning: &[u8], executable: &[u8], package: &str) -> bool {
     let own = functions.filter_map(|symbol| symbol.name().ok()).filter(|it| it.contains(&krate));
     let own: HashSet<&[u8]> = own.flat_map(|name| hashes(name.as_bytes())).collect();
     let counted: HashSet<&[u8]> = hashes(tuning).collect();
-    2 * own.intersection(&counted).count() < own.len()
+    // Those that were never called are not in it.
+    10 * own.intersection(&counted).count() < own.len()
 }
 
 /// The hashes that end mangled names, as in `17h0123456789abcdefE`.

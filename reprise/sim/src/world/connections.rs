@@ -211,7 +211,9 @@ impl World<'_> {
                 .close_waits
                 .then(|| self.reaches_process(conn, Flow::Close, bytes))?;
         }
-        bytes.extend(connection.backlog.drain(..connection.backlog.len().min(READ_BYTES)));
+        let count = connection.backlog.len().min(READ_BYTES);
+        bytes.extend_from_slice(&connection.backlog.make_contiguous()[..count]);
+        connection.backlog.drain(..count);
         self.set_reading(conn, true, self.now);
         Some(Flow::Backlog)
     }

@@ -81,7 +81,7 @@ impl Queue {
         self.slots.len() - 1
     }
 
-    /// Swaps the next parcel into `parcel`, and returns its time.
+    /// Moves the next parcel into `parcel`, and returns its time.
     #[inline]
     pub fn pop(&mut self, parcel: &mut Parcel) -> u64 {
         let Reverse(far) = *self.far.peek().unwrap_or(&Reverse(u128::MAX));
@@ -93,7 +93,9 @@ impl Queue {
         if parcel.bytes.capacity() > POOLED_BYTES {
             parcel.bytes = Vec::new();
         }
-        std::mem::swap(parcel, &mut self.slots[slot as usize]);
+        let next = &mut self.slots[slot as usize];
+        (parcel.due, parcel.cause, parcel.digest) = (next.due, next.cause, next.digest);
+        std::mem::swap(&mut parcel.bytes, &mut next.bytes);
         self.free.push(slot);
         self.now = (key >> (64 + LANE_BITS)) as u64;
         self.now
