@@ -51,7 +51,7 @@ impl App {
             requests: Requests::default(),
             swept: Mutex::new(Instant::now()),
             overview: Recent::default(),
-            lanes: [6, 2, 3].map(|width| Arc::new(Semaphore::new(width))),
+            lanes: [16, 2, 3].map(|width| Arc::new(Semaphore::new(width))),
         })
     }
 

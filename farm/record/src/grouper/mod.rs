@@ -26,6 +26,8 @@ const FAILURES_A_MILLISECOND: u64 = 20;
 const HELD_MAX: u64 = 400_000;
 /// A campaign with fewer failures than this never waits for room.
 const FLOOD_MIN: u64 = 2_000;
+/// The failures that one step reads, so that loading a flood takes a third of a core at most.
+const ALLOWANCE: u64 = 16_000;
 /// Keeps choosing what to shrink, and refreshing findings, to 3% of a core each.
 const REST: u32 = 33;
 
@@ -63,10 +65,12 @@ impl Grouper {
         sorters.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
         self.admit(&mut snapshots, &mut sorters);
         let (rest, mut result) = (REST * snapshots.len() as u32, Ok(()));
+        let mut allowance = ALLOWANCE;
         for snapshot in snapshots {
             let sorter = sorters.remove(&snapshot.id);
             // What a build says is hostile, and must not stop other campaigns from being grouped.
-            let attended = catch_unwind(AssertUnwindSafe(|| self.attend(sorter, &snapshot, rest)));
+            let attend = || self.attend(sorter, &snapshot, rest, &mut allowance);
+            let attended = catch_unwind(AssertUnwindSafe(attend));
             let panicked = |_| Err(Error::Inconsistent(format!("cannot group {}", snapshot.id)));
             match attended.unwrap_or_else(panicked) {
                 Ok(sorter) => drop(self.sorters.insert(snapshot.id, sorter)),
@@ -105,9 +109,10 @@ impl Grouper {
         sorter: Option<Sorter>,
         snapshot: &Snapshot,
         rest: u32,
+        allowance: &mut u64,
     ) -> Result<Sorter, Error> {
         let mut sorter = sorter.map_or_else(|| Sorter::new(&self.record, snapshot), Ok)?;
-        if sorter.catch_up(&self.record, snapshot)? {
+        if sorter.catch_up(&self.record, snapshot, allowance)? {
             let conclusion = sorter.conclude(snapshot, rest)?;
             if !conclusion.is_empty() {
                 self.record.turn(|turn| publish::publish(turn, self.id, snapshot, conclusion))?;

@@ -2,7 +2,6 @@
 
 use super::Snapshot;
 use super::publish::Conclusion;
-use crate::read::PAGE;
 use crate::sql::{Json, Sql, values};
 use crate::{Error, Record};
 use reprise_campaign::{Batch, Example, Grouping, Pace};
@@ -16,6 +15,7 @@ use std::time::{Duration, Instant};
 const SAMPLES_MAX: u32 = 128;
 /// Findings whose counts alone have changed are written no more often than this.
 const REFRESH: Duration = Duration::from_secs(2);
+const FEW: u64 = 200;
 const TENURE: Duration = Duration::from_secs(30);
 
 pub(super) struct Sorter {
@@ -55,12 +55,19 @@ impl Sorter {
         self.published.is_some() && self.began.elapsed() > TENURE
     }
 
-    /// Reads on towards the snapshot, and says whether it got there. It does not go far at once,
-    /// so that other campaigns get their turn.
-    pub fn catch_up(&mut self, record: &Record, snapshot: &Snapshot) -> Result<bool, Error> {
+    /// Reads on towards the snapshot, and says whether it got there. Beyond a few failures, it
+    /// takes what it reads out of `allowance`.
+    pub fn catch_up(
+        &mut self,
+        record: &Record,
+        snapshot: &Snapshot,
+        allowance: &mut u64,
+    ) -> Result<bool, Error> {
         let progress = &snapshot.progress;
         if (self.failures, self.examinations) != (progress.seeds_failed, progress.examinations) {
-            let batch = record.database.read(|sql| self.read(sql, snapshot))?;
+            let until = progress.seeds_failed.min(self.failures + FEW + *allowance);
+            *allowance -= (until - self.failures).saturating_sub(FEW);
+            let batch = record.database.read(|sql| self.read(sql, snapshot, until))?;
             self.has_news |= !batch.examples.is_empty()
                 || (!batch.examinations.is_empty() && progress.findings_shrunk < progress.findings);
             self.grouping.add(batch);
@@ -69,7 +76,7 @@ impl Sorter {
         Ok(self.failures == progress.seeds_failed)
     }
 
-    fn read(&mut self, sql: &mut Sql, snapshot: &Snapshot) -> Result<Batch, Error> {
+    fn read(&mut self, sql: &mut Sql, snapshot: &Snapshot, until: u64) -> Result<Batch, Error> {
         let (Snapshot { id, progress, .. }, mut batch) = (snapshot, Batch::default());
         let classes: Vec<(Json<Example>, Json<Plan>)> = sql.rows(
             "SELECT example, plan FROM classes
@@ -81,7 +88,6 @@ impl Sorter {
             self.plans.insert(example.seed, plan);
             batch.examples.insert(Class::of(&example.failure), example);
         }
-        let until = progress.seeds_failed.min(self.failures + PAGE);
         let failures: Vec<(Seed, usize, Vec<u8>)> = sql.rows(
             "SELECT seed, class, marks FROM failures
              WHERE campaign = $1 AND number >= $2 AND number < $3",

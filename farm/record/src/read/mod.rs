@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Failures are read this many at a time, so that no one statement is long.
-pub(crate) const PAGE: u64 = 50_000;
+const PAGE: u64 = 50_000;
 /// A build that keeps inventing stats must not make a tally grow for ever.
 const NAMES_MAX: usize = 4096;
 const SPREADS_MAX: usize = 200_000;
