@@ -1,6 +1,6 @@
 //! How far a campaign has got, and what it may still hand out.
 
-use super::{Alphabet, span};
+use super::{Alphabet, price, span};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, SeedRange};
 use reprise_farm_api::{Ending, FarmId, Priority, Status};
@@ -168,7 +168,7 @@ impl Progress {
     }
 
     /// Takes the lowest unissued seeds: enough for `target`, but few while their speed is in doubt,
-    /// and few near the end, so that all `cores` finish together. Also gives their likely time.
+    /// and few near the end, so that all `cores` finish together. Also gives their likely price.
     pub fn issue(&mut self, target: Duration, cores: u64) -> (SeedRange, Duration) {
         let each = self.each(self.seeds_held);
         let count = (target.div_duration_f64(each) as u64)
@@ -179,7 +179,12 @@ impl Progress {
         let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
         self.unissued.remove(seeds.numbers());
         self.seeds_leased += seeds.count();
-        (seeds, each * seeds.count() as u32)
+        (seeds, price(self.each(self.seeds_cpu), each) * seeds.count() as u32)
+    }
+
+    /// How long this many of its seeds are likely to hold a core.
+    pub fn time_for(&self, seeds: u64) -> Duration {
+        self.each(self.seeds_held) * seeds as u32
     }
 
     fn each(&self, all: Duration) -> Duration {

@@ -177,7 +177,10 @@ impl Turn<'_> {
             goal: goal.clone(),
             limits,
             task,
-            expected: span(lease.prepaid),
+            expected: match lease.work {
+                Work::Seeds { next, until, .. } => progress.time_for(until - next),
+                Work::Job(_) => span(lease.prepaid),
+            },
         })
     }
 

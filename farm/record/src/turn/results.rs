@@ -2,7 +2,7 @@
 
 use super::Turn;
 use crate::sql::{Json, values};
-use crate::state::{Chore, Work, Worker, digest, millis};
+use crate::state::{Chore, Work, Worker, digest, millis, price};
 use reprise_campaign::{Example, Tally};
 use reprise_farm_api::{End, FarmId, Piece, Priority, Witness};
 use reprise_plan::{Plan, Seed};
@@ -71,10 +71,10 @@ impl Turn<'_> {
     /// Counts what a piece cost.
     fn account(&mut self, campaign: FarmId, piece: &Piece) {
         let totals = &piece.batch.tally.totals;
-        // A run that only sleeps keeps others from the core all the same.
         let held = totals.cpu.max(totals.elapsed);
+        let cost = millis(price(totals.cpu, held));
         let lease = self.leases.row(piece.lease);
-        let covered = lease.prepaid.min(millis(held));
+        let covered = lease.prepaid.min(cost);
         (lease.pieces, lease.prepaid) = (lease.pieces + 1, lease.prepaid - covered);
         lease.renewed = self.now;
         let progress = self.campaigns.row(campaign);
@@ -87,7 +87,7 @@ impl Turn<'_> {
             progress.shrink_cpu += totals.shrink_cpu;
             self.tallies.entry(campaign).or_default().add(&piece.batch.tally);
         }
-        self.charge(campaign, millis(held) - covered);
+        self.charge(campaign, cost - covered);
     }
 
     fn take_seeds(&mut self, campaign: FarmId, worker: &Worker, piece: &Piece) {
