@@ -119,21 +119,23 @@ impl WallClock {
         }
     }
 
-    /// The least distance from another clock at any moment from `since` to `now`.
+    /// The least distance between an error of this clock and one of another, from `since` to `now`.
     pub fn least_distance(&self, other: &WallClock, since: u64, now: u64) -> u64 {
-        let (mut least, mut until) = (u64::MAX, now);
-        loop {
-            let (mine, theirs) = (self.stretch_at(until), other.stretch_at(until));
-            let from = mine.from.max(theirs.from).max(since.min(now));
-            let [first, last] = [from, until].map(|at| mine.error_at(at) - theirs.error_at(at));
-            if first.signum() != last.signum() {
-                return 0;
-            }
-            least = least.min(first.unsigned_abs()).min(last.unsigned_abs());
-            if from <= since {
-                return least;
-            }
-            until = from - 1;
-        }
+        let gap = |mine: (i64, i64), theirs: (i64, i64)| (mine.0 - theirs.1).max(theirs.0 - mine.1);
+        let gaps = (self.errors(since, now))
+            .flat_map(|mine| other.errors(since, now).map(move |theirs| gap(mine, theirs)));
+        gaps.min().expect("a clock always has some error").max(0) as u64
+    }
+
+    /// The least and the greatest error in each stretch from `since` to `now`.
+    fn errors(&self, since: u64, now: u64) -> impl Iterator<Item = (i64, i64)> {
+        let mut until = Some(now);
+        std::iter::from_fn(move || {
+            let (last, stretch) = (until?, self.stretch_at(until?));
+            let first = stretch.from.max(since.min(now));
+            until = (first > since).then(|| first - 1);
+            let [first, last] = [first, last].map(|at| stretch.error_at(at));
+            Some((first.min(last), first.max(last)))
+        })
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
 //! - A lease read needs such a round from less than a lease before it arrived, during which any two
-//!   members' clocks were within the bound at some moment; and no later chain may have started.
+//!   members' clocks could be read within the bound of each other; and no later chain may have started.
 //!
 //! It leaves alone the value that was read, and reads that are refused.
 

@@ -14,7 +14,8 @@ pub trait Inspector {
     /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
     fn event_number(&self) -> u64;
 
-    /// The least distance between two nodes' wall clocks at any moment from `since` until now.
+    /// The least skew that readings of two nodes' wall clocks could show, each taken at some moment
+    /// from `since` until now. Unless both clocks moved, that is the least skew that there was.
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span;
 
     /// How long a node's monotonic clock has stood still, in all, since the run began.
