@@ -32,7 +32,6 @@ struct Node {
 
 pub(super) struct Scout<'a> {
     supervisor: &'a mut dyn Watcher,
-    catalog: &'a Catalog,
     signals: &'a [Signal],
     clients: u32,
     /// A probe is news after this long without it, and a message is stale after one or two.
@@ -54,7 +53,7 @@ pub(super) struct Scout<'a> {
 impl<'a> Scout<'a> {
     pub fn new(
         supervisor: &'a mut dyn Watcher,
-        catalog: &'a Catalog,
+        catalog: &Catalog,
         signals: &'a [Signal],
         plan: &Plan,
         lull: Span,
@@ -62,7 +61,6 @@ impl<'a> Scout<'a> {
         let node = Node { probes: vec![(Span::ZERO, 0); catalog.probes.len()], ..Node::default() };
         Scout {
             supervisor,
-            catalog,
             signals,
             clients: plan.workload.clients,
             lull,
@@ -95,8 +93,6 @@ impl<'a> Scout<'a> {
 
     /// A message that was sent long ago, or to an earlier process, is as good as a probe.
     fn receives(&mut self, handler: &Handler) {
-        let kinds = &self.catalog.message_kinds;
-        self.present.message = kinds.iter().position(|kind| kind == handler.label);
         let sent = handler.cause.unwrap_or(handler.number);
         let outlived_a_process = sent < self.node().booted;
         if outlived_a_process || sent < self.lulls.0 {
@@ -126,7 +122,7 @@ impl Watcher for Scout<'_> {
         self.supervisor.entering(handler);
         self.events = handler.number;
         let present = &mut self.present;
-        (present.at, present.message, present.on_disk) = (handler.at, None, false);
+        present.at = handler.at;
         if handler.at >= self.lulls.2 {
             self.lulls = (self.lulls.1, handler.number, handler.at + self.lull);
         }

@@ -62,17 +62,10 @@ impl<'a> Breeder<'a> {
             let rate = bursts.rate.log_uniform(&mut self.dice);
             self.plan.workload.bursts.push(Burst { at, lasts, rate });
         }
-        if self.dice.percent(15 * odds) {
+        if spells.percent > 0 && self.dice.percent(15 * odds) {
             let lengths = Range { low: spells.lasts.low / 8, ..spells.lasts };
             let lasts = rounded(lengths.log_uniform(&mut self.dice));
             let at = at.saturating_sub(self.share_of(lasts, 0, 50));
-            self.add_spell(at, lasts);
-        }
-    }
-
-    pub(super) fn add_spell(&mut self, at: Span, lasts: Span) {
-        let spells = &self.swarm.rules.spells;
-        if spells.percent > 0 {
             let rate = spells.rate.log_uniform(&mut self.dice);
             self.plan.workload.bursts.push(Burst { at, lasts, rate });
         }

@@ -24,8 +24,6 @@ pub(crate) struct Moment {
     pub node: NodeId,
     /// The probe that it hit, if that is what happened.
     pub probe: Option<usize>,
-    /// The kind of message that it was handling.
-    pub message: Option<usize>,
     /// Whether it was about to run a job, or to finish a sync.
     pub on_disk: bool,
     pub conditions: [Condition; NODES_MAX],
@@ -35,7 +33,7 @@ impl Moment {
     /// A moment at which nothing in particular is known to happen.
     pub fn plain(at: Span, node: NodeId) -> Moment {
         let conditions = Default::default();
-        Moment { at, node, probe: None, message: None, on_disk: false, conditions }
+        Moment { at, node, probe: None, on_disk: false, conditions }
     }
 }
 
@@ -75,7 +73,7 @@ impl<'a> Breeder<'a> {
         // The very first start is a state that never comes back.
         let at = if self.dice.percent(4) { self.beats(0, 40) } else { self.beats(40, 120) };
         let moment = Moment::plain(at, self.any_node());
-        let count = self.dice.log_uniform(4, 24);
+        let count = self.dice.log_uniform(4, 40);
         self.add_patterns(&moment, count);
         let sites = if self.dice.percent(35) { self.dice.log_uniform(1, 8) } else { 0 };
         for _ in 0..sites {

@@ -14,9 +14,6 @@ impl Breeder<'_> {
             if self.dice.percent(70) {
                 return self.close(moment.at);
             }
-        } else if self.dice.percent(25) {
-            self.add_blanket(moment);
-            return self.close(moment.at);
         }
 
         // A rare moment is often the end of a chain of causes, and a bug needs one more among them.
@@ -46,7 +43,7 @@ impl Breeder<'_> {
             // The parent's calm ended them, and the child's may come later.
             fault.lasts = fault.lasts.min(plan.calm_at.saturating_sub(fault.at));
         }
-        if dice.percent(35) {
+        if dice.percent(50) {
             plan.faults.retain(|fault| fault.at <= at);
             plan.workload.bursts.retain(|burst| burst.at <= at);
         }
@@ -57,7 +54,7 @@ impl Breeder<'_> {
         }
         // A child that gets there with less takes its parent's place, so plans stay lean.
         let count = plan.faults.len() as u64;
-        if count > 0 && dice.percent(30) {
+        if count > 0 && dice.percent(50) {
             for left in (1..=count).rev().take(dice.log_uniform(1, count / 2 + 1) as usize) {
                 plan.faults.remove(dice.below(left) as usize);
             }

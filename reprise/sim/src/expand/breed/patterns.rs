@@ -13,10 +13,8 @@ impl Breeder<'_> {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
-            } else if moment.message.is_some() && self.dice.percent(AIMED_HOLD_PERCENT) {
-                self.add_hold(&moment)
             } else if self.dice.percent(25) {
-                self.add_hold(&Moment { message: None, ..moment })
+                self.add_hold(&moment)
             } else if self.dice.percent(40) {
                 let rounds = self.dice.between(1, left.min(4));
                 self.add_rounds(&moment, rounds)
@@ -73,14 +71,11 @@ impl Breeder<'_> {
 
     /// Holds messages back, and changes the world before they arrive.
     fn add_hold(&mut self, moment: &Moment) -> Span {
-        let (kinds, aimed) = (&self.swarm.catalog.message_kinds, moment.message.is_some());
-        let (node, kind) = match moment.message {
-            Some(kind) => (Target::Nodes(vec![moment.node]), Some(&kinds[kind])),
-            None => (self.target(moment), self.dice.pick(kinds).filter(|_| self.dice.percent(40))),
-        };
+        let (kinds, node) = (&self.swarm.catalog.message_kinds, self.target(moment));
+        let kind = self.dice.pick(kinds).filter(|_| self.dice.percent(40));
         let (from, to) = match self.dice.below(5) {
             0 => (Target::All, None),
-            1 | 2 if !aimed => (node.clone(), None),
+            1 | 2 => (node.clone(), None),
             _ => (Target::All, Some(node.clone())),
         };
         let pick = Pick { per_million: Chance::CERTAIN, to, kind: kind.cloned() };
@@ -90,9 +85,7 @@ impl Breeder<'_> {
         self.add_load(at, 1);
 
         let mut latest = moment.at;
-        let upheavals =
-            if aimed && self.dice.percent(40) { 0 } else { self.dice.log_uniform(1, 3) };
-        for _ in 0..upheavals {
+        for _ in 0..self.dice.log_uniform(1, 3) {
             let kinds = ["crash", "crash", "power_loss", "pause", "partition"];
             let Some(action) = self.plain(&kinds) else { break };
             let target = if self.dice.percent(60) { node.clone() } else { self.target(moment) };
@@ -109,12 +102,14 @@ impl Breeder<'_> {
     }
 
     fn on_messages(&mut self, pick: Pick) -> Option<Action> {
-        Some(match self.one_of(&["clog", "duplicate", "loss", "reorder"])? {
-            "clog" => Action::Clog(pick),
-            "duplicate" => Action::Duplicate(pick),
-            "loss" => Action::Loss(pick),
-            _ => Action::Reorder { pick, by: self.beats(5, 200) },
-        })
+        Some(
+            match self.one_of(&["clog", "duplicate", "loss", "reorder", "reorder", "reorder"])? {
+                "clog" => Action::Clog(pick),
+                "duplicate" => Action::Duplicate(pick),
+                "loss" => Action::Loss(pick),
+                _ => Action::Reorder { pick, by: self.beats(5, 200) },
+            },
+        )
     }
 
     /// The same blow at the same place in the code, again and again, for harm that builds up.
@@ -137,40 +132,6 @@ impl Breeder<'_> {
             let (at, lasts) = (moment.at.saturating_sub(Span::micros(1)), self.beats(0, 10));
             self.add(at, lasts, Target::Nodes(vec![moment.node]), action);
             self.add_load(at + lasts, 2);
-        }
-    }
-
-    /// Lets the moment come again, under more load and hardship too mild to prevent it.
-    pub(super) fn add_blanket(&mut self, moment: &Moment) {
-        let (kinds, node) = (&self.swarm.catalog.message_kinds, Target::Nodes(vec![moment.node]));
-        let at = moment.at.saturating_sub(self.beats(2, 50));
-        let lasts = moment.at - at + self.beats(2, 50);
-        if self.dice.percent(70) {
-            self.add_spell(at, lasts);
-        }
-        for _ in 0..self.dice.log_uniform(1, 3) {
-            let kind = match self.dice.below(3) {
-                0 => None,
-                1 => self.dice.pick(kinds).cloned(),
-                _ => moment.message.map(|kind| kinds[kind].clone()),
-            };
-            let (from, to) = match self.dice.below(3) {
-                0 => (Target::All, None),
-                1 => (node.clone(), None),
-                _ => (Target::All, Some(node.clone())),
-            };
-            let per_million = match kind.is_some() && self.dice.percent(30) {
-                true => Chance::CERTAIN,
-                false => Chance(self.dice.between(100_000, 700_000) as u32),
-            };
-            let (target, action) = match self.dice.below(10) {
-                0..=2 => (Target::All, self.buggify()),
-                3 => (node.clone(), self.plain(&["disk_stall"])),
-                _ => (from, self.on_messages(Pick { per_million, to, kind })),
-            };
-            if let Some(action) = action {
-                self.add(at, lasts, target, action);
-            }
         }
     }
 
@@ -223,6 +184,3 @@ impl Breeder<'_> {
         from + rounded(self.swarm.length(self.swarm.rules.aim.episode_gap, &mut self.dice))
     }
 }
-
-/// How often a moment's own kind of message is the one held back.
-const AIMED_HOLD_PERCENT: u32 = 15;
