@@ -19,7 +19,7 @@ mod words;
 pub use listing::{States, list_event};
 
 use gather::{Excerpt, Survey};
-use reprise_plan::{Catalog, Failure, Outcome, Plan, TraceEvent};
+use reprise_plan::{Catalog, Failure, Odds, Outcome, Plan, TraceEvent};
 use story::{Plot, Story};
 
 /// A run to explain.
@@ -80,6 +80,12 @@ pub fn explain<E>(
 }
 
 impl Explanation {
+    /// Adds the plot of when the failure became inevitable.
+    pub fn with_odds(mut self, odds: Option<Odds>) -> Explanation {
+        self.story.odds = odds;
+        self
+    }
+
     /// The story for a terminal of this many columns, with ANSI styles.
     pub fn text(&self, width: usize) -> String {
         terminal::print(&self.story, width)

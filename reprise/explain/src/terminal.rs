@@ -3,6 +3,7 @@
 use crate::story::{Moment, Story, Tone};
 use crate::words::{clock, count, printable};
 use anstyle::{AnsiColor, Style};
+use reprise_plan::{Odds, OddsAt};
 use std::fmt::Write;
 
 pub const PLAIN: Style = Style::new();
@@ -22,6 +23,7 @@ pub fn print(story: &Story, width: usize) -> String {
     let mut out = Sheet { text: String::new(), width };
     verdict(&mut out, story);
     faults(&mut out, story);
+    odds(&mut out, story);
     moments(&mut out, story);
     states(&mut out, story);
     out.heading("Replay");
@@ -74,6 +76,50 @@ fn faults(out: &mut Sheet, story: &Story) {
     for (heading, text) in &story.setting {
         out.row(&format!("  {heading:<9}"), PLAIN, text);
     }
+}
+
+fn odds(out: &mut Sheet, story: &Story) {
+    const BARS: [&str; 9] = ["··", "▁▁", "▂▂", "▃▃", "▄▄", "▅▅", "▆▆", "▇▇", "██"];
+    let Some(Odds { branches, points, inevitable_from }) = &story.odds else { return };
+    let (Some(first), Some(last)) = (points.first(), points.last()) else { return };
+    out.heading("When it became inevitable");
+    let from = clock(*inevitable_from);
+    out.row(
+        "  ",
+        PLAIN,
+        &format!("From {from} on it failed under any luck tried, with no further fault."),
+    );
+    out.row(
+        "  ",
+        DIM,
+        &format!(
+            "Each bar: how many of {branches} reruns fail, given fresh luck from that moment."
+        ),
+    );
+    let mut plot = |name: &str, style: Style, count: fn(&OddsAt) -> u32| {
+        let bar = |point| BARS[(count(point) * 8).div_ceil(*branches).min(8) as usize];
+        let bars: String = points.iter().map(bar).collect();
+        let _ = writeln!(out.text, "  {name:<14}{style}{bars}{style:#}");
+    };
+    plot("as planned", PLAIN, |point| point.as_planned);
+    plot("left alone", ALARM, |point| point.left_alone);
+
+    // A fault is named under the first bar that it came before.
+    let mut names = String::new();
+    for fault in &story.faults {
+        let after = |point: &OddsAt| fault.at.is_some_and(|at| at < point.at);
+        match points.iter().position(after).map(|point| point * 2) {
+            Some(column) if names.is_empty() || column > names.len() => {
+                names = format!("{names:column$}{}", fault.name);
+            }
+            Some(_) => names += &format!(",{}", fault.name.trim_start_matches('F')),
+            None => {}
+        }
+    }
+    let (start, end) = (clock(first.at), clock(last.at));
+    let room = (points.len() * 2).saturating_sub(start.len());
+    let _ = writeln!(out.text, "{:16}{FAULT}{names}{FAULT:#}", "");
+    let _ = writeln!(out.text, "{:16}{DIM}{start}{end:>room$}{DIM:#}", "");
 }
 
 fn moments(out: &mut Sheet, story: &Story) {

@@ -4,6 +4,7 @@
 //! - [`examine`] does that, and then works out the failure's [`Cause`].
 //! - [`Groups`] sorts failing seeds into findings, and says which to examine next.
 //! - [`verify`] runs variations of a plan on the builds before and after a fix.
+//! - [`odds`] finds when a failure became inevitable.
 //! - [`harden`] makes a plan fit to be kept as a regression.
 //!
 //! Nothing here stores anything or knows any particular system. Runs are made by an [`Oracle`],
@@ -13,6 +14,7 @@ mod cause;
 mod group;
 mod harden;
 mod incident;
+mod odds;
 mod oracle;
 mod parallel;
 mod shrink;
@@ -26,6 +28,7 @@ pub use cause::{Cause, Sample, Variations, examine};
 pub use group::{Finding, FindingId, Groups};
 pub use harden::{Hardened, harden, try_lucks};
 pub use incident::Class;
+pub use odds::odds;
 pub use oracle::{BuildOracle, Oracle, TriageError};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{Marks, ParseMarksError, Signature};

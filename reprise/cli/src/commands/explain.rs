@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use reprise_explain::{Case, Limits, explain};
 use reprise_plan::{FailureKind, TraceOptions};
 use reprise_runner::{Input, Run, Runner};
-use reprise_triage::shrink;
+use reprise_triage::{odds, shrink};
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -26,6 +26,9 @@ pub struct Args {
     /// Explain the run as it is. Otherwise a seed, or a plan of over 10 faults, is shrunk first
     #[arg(long)]
     no_shrink: bool,
+    /// Do not plot when the failure became inevitable, which takes some hundreds of short runs
+    #[arg(long)]
+    no_odds: bool,
     /// Tell at most this many moments, besides the evidence
     #[arg(long, value_name = "N", default_value_t = Limits::default().moments)]
     moments: usize,
@@ -61,6 +64,11 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         let traced = runner.trace(&Input::Plan(&subject.plan), &options, each)?;
         super::replay::same_run(&run, &traced)
     })?;
+    let odds = match args.no_odds {
+        true => None,
+        false => odds(&args.jobs.oracle(&subject.build)?, &subject.plan, &run)?,
+    };
+    let explanation = explanation.with_odds(odds);
 
     let mut text = styled(explanation.text(width()));
     if let Some(path) = &args.html {

@@ -123,3 +123,19 @@ fn gdb_stops_in_the_chosen_events_handler() {
     assert!(session.contains(&format!("About to run event {event},")), "{session}");
     assert!(session.contains("handle () at reprise/testbed/src/"), "{session}");
 }
+
+#[test]
+fn a_failure_is_not_inevitable_until_the_fault_that_causes_it_has_struck() {
+    let desk = Desk::new();
+    let seed = failing_seed(&desk, "bug_unsynced_directory");
+    let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2");
+    let story = &desk.json(1, &explain)["story"];
+    let time = |value| text(value).parse::<reprise_plan::Span>().unwrap();
+    let (odds, last_fault) = (&story["odds"], list(&story["faults"]).last().unwrap());
+    assert!(time(&odds["inevitable_from"]) > time(&last_fault["at"]), "{odds}");
+    let [first, .., last] = list(&odds["points"]) else { panic!("{odds}") };
+    assert_eq!((&first["left_alone"], &last["left_alone"]), (&0.into(), &odds["branches"]));
+
+    assert!(desk.run(&explain).text(1).contains("When it became inevitable"));
+    assert!(desk.json(1, &format!("{explain} --no-odds"))["story"]["odds"].is_null());
+}

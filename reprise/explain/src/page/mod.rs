@@ -10,10 +10,11 @@ use crate::story::Story;
 
 const STYLE: &str = include_str!("page.css");
 /// These share one scope, in this order.
-const SCRIPTS: [&str; 6] = [
+const SCRIPTS: [&str; 7] = [
     include_str!("run.js"),
     include_str!("axis.js"),
     include_str!("diagram.js"),
+    include_str!("odds.js"),
     include_str!("panels.js"),
     include_str!("controls.js"),
     "start();",

@@ -29,6 +29,7 @@ function storyRow({ number, tone, event, at, who, lines, notes }) {
 function showStory() {
   const faultRow = (fault) => storyRow({ ...fault, number: fault.name, tone: "fault", who: [], lines: [fault.text] });
   byId("faults").append(...(faults.length ? faults.map(faultRow) : [note("No fault struck.")]));
+  if (story.odds) showOdds(story.odds);
   byId("moments").append(...story.moments.map(storyRow));
   if (story.untold) byId("moments").append(note(`${story.untold} lesser moments are left out.`));
   byId("states-heading").textContent = `State at ${clock(micros(story.crux_at))}`;

@@ -13,7 +13,7 @@ use crate::Case;
 use crate::gather::{Excerpt, Survey};
 use crate::words::{clock, join, shortened};
 use faults::FaultTold;
-use reprise_plan::{FailureKind, Span};
+use reprise_plan::{FailureKind, Odds, Span};
 use serde::Serialize;
 
 /// No more lines of evidence than this are shown.
@@ -45,6 +45,8 @@ pub struct Story {
     pub states: Vec<(String, String)>,
     /// What the nodes were busy with, for a failure that no one event shows.
     pub traffic: Vec<String>,
+    /// How likely the failure was at each moment, if that was measured.
+    pub odds: Option<Odds>,
     pub replay: String,
 }
 
@@ -76,6 +78,7 @@ impl Story {
             crux_event,
             states: states::compare(survey),
             traffic: states::traffic(case, survey),
+            odds: None,
             replay: case.replay.into(),
         }
     }
