@@ -10,6 +10,7 @@
 
 mod channel;
 mod death;
+mod logging;
 mod observer;
 mod output;
 mod recorder;
@@ -38,6 +39,7 @@ runs the seeds from which `reprise tune` takes its counts.";
 pub fn main<S: System + 'static>() -> ! {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+    logging::install();
     let result = match arguments[..] {
         ["serve", variant] => serve::serve::<S>(variant),
         ["train"] => serve::train::<S>(),

@@ -2,7 +2,7 @@
 
 use crate::death::{self, die};
 use crate::recorder::Recorder;
-use crate::{channel, watchdog};
+use crate::{channel, logging, watchdog};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 use reprise_sim::{Handler, Watcher};
@@ -35,6 +35,7 @@ impl<'a> Observer<'a> {
     ) -> Observer<'a> {
         let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
         let stop_at = events_max;
+        logging::begin_run(!matches!(tracing, Tracing::Off));
         Observer { recorder, tracing, events_max, stop_at, now: Span::ZERO, first_of_now: 0 }
     }
 
@@ -82,6 +83,10 @@ impl Watcher for Observer<'_> {
             let detail = format_args!("the run had not ended after {} events", self.events_max);
             die(Cause::Storm, detail);
         }
+    }
+
+    fn take_logged(&mut self) -> Vec<String> {
+        logging::take_lines()
     }
 
     fn traced(&mut self, event: TraceEvent) {

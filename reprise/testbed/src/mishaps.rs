@@ -27,12 +27,12 @@ macro_rules! by_name {
 const ALL: &[(&str, Mishap)] = by_name! {
     die_by_panic die_by_abort die_by_stack_overflow die_by_exit die_by_output die_by_memory
     die_by_spin die_by_deadlock die_by_standstill die_by_event_storm
-    chatter
+    chatter logging
     leak_wall_clock leak_monotonic_clock leak_hash_order leak_thread leak_file leak_socket
     leak_variable leak_process_id leak_sleep leak_floating_point
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
-    leak_among_harmless_statics leak_distant_address_order
+    leak_among_harmless_statics leak_among_logging leak_distant_address_order
 };
 
 #[derive(Clone, Copy)]
@@ -114,6 +114,24 @@ fn die_by_standstill(host: &mut dyn Host, _: u32) -> u64 {
 fn die_by_event_storm(host: &mut dyn Host, _: u32) -> u64 {
     host.set_timer(RUNAWAY, Span::micros(1));
     0
+}
+
+/// Harmless, although an argument has an effect and a span's ID gets out.
+fn logging(host: &mut dyn Host, ticket: u32) -> u64 {
+    let span = tracing::info_span!("copy", ticket, late = tracing::field::Empty).entered();
+    span.record("late", false);
+    tracing::debug!(luck = host.random() % 1, "before");
+    host.log(Level::Info, format_args!("between"));
+    log::trace!(target: "library", "after {}", host.random() % 1);
+    let id = span.id().map_or(0, |id| id.into_u64());
+    drop(span);
+    log::warn!("outside");
+    id
+}
+
+fn leak_among_logging(host: &mut dyn Host, ticket: u32) -> u64 {
+    static LOGGED: AtomicU64 = AtomicU64::new(0);
+    logging(host, ticket) + LOGGED.fetch_add(1, Relaxed)
 }
 
 /// Harmless, although it prints what could pass for the build's own replies.

@@ -86,6 +86,10 @@ fn read_statics(executable: &Path) -> Option<Vec<Static>> {
         if !path.contains("::") || RUNTIME.iter().any(|prefix| path.starts_with(prefix)) {
             return None;
         }
+        // `tracing` links these into one list, which setting some of them back would break.
+        if path.starts_with("tracing_core::") || path.contains("::__CALLSITE") {
+            return None;
+        }
         let thread_local = symbol.kind() == SymbolKind::Tls;
         // `thread_local!` hides its variable inside the declared name, and LLVM adds suffixes.
         let hidden = name.find("::{").filter(|_| thread_local);

@@ -112,6 +112,7 @@ fn what_an_earlier_run_left_is_traced_to_its_static() {
         ("leak_first_run", "IS_WARM"),
         ("leak_previous_run", "leak_previous_run::LAST"),
         ("leak_among_harmless_statics", "leak_among_harmless_statics::HISTORY"),
+        ("leak_among_logging", "leak_among_logging::LOGGED"),
     ] {
         let mut runner = runner(&TESTBED);
         let failure = shows_both_sides(&mut runner, mishap);

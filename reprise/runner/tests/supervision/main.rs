@@ -3,6 +3,7 @@
 mod builds;
 mod deaths;
 mod leaks;
+mod logging;
 mod replay;
 
 use reprise_plan::{Plan, Seed, TraceEvent, TraceOptions};

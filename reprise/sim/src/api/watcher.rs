@@ -14,6 +14,12 @@ pub trait Watcher {
     /// Called before every handler, so that a supervisor knows which one died or spun.
     fn entering(&mut self, _handler: &Handler) {}
 
+    /// The lines that were logged behind the host's back since the last call. Asked only in a
+    /// traced run.
+    fn take_logged(&mut self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Called after each handler that the trace options select.
     fn traced(&mut self, _event: TraceEvent) {}
 

@@ -69,6 +69,8 @@ impl<'a> Recorder<'a> {
 
     #[cold]
     fn begin_tracing(&mut self, handler: &Handler) {
+        // These belong to an event that was not chosen.
+        self.watcher.take_logged();
         let Some(TraceOptions { nodes, window, .. }) = &self.options else { return };
         let chosen = |nodes: &Vec<_>| nodes.iter().any(|&node| handler.actor == Actor::Node(node));
         if nodes.as_ref().is_none_or(chosen)
@@ -101,7 +103,27 @@ impl<'a> Recorder<'a> {
 
     #[inline]
     pub fn note(&mut self, effect: impl FnOnce() -> Effect) {
-        self.describe(|event| event.effects.push(effect()));
+        if self.traced.is_some() {
+            self.add(effect());
+        }
+    }
+
+    #[cold]
+    fn add(&mut self, effect: Effect) {
+        self.add_logged();
+        self.describe(|event| event.effects.push(effect));
+    }
+
+    /// Puts lines that bypassed the host in their place among the effects.
+    fn add_logged(&mut self) {
+        let lines = self.watcher.take_logged();
+        self.describe(|event| {
+            // The rest of a killed handler runs, but never happened.
+            let is_down = |effect: &Effect| matches!(effect, Effect::Down(_));
+            if !lines.is_empty() && !event.effects.iter().any(is_down) {
+                event.effects.extend(lines.into_iter().map(Effect::Log));
+            }
+        });
     }
 
     /// Traces a send. `describe` gives its label and its decoded payload.
@@ -112,11 +134,11 @@ impl<'a> Recorder<'a> {
         bytes: &[u8],
         describe: impl FnOnce() -> (&'static str, String),
     ) {
-        if let Some(event) = &mut self.traced {
+        if self.traced.is_some() {
             let wanted = self.options.as_ref().is_some_and(|options| options.bytes);
             let bytes = if wanted { bytes.to_vec() } else { Vec::new() };
             let (label, detail) = describe();
-            event.effects.push(Effect::Sent { to, label: label.into(), detail, bytes });
+            self.add(Effect::Sent { to, label: label.into(), detail, bytes });
         }
     }
 
@@ -136,6 +158,7 @@ impl<'a> Recorder<'a> {
 
     #[cold]
     fn hand_over(&mut self) {
+        self.add_logged();
         if let Some(event) = self.traced.take() {
             self.watcher.traced(TraceEvent { hash: TraceHash(self.digest.0), ..*event });
         }

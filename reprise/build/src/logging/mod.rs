@@ -1,0 +1,50 @@
+//! Puts what the system and its dependencies say through `log` and `tracing` into the trace.
+//!
+//! Every level is enabled in every run. A line's arguments may have effects, as `host.now()` has,
+//! so a run that skipped them would not be the run that is traced later. What an untraced run
+//! skips is the formatting.
+
+mod log;
+mod tracing;
+
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
+
+/// Bounds the memory of a handler that logs in an endless loop.
+const LINES_MAX: usize = 10_000;
+
+thread_local! {
+    static IS_TRACED: Cell<bool> = const { Cell::new(false) };
+    static LINES: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Becomes the process's logger and subscriber.
+pub fn install() {
+    log::install();
+    tracing::install();
+}
+
+/// Forgets the last run.
+pub fn begin_run(is_traced: bool) {
+    IS_TRACED.set(is_traced);
+    take_lines();
+    tracing::forget_spans();
+}
+
+/// The lines since the last call.
+pub fn take_lines() -> Vec<String> {
+    LINES.take()
+}
+
+fn is_traced() -> bool {
+    IS_TRACED.get()
+}
+
+#[cold]
+fn write(level: &str, target: &str, message: impl Display) {
+    if LINES.with_borrow(Vec::len) < LINES_MAX {
+        // Formatting may log too, so nothing is borrowed meanwhile.
+        let line = format!("{level} {}{target}: {message}", tracing::entered_spans());
+        LINES.with_borrow_mut(|lines| lines.push(line));
+    }
+}
