@@ -3,10 +3,8 @@
 use crate::show::quoted;
 use anyhow::Context as _;
 use reprise_campaign::State;
-use reprise_runner::BuildCache;
+use reprise_runner::{BuildCache, DEFAULT_STATE};
 use std::path::{Path, PathBuf};
-
-const DEFAULT_STATE: &str = ".reprise";
 
 /// Where state is kept, and how to answer.
 #[derive(Debug, clap::Args)]

@@ -25,14 +25,18 @@ impl Hardened {
     pub const LUCKS: u64 = 16;
 }
 
-/// How a plan fares under each of some numbered lucks. Number zero is its own.
+/// A plan under one of its numbered lucks. Number zero is its own.
+pub fn with_luck(plan: &Plan, number: u64) -> Plan {
+    if number == 0 { plan.clone() } else { reroll(plan, number) }
+}
+
+/// How a plan fares under each of some numbered lucks.
 pub fn try_lucks(
     oracle: &dyn Oracle,
     plan: &Plan,
     lucks: Range<u64>,
 ) -> Result<Vec<Option<Failure>>, TriageError> {
-    let plans: Vec<_> =
-        lucks.map(|n| if n == 0 { plan.clone() } else { reroll(plan, n) }).collect();
+    let plans: Vec<_> = lucks.map(|number| with_luck(plan, number)).collect();
     let runs = run_all(oracle, &plans)?.runs.into_iter().zip(&plans);
     // A batch hides why a plan was refused, and running it alone tells.
     runs.map(|(run, plan)| Ok(run.map_or_else(|| oracle.run(plan), Ok)?.failure)).collect()

@@ -26,7 +26,7 @@ mod wording;
 
 pub use cause::{Cause, Sample, Variations, examine};
 pub use group::{Finding, FindingId, Groups};
-pub use harden::{Hardened, harden, try_lucks};
+pub use harden::{Hardened, harden, try_lucks, with_luck};
 pub use incident::Class;
 pub use odds::odds;
 pub use oracle::{BuildOracle, Oracle, TriageError};

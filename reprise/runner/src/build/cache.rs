@@ -7,6 +7,9 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
+/// The state directory, unless the user names another.
+pub const DEFAULT_STATE: &str = ".reprise";
+
 const PREFIX_DIGITS_MIN: usize = 4;
 
 /// The builds kept under a state directory. Safe to use from many threads and processes.

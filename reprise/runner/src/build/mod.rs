@@ -9,7 +9,7 @@ mod symbols;
 mod tuning;
 mod workspace;
 
-pub use cache::BuildCache;
+pub use cache::{BuildCache, DEFAULT_STATE};
 pub use error::BuildError;
 pub use id::BuildId;
 pub(crate) use symbols::{Frame, Static, Symbols};
@@ -20,7 +20,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 /// What to make a build from.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Source {
     /// Any directory of a cargo workspace.
     pub directory: PathBuf,
@@ -41,6 +41,11 @@ impl Source {
         Source { directory: directory.into(), ..Source::default() }
     }
 
+    /// The root of its workspace.
+    pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
+        Ok(workspace::Workspace::of(self)?.root)
+    }
+
     /// Runs some seeds in a build that counts what it executes, and saves the counts beside the
     /// package's manifest, to guide the compiler from then on. Gives the file's path.
     pub fn tune(&self) -> Result<PathBuf, BuildError> {
@@ -49,7 +54,7 @@ impl Source {
 
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.
     pub fn check_patches(&self) -> Result<Vec<Result<(), BuildError>>, BuildError> {
-        let root = workspace::Workspace::of(self)?.root;
+        let root = self.workspace_root()?;
         Ok(self.patches.iter().map(|patch| patched::apply(patch, &root, &["--check"])).collect())
     }
 }
