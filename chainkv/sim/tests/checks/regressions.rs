@@ -2,6 +2,5 @@
 
 #[test]
 fn every_bug_that_was_found_stays_fixed() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/regressions");
-    assert!(reprise_sim::check_regressions::<chainkv_sim::ChainKv>(directory) > 0);
+    assert!(reprise_test::Simulation::new().check_regressions("regressions") > 0);
 }
