@@ -5,7 +5,7 @@ use crate::recorder::Recorder;
 use crate::{channel, logging, watchdog};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
-use reprise_sim::{Handler, Watcher};
+use reprise_sim::{Handler, LogSource, Watcher};
 
 /// The most events at one instant of simulated time.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
@@ -85,8 +85,8 @@ impl Watcher for Observer<'_> {
         }
     }
 
-    fn take_logged(&mut self) -> Vec<String> {
-        logging::take_lines()
+    fn log_source(&self) -> LogSource {
+        logging::take_lines
     }
 
     fn traced(&mut self, event: TraceEvent) {

@@ -125,6 +125,7 @@ fn logging(host: &mut dyn Host, ticket: u32) -> u64 {
     log::trace!(target: "library", "after {}", host.random() % 1);
     let id = span.id().map_or(0, |id| id.into_u64());
     drop(span);
+    let _ = host.disk().list();
     log::warn!("outside");
     id
 }

@@ -3,6 +3,7 @@
 use crate::{TESTBED, plan_with, runner, trace};
 use reprise_plan::{Action, Actor, Effect, Fault, NodeId, Span, Target, TraceEvent, TraceOptions};
 use reprise_runner::Input;
+use std::collections::BTreeSet;
 
 fn lines(event: &TraceEvent) -> Vec<&str> {
     let lines = event.effects.iter().filter_map(|effect| match effect {
@@ -42,25 +43,30 @@ fn lines_appear_in_order_in_their_nodes_event_and_change_nothing() {
 }
 
 #[test]
-fn a_killed_handler_says_no_more() {
+fn a_killed_handler_says_no_more_wherever_it_is_killed() {
     let mut runner = runner(&TESTBED);
     let mut plan = plan_with(&mut runner, 1, "logging");
-    let mut cut_short = 0;
-    for step in 0..200 {
-        let (at, lasts) = (Span::millis(1_000 + 7 * step), Span::millis(10));
-        let target = Target::Nodes(vec![NodeId(1)]);
-        plan.faults = vec![Fault { at, on: None, lasts, target, action: Action::Crash, salt: 0 }];
-        plan.calm_at = at + lasts;
-        plan.workload.rate = 500;
+    let (at, lasts, target) = (Span::secs(1), Span::millis(20), Target::Nodes(vec![NodeId(1)]));
+    (plan.calm_at, plan.calm_for, plan.workload.rate) = (at + lasts, Span::ZERO, 500);
+    plan.starts_at = at.saturating_sub(Span::millis(100));
+    let mut lines_said = BTreeSet::new();
+    // The salt chooses the call at which the crash falls.
+    for salt in 0..400 {
+        let (target, action) = (target.clone(), Action::Crash);
+        plan.faults = vec![Fault { at, on: None, lasts, target, action, salt }];
         for event in trace(&mut runner, &plan).1 {
             let down = event.effects.iter().position(|it| matches!(it, Effect::Down(_)));
             let Some(down) = down else { continue };
             assert!(!event.effects[down..].iter().any(|it| matches!(it, Effect::Log(_))));
-            cut_short += usize::from((1..4).contains(&lines(&event).len()));
-        }
-        if cut_short > 0 {
-            return;
+            let listed = event.effects.iter().position(|it| matches!(it, Effect::Disk(_)));
+            let outside =
+                |it: &Effect| matches!(it, Effect::Log(line) if line.ends_with("outside"));
+            if let Some(outside) = event.effects.iter().position(outside) {
+                assert_eq!(listed, Some(outside - 1), "{event:#?}");
+            }
+            lines_said.insert(lines(&event).len());
         }
     }
-    panic!("no crash fell between two lines");
+    // Before the first line, at the second random number, at the disk, and after the last line.
+    assert_eq!(lines_said, BTreeSet::from([0, 2, 3, 4]));
 }

@@ -8,4 +8,4 @@ mod watcher;
 pub use clients::{Arrival, ClientEvent, Clients, Dice};
 pub use inspector::{Damage, DamageKind, Inspector, Observation};
 pub use system::{Setup, Spec, Survival, System};
-pub use watcher::{Condition, Handler, Watcher};
+pub use watcher::{Condition, Handler, LogSource, Watcher};

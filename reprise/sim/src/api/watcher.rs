@@ -14,10 +14,9 @@ pub trait Watcher {
     /// Called before every handler, so that a supervisor knows which one died or spun.
     fn entering(&mut self, _handler: &Handler) {}
 
-    /// The lines that were logged behind the host's back since the last call. Asked only in a
-    /// traced run.
-    fn take_logged(&mut self) -> Vec<String> {
-        Vec::new()
+    /// Where a traced run finds lines that were logged behind the host's back.
+    fn log_source(&self) -> LogSource {
+        Vec::new
     }
 
     /// Called after each handler that the trace options select.
@@ -54,6 +53,9 @@ pub struct Condition {
     /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
     pub scar: u32,
 }
+
+/// Gives the lines that were logged since it was last called.
+pub type LogSource = fn() -> Vec<String>;
 
 /// Watches nothing.
 impl Watcher for () {}

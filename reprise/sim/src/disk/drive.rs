@@ -5,8 +5,10 @@
 
 use super::filesystem::Ino;
 use super::{FileSystem, StrayWrite};
+use crate::LogSource;
 use crate::luck::{Draws, Latency};
 use reprise_host::DiskError;
+use reprise_plan::Effect;
 
 /// No file may be longer, so that a wild offset is an error and not an allocation.
 const MAX_FILE_BYTES: u64 = 16 << 30;
@@ -44,7 +46,8 @@ pub(crate) struct Full {
 
 #[derive(Default)]
 pub(crate) struct Orders {
-    pub tracing: bool,
+    /// Present if calls are to be traced, with the lines that are logged between them.
+    pub tracing: Option<LogSource>,
     /// The process dies after this many more calls.
     pub calls_left: Option<u32>,
     /// The process dies after this many more calls of at least this gravity.
@@ -56,7 +59,7 @@ pub(crate) struct Orders {
 #[derive(Default)]
 pub(crate) struct Report {
     pub calls: u32,
-    pub traced: Vec<String>,
+    pub traced: Vec<Effect>,
     /// Faults that made a difference, and how.
     pub effects: Vec<(usize, &'static str)>,
     pub stray_write: Option<(usize, StrayWrite)>,
@@ -114,6 +117,9 @@ impl Drive {
 
     /// Counts a call that is about to be made. The process may die here.
     pub(super) fn admit(&mut self, gravity: Gravity) {
+        if let Some(logged) = self.orders.tracing.filter(|_| !self.is_cut()) {
+            self.report.traced.extend(logged().into_iter().map(Effect::Log));
+        }
         let spent = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_none();
         let ambush = self.orders.ambush.as_mut().filter(|(least, _)| gravity >= *least);
         if self.orders.calls_left.as_mut().is_some_and(spent)

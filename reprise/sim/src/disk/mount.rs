@@ -8,6 +8,7 @@ use super::{Drive, Gravity, SyncPoint};
 use crate::digest::{Digest, hash_bytes};
 use fragile::Fragile;
 use reprise_host::{Disk, DiskError, File};
+use reprise_plan::Effect;
 use std::cell::{RefCell, RefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -110,10 +111,10 @@ impl Mount {
         let mut digest = Digest(self.digest.load(Relaxed));
         if !drive.is_cut() {
             digest.add(content.0 ^ u64::from(result.is_ok()));
-            if drive.orders.tracing {
+            if drive.orders.tracing.is_some() {
                 let failure = result.as_ref().err().map(|error| format!(": {error}"));
                 let line = format!("{} #{:08x}", describe(), content.0 >> 32);
-                drive.report.traced.push(line + &failure.unwrap_or_default());
+                drive.report.traced.push(Effect::Disk(line + &failure.unwrap_or_default()));
             }
         }
         self.digest.store(digest.0 | 1, Relaxed);

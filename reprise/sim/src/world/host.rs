@@ -38,9 +38,10 @@ impl<'c, 'a> Context<'c, 'a> {
         let (now, machine) = (world.now, &mut world.machines[node.index()]);
         machine.local_time = now;
         machine.mount.set_now(now);
+        let log_source = world.recorder.log_source();
         world.recorder.describe(|event| {
             event.skew = machine.wall.error(now);
-            machine.mount.drive().orders.tracing = true;
+            machine.mount.drive().orders.tracing = log_source;
         });
         world.running = Some(node);
 
@@ -53,7 +54,7 @@ impl<'c, 'a> Context<'c, 'a> {
         let (now, node, world) = (self.world.now, self.node, &mut *self.world);
         world.running = None;
         let machine = &mut world.machines[node.index()];
-        world.recorder.describe(|_| machine.mount.drive().orders.tracing = false);
+        world.recorder.describe(|_| machine.mount.drive().orders.tracing = None);
         if machine.local_time > now {
             let until = machine.local_time;
             world.block(node, until);

@@ -3,7 +3,7 @@
 //! Nothing here that depends on tracing may feed the hash or the run.
 
 use crate::digest::Digest;
-use crate::{Handler, Watcher};
+use crate::{Handler, LogSource, Watcher};
 use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
 
 pub(crate) struct Recorder<'a> {
@@ -70,7 +70,7 @@ impl<'a> Recorder<'a> {
     #[cold]
     fn begin_tracing(&mut self, handler: &Handler) {
         // These belong to an event that was not chosen.
-        self.watcher.take_logged();
+        self.discard_logged();
         let Some(TraceOptions { nodes, window, .. }) = &self.options else { return };
         let chosen = |nodes: &Vec<_>| nodes.iter().any(|&node| handler.actor == Actor::Node(node));
         if nodes.as_ref().is_none_or(chosen)
@@ -114,9 +114,19 @@ impl<'a> Recorder<'a> {
         self.describe(|event| event.effects.push(effect));
     }
 
+    /// Where the event finds lines that bypassed the host, if it is traced.
+    #[inline]
+    pub fn log_source(&self) -> Option<LogSource> {
+        self.traced.as_ref().map(|_| self.watcher.log_source())
+    }
+
+    pub fn discard_logged(&mut self) {
+        self.watcher.log_source()();
+    }
+
     /// Puts lines that bypassed the host in their place among the effects.
     fn add_logged(&mut self) {
-        let lines = self.watcher.take_logged();
+        let lines = self.watcher.log_source()();
         self.describe(|event| {
             // The rest of a killed handler runs, but never happened.
             let is_down = |effect: &Effect| matches!(effect, Effect::Down(_));

@@ -5,7 +5,7 @@ use super::targets::mentions_role;
 use super::{Due, NodeSet, Power, Task, World};
 use crate::disk::Report;
 use reprise_host::NodeId;
-use reprise_plan::{Action, Effect};
+use reprise_plan::Action;
 
 /// How often a timed crash or pause waits to land inside a handler, for how long at most, and
 /// within how many calls.
@@ -136,6 +136,10 @@ impl World<'_> {
         for fuse in &mut machine.fuses {
             fuse.calls_left = fuse.calls_left.saturating_sub(report.calls);
         }
+        if cut {
+            // The process was already dead when it logged these.
+            self.recorder.discard_logged();
+        }
         self.file_report(node, report);
 
         let burnt = |fuse: &Fuse| fuse.calls_left == 0 && (cut || boundary != Boundary::None);
@@ -153,9 +157,7 @@ impl World<'_> {
     }
 
     pub fn file_report(&mut self, node: NodeId, report: Report) {
-        for line in report.traced {
-            self.recorder.note(|| Effect::Disk(line));
-        }
+        self.recorder.describe(|event| event.effects.extend(report.traced));
         for (fault, what) in report.effects {
             self.took_effect(fault, || what.into());
         }
