@@ -6,6 +6,7 @@ mod porcupine;
 mod reference;
 mod regressions;
 mod saboteur;
+mod stories;
 
 use reprise_plan::{Outcome, Plan};
 use reprise_sim::System;

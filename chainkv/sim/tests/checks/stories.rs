@@ -1,0 +1,47 @@
+//! What an operator would ask about first. Every property is checked throughout each story.
+
+use reprise_test::{Action, Simulation, Story, Target};
+
+fn play(story: Story) {
+    for outcome in Simulation::new().check_story(&story, 0..8) {
+        assert!(outcome.stats["writes_acked"] > 0, "{:?}", outcome.stats);
+    }
+}
+
+#[test]
+fn a_tail_that_is_cut_off_stops_reading_before_it_is_replaced() {
+    let story = Story::new().wait("5s").partition("tail").wait("12s").heal().wait("5s");
+    play(story.reaches("lease.expired").reaches("chain.member_learns_it_was_replaced"));
+}
+
+#[test]
+fn acknowledged_writes_outlast_a_power_cut_of_the_whole_cluster() {
+    let story = Story::new().wait("5s").cut_power(Target::All).wait("2s").restart(Target::All);
+    play(story.wait("5s").reaches("recovery.done"));
+}
+
+#[test]
+fn the_head_dies_while_the_tail_is_being_replaced() {
+    let story = Story::new()
+        .wait("5s")
+        .crash("tail")
+        .when("seal.promised")
+        .crash("head")
+        .wait("10s")
+        .restart("head")
+        .restart("tail")
+        .wait("5s");
+    play(story.reaches("confirm.joined"));
+}
+
+#[test]
+fn a_node_with_an_empty_disk_catches_up() {
+    let story = Story::new().wait("5s").wipe("middle").wait("3s").restart("middle").wait("10s");
+    play(story.reaches("recovery.empty_disk").reaches("copy.level"));
+}
+
+#[test]
+fn a_tail_that_slept_through_its_lease_serves_nothing_stale() {
+    let story = Story::new().wait("5s").inject("tail", Action::Suspend).wait("10s").resume("tail");
+    play(story.wait("5s").reaches("lease.clocks_disagree"));
+}
