@@ -2,10 +2,12 @@
 
 mod build;
 mod campaigns;
+mod completions;
 mod explain;
 mod farm;
 mod findings;
 mod hunt;
+mod init;
 mod plan;
 mod replay;
 mod report;
@@ -19,6 +21,8 @@ use crate::{Answer, Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a package with a small system that runs at once
+    Init(init::Args),
     /// Check many seeds, and shrink and group those that fail
     Hunt(hunt::Args),
     /// Tell what went wrong in a run, and how it came about
@@ -48,11 +52,15 @@ pub enum Command {
     /// Run and look after a farm, which shares many machines among many users
     #[command(subcommand)]
     Farm(farm::Command),
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
 }
 
 impl Command {
     pub fn run(self, cx: &Context) -> anyhow::Result<Answer> {
         match self {
+            Command::Init(args) => init::run(cx, args),
+            Command::Completions(args) => completions::run(args),
             Command::Hunt(args) => hunt::run(cx, args),
             Command::Explain(args) => explain::run(cx, args),
             Command::Replay(args) => replay::run(cx, args),

@@ -1,0 +1,144 @@
+//! `reprise init`
+
+use crate::show::{note, quoted};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result, ensure};
+use serde_json::json;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// Each file of the new package, with its text.
+const PACKAGE: [(&str, &str); 9] = [
+    // Under its own name, cargo would take the template for a package, and leave it out of ours.
+    ("Cargo.toml", include_str!("../../template/Cargo.toml.in")),
+    ("clippy.toml", include_str!("../../template/clippy.toml")),
+    ("reference.toml", include_str!("../../template/reference.toml")),
+    ("regressions/README.md", include_str!("../../template/regressions.md")),
+    ("src/disk.rs", include_str!("../../template/src/disk.rs")),
+    ("src/main.rs", include_str!("../../template/src/main.rs")),
+    ("src/node.rs", include_str!("../../template/src/node.rs")),
+    ("src/system.rs", include_str!("../../template/src/system.rs")),
+    ("tests/simulation.rs", include_str!("../../template/tests/simulation.rs")),
+];
+/// The files for the root of its workspace, which may have them already.
+const WORKSPACE: [(&str, &str); 2] = [
+    (".gitignore", "/target\n.reprise/\n"),
+    (".github/workflows/simulation.yml", include_str!("../../template/workflow.yml")),
+];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put the package. Inside a cargo workspace, it becomes a member
+    #[arg(value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+    /// The package's name [default: the directory's]
+    #[arg(long)]
+    name: Option<String>,
+    /// The checkout of reprise to depend on. A relative path stays relative [default: the one
+    /// that this program was compiled in]
+    #[arg(long, value_name = "DIR", env = "REPRISE_CHECKOUT")]
+    checkout: Option<PathBuf>,
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let checkout = find_checkout(args.checkout.as_deref())?;
+    for (file, _) in PACKAGE {
+        let path = args.directory.join(file);
+        ensure!(
+            path.symlink_metadata().is_err(),
+            "{} exists, and nothing is overwritten; name a new directory, as in `{}`",
+            quoted(&path),
+            cx.command("init simulation")
+        );
+    }
+
+    // Cargo knows which names are legal, and how to join a workspace.
+    let mut init = cargo(["init", "--quiet", "--vcs=none"]);
+    output(init.args(args.name.iter().map(|name| format!("--name={name}"))).arg(&args.directory))?;
+    let package = fs::canonicalize(&args.directory)?;
+    let mut locate = cargo(["locate-project", "--workspace", "--message-format=plain"]);
+    let root = PathBuf::from(output(locate.current_dir(&package))?.trim_end()).with_file_name("");
+
+    let folder = package.file_name().unwrap_or_default();
+    let name = args.name.unwrap_or_else(|| folder.to_string_lossy().into());
+    let dependency = match args.checkout {
+        Some(given) if given.is_relative() => relative(&checkout, &package),
+        _ => checkout.clone(),
+    };
+    let fill = |text: &str| {
+        (text.replace("{name}", &name))
+            .replace("{checkout}", &escaped(&dependency))
+            .replace("{package}", &escaped(&relative(&package, &root)))
+    };
+    for (file, text) in PACKAGE {
+        write(&package.join(file), fill(text))?;
+    }
+    let mut shared: Vec<_> = WORKSPACE.iter().map(|(file, text)| (*file, fill(text))).collect();
+    // Starts from the versions that reprise was tested with. Cargo drops the unused ones.
+    shared.extend(fs::read_to_string(checkout.join("Cargo.lock")).map(|it| ("Cargo.lock", it)));
+    for (file, text) in shared.into_iter().filter(|(file, _)| !root.join(file).exists()) {
+        write(&root.join(file), text)?;
+    }
+    if root != package {
+        note(format_args!(
+            "note: {name} turns on reprise-host's `simulation` feature for all that cargo builds \
+             with it. Leave it out of the workspace's default-members, so that `buggify!` stays \
+             out of production."
+        ));
+    }
+    Ok(answer(cx, &name, &package, &checkout))
+}
+
+fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
+    let mut text = format!("Created {name}, a small system that runs as it is. Try:\n\n");
+    if std::env::current_dir().is_ok_and(|here| here != package) {
+        text += &format!("  cd {}\n", quoted(package));
+    }
+    text += &format!(
+        "  {}\n  cargo test\n\nThen put your own in src/node.rs, or follow {}\n",
+        cx.command("hunt --seconds 5"),
+        quoted(&checkout.join("docs/tutorial.md"))
+    );
+    let [path, checkout] = [package, checkout].map(Path::to_string_lossy);
+    Answer { found: false, text, json: json!({ "name": name, "path": path, "checkout": checkout }) }
+}
+
+/// reprise's crates are in no registry, so a package depends on them by path.
+fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
+    let own = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2);
+    let path = given.or(own).unwrap_or(Path::new("."));
+    let checkout = fs::canonicalize(path).ok();
+    checkout.filter(|it| it.join("reprise/kit/Cargo.toml").is_file()).with_context(|| {
+        format!("{} is not a checkout of reprise; name one with --checkout", quoted(path))
+    })
+}
+
+fn relative(path: &Path, from: &Path) -> PathBuf {
+    let way = pathdiff::diff_paths(path, from).expect("both are absolute");
+    if way.as_os_str().is_empty() { ".".into() } else { way }
+}
+
+/// A path as it is written between double quotes, in TOML and YAML alike.
+fn escaped(path: &Path) -> String {
+    path.to_string_lossy().replace('\\', r"\\").replace('"', "\\\"")
+}
+
+fn write(path: &Path, text: String) -> Result<()> {
+    fs::create_dir_all(path.with_file_name(""))
+        .and_then(|()| fs::write(path, text))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn cargo(arguments: [&str; 3]) -> Command {
+    let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.args(arguments);
+    cargo
+}
+
+fn output(cargo: &mut Command) -> Result<String> {
+    let output = cargo.output().context("cannot run cargo; is it on the path?")?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{}", complaint.trim().trim_start_matches("error: "));
+    Ok(String::from_utf8(output.stdout)?)
+}

@@ -1,0 +1,47 @@
+# Runs the tests for every change, and hunts with fresh seeds every night.
+name: simulation
+
+on:
+  push:
+  pull_request:
+  schedule:
+    - cron: "17 2 * * *"
+
+jobs:
+  simulate:
+    runs-on: ubuntu-latest # builds need x86-64 Linux
+    defaults:
+      run:
+        working-directory: "{package}"
+    env:
+      # Where Cargo.toml looks for reprise.
+      CHECKOUT: "{checkout}"
+      # Set this variable, in the repository's settings, to the address of reprise's source.
+      SOURCE: ${{ vars.REPRISE_SOURCE }}
+    steps:
+      - uses: actions/checkout@v4
+        with:
+          submodules: true
+      - name: Fetch reprise, unless it is a submodule
+        run: |
+          test -d "$CHECKOUT" && exit
+          sudo install -d -o "$USER" "$CHECKOUT"
+          git clone --depth 1 "${SOURCE:?set the variable REPRISE_SOURCE}" "$CHECKOUT"
+      - uses: dtolnay/rust-toolchain@stable
+        with:
+          components: clippy
+      - uses: Swatinem/rust-cache@v2
+      - run: cargo clippy --all-targets -- -D warnings
+      - run: cargo test
+      - name: Hunt
+        if: github.event_name == 'schedule'
+        run: |
+          cargo install --locked --path "$CHECKOUT/reprise/cli"
+          reprise hunt --seconds 1200
+      # Unpack this as .reprise, and a finding replays there on the very same build.
+      - uses: actions/upload-artifact@v4
+        if: failure()
+        with:
+          name: reprise-state
+          path: "**/.reprise"
+          include-hidden-files: true
