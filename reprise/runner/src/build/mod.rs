@@ -24,8 +24,8 @@ use std::sync::Arc;
 pub struct Source {
     /// Any directory of a cargo workspace.
     pub directory: PathBuf,
-    /// The package. By default `$REPRISE_PACKAGE`, or else the one whose manifest has a
-    /// `[package.metadata.reprise]` table.
+    /// The package. By default `$REPRISE_PACKAGE`, or else the simulation that holds `directory`,
+    /// or else the one whose manifest has a `[package.metadata.reprise]` table.
     pub package: Option<String>,
     /// Patches to apply, in order, to a copy of the workspace.
     pub patches: Vec<PathBuf>,

@@ -1,9 +1,9 @@
 //! What cargo knows about the workspace that holds a simulation.
 
 use super::{BuildError, Source, tuning};
-use cargo_metadata::{Metadata, MetadataCommand, Package};
+use cargo_metadata::{Metadata, MetadataCommand, Package, Target};
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The one platform that builds run on.
 pub const TARGET: &str = "x86_64-unknown-linux-gnu";
@@ -37,19 +37,17 @@ impl Workspace {
                 BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
             })?;
         let name = source.package.clone().or_else(|| std::env::var("REPRISE_PACKAGE").ok());
-        let package = choose(&metadata, name.as_deref()).map_err(BuildError::Workspace)?;
-        let binaries: Vec<_> = package.targets.iter().filter(|target| target.is_bin()).collect();
-        let is_build = package.dependencies.iter().any(|other| other.name == "reprise-build");
-        let ([binary], true) = (&binaries[..], is_build) else {
-            return Err(BuildError::Workspace(format!(
-                "package `{}` must depend on reprise-build, and have exactly one binary, which \
-                 calls `reprise_build::main`",
+        let package =
+            choose(&metadata, name.as_deref(), &source.directory).map_err(BuildError::Workspace)?;
+        let binary = binary(package).ok_or_else(|| {
+            BuildError::Workspace(format!(
+                "package `{}` must depend on reprise-kit or reprise-build, and have exactly one \
+                 binary, which calls that crate's `main`",
                 package.name
-            )));
-        };
+            ))
+        })?;
 
         let root = PathBuf::from(&metadata.workspace_root);
-        let folder = |package: &Package| PathBuf::from(&package.manifest_path).with_file_name("");
         let (downloaded, local): (Vec<_>, Vec<_>) =
             metadata.packages.iter().partition(|package| package.source.is_some());
         let downloads = downloaded.into_iter().filter_map(|p| Some(folder(p).parent()?.into()));
@@ -69,24 +67,49 @@ impl Workspace {
     }
 }
 
-fn choose<'a>(metadata: &'a Metadata, name: Option<&str>) -> Result<&'a Package, String> {
+fn folder(package: &Package) -> PathBuf {
+    PathBuf::from(&package.manifest_path).with_file_name("")
+}
+
+/// The package's build, if it is a simulation.
+fn binary(package: &Package) -> Option<&Target> {
+    let has_main = |name: &str| ["reprise-build", "reprise-kit"].contains(&name);
+    let is_build = package.dependencies.iter().any(|other| has_main(&other.name));
+    let mut binaries = package.targets.iter().filter(|target| target.is_bin());
+    binaries.next().filter(|_| is_build && binaries.next().is_none())
+}
+
+/// The named package, or else the simulation that holds `directory`, or else the marked one.
+fn choose<'a>(
+    metadata: &'a Metadata,
+    name: Option<&str>,
+    directory: &Path,
+) -> Result<&'a Package, String> {
     let root = &metadata.workspace_root;
     let mut packages = metadata.workspace_packages();
     if let Some(name) = name {
         let named = packages.into_iter().find(|package| package.name.as_str() == name);
         return named.ok_or_else(|| format!("the workspace at {root} has no package `{name}`"));
     }
+    let directory = directory.canonicalize().unwrap_or_default();
+    let around = packages.iter().filter(|package| directory.starts_with(folder(package)));
+    let innermost = around.max_by_key(|package| folder(package));
+    if let Some(package) = innermost.filter(|package| binary(package).is_some()) {
+        return Ok(package);
+    }
     packages.retain(|package| package.metadata.get("reprise").is_some());
     match packages[..] {
         [package] => Ok(package),
         [] => Err(format!(
             "the workspace at {root} has no simulation; add an empty [package.metadata.reprise] \
-             table to the package that calls `reprise_build::main`"
+             table to the package that calls `reprise_kit::main`, or start one with `reprise init`"
         )),
         _ => {
             let names: Vec<&str> = packages.iter().map(|package| package.name.as_str()).collect();
             let names = names.join(", ");
-            Err(format!("there are several simulations; set REPRISE_PACKAGE to one of {names}"))
+            Err(format!(
+                "there are several simulations; give --package or REPRISE_PACKAGE one of {names}"
+            ))
         }
     }
 }
