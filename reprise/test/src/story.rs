@@ -80,7 +80,7 @@ impl Story {
     #[track_caller]
     pub fn wait(mut self, time: &str) -> Story {
         match time.parse::<Span>() {
-            Ok(time) => self.now = self.now + time,
+            Ok(time) => self.now += time,
             Err(error) => panic!("cannot wait: {error}"),
         }
         self
