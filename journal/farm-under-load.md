@@ -2,10 +2,10 @@
 
 ## The problem
 
-With 2,000 workers all reporting failures, a coordinator must stay under one core and 512 MiB, and answer
-a status within a second at p99. `farm/coordinator/examples/load` measures that from outside, over TLS.
-Each stand-in reports two failures a second, with statistics for 200 probes, and 40 users each poll a
-campaign of their own.
+With 2,000 workers all reporting failures, a coordinator must stay under one core and 512 MiB, and
+answer a status within a second at p99. `farm/coordinator/examples/load` measures that from outside,
+over TLS. Each stand-in reports two failures a second, with statistics for 200 probes, and 40 users each
+poll a campaign of their own.
 
 Every run shared a 32-core machine with compilers and hunts. The load average is given for each, and the
 latencies follow it as much as they follow our changes, so neighbouring rows do not compare cleanly.
@@ -22,28 +22,30 @@ latencies follow it as much as they follow our changes, so neighbouring rows do 
 | The same | PostgreSQL | 211 | 2,689 | 0.46 (0.59) | 224 | 1.6 s |
 | The same, for 200 s | PostgreSQL | 120 | 3,145 | 0.59 (1.15) | 399 | 2.0 s |
 | Rationed reading and 16 connections, 150 s | PostgreSQL | 204 | 2,550 | 0.45 (0.63) | 339 | 3.1 s |
+| The same, 60 s | PostgreSQL | 187 | 2,933 | 0.51 (0.67) | 255 | 1.9 s |
+| The same, 30 s | PostgreSQL | 117 | 3,617 | 0.65 (0.70) | 247 | 0.49 s |
 
-No lease expired in any run, and every audit was clean. **On PostgreSQL the second was met only in two runs.**
-We put that down to the machine, at four to seven times as many runnable threads as cores, but have no run on a
-quiet one to prove it.
+No lease expired in any run, and every audit was clean. **On PostgreSQL a status met its second in only
+three runs.** We put that down to the machine, at four to seven times as many runnable threads as cores,
+but have no run on a quiet one to prove it.
 
 ## What each step was
 
-**The first version could not keep up**: half the offered failures, and 1,082 exchanges given up. Each row
-was its own statement, and each turn wrote a tally for each of 40 campaigns. Grouping was paced to 1% of a
-core for each campaign, which is 40 times that. Now rows go 64 to a statement, a busy coordinator takes
-about five turns a second, and the pace is shared.
+**The first version could not keep up**: half the offered failures, and 1,082 exchanges given up. Each
+row was its own statement, and each turn wrote a tally for each of 40 campaigns. Grouping was paced to
+1% of a core for each campaign, which is 40 times that. Now rows go 64 to a statement, a busy
+coordinator takes about five turns a second, and the pace is shared.
 
 **More threads was a wrong guess.** The two that served HTTP were parsing reports, and a status queued
 behind them. With six (`a1f98ab`), a quarter of the CPU time was the kernel's and another quarter the C
-library's, mostly in the allocator: each report is some hundreds of small allocations, made on one thread
-and freed on another. Parsing where reports are recorded cut both the cost and the queue. We considered
-another allocator, and did not try it, since it would also be the driver's and the worker's.
+library's, mostly in the allocator: each report is some hundreds of small allocations, made on one
+thread and freed on another. Parsing where reports are recorded cut both the cost and the queue. We
+considered another allocator, and did not try it, since it would also be the driver's and the worker's.
 
-**The long run** passed 400,000 failures, where floods take turns in memory, and reloading them all at once
-took more than a core. Reading is now rationed. Statuses on PostgreSQL also queued for six connections
-whose server processes were themselves waiting for a core, or so we guessed. There are now 16, and the one
-run since does not show that it helped.
+**The long run** passed 400,000 failures, where floods take turns in memory, and reloading them all at
+once took more than a core. Reading is now rationed. Statuses on PostgreSQL also queued for six
+connections whose server processes were themselves waiting for a core, or so we guessed. There are now
+16, and the runs since do not show that it helped.
 
 A new build of 6 MiB reached 1,000 stand-ins at once in 17.6, 7.0 and 12.4 s. Each time it cost about 7
 core-seconds, and raised the coordinator's peak memory by 7 MiB or less.
@@ -52,19 +54,22 @@ core-seconds, and raised the coordinator's peak memory by 7 MiB or less.
 
 These used `farm up`, on SQLite, on the same busy machine.
 
-**A flood.** Four workers ran the testbed with a bug that failed 50,045 of 59,341 seeds, in 247 s. A finding
-was visible 0.2 s after the first failure, and shrunk 0.2 s after that; the testbed shrinks far faster than
-chainkv. Storage was 29 bytes a failing seed. Another user kept 107% of an equal share. The one bug made two
-findings, one for each property that it breaks. On PostgreSQL, one campaign of 500 stand-ins stored
-52,926 failures in 158 bytes each. With 40 campaigns of 4,000 failures it was up to 247, since each has its own
-statistics and dead rows.
+**A flood.** Four workers ran the testbed with a bug that failed 50,045 of 59,341 seeds, in 247 s. A
+finding was visible 0.2 s after the first failure, and shrunk 0.2 s after that; the testbed shrinks far
+faster than chainkv. Storage was 29 bytes a failing seed. Another user kept 107% of an equal share. The
+one bug made two findings, one for each property that it breaks. On PostgreSQL, one campaign of 500
+stand-ins stored 52,926 failures in 158 bytes each. With 40 campaigns of 4,000 failures it was up to
+247, since each has its own statistics and dead rows.
 
 **Forty users** submitted chainkv hunts to eight workers that were busy with a soak, and one of them
-submitted five. The first result took 1.6 s at the median, and 2.7 s at worst. The soak got nothing until all
-44 were cancelled, which was final in 0.5 s. Shares were from 84% to 106% of equal over two minutes, but
-**from 65% to 110% over the first**. The low one was the user with five campaigns. A second run, at a load of 190,
-was worse: 37% for that user in the first minute, and from 64% to 130% for the rest. That user had had 7.3
-core-seconds before the minute began, against a mean of 3.2, from five first seeds and their comparisons, and
-was paying it back; counted from the start, the share was 106%. For the rest we suspected that we charged for
-the time that a core was held, which on a crowded machine is not CPU time. We now charge CPU time, or a
-quarter of the time held if that is more.
+submitted five. The first result took 1.6 s at the median, and 2.7 s at worst. The soak got nothing
+until all 44 were cancelled, which was final in 0.5 s. Shares were from 84% to 106% of equal over two
+minutes, but **from 65% to 110% over the first**. The low one was the user with five campaigns. A second
+run, at a load of 190, was worse: 37% for that user in the first minute, and from 64% to 130% for the
+rest. That user had had 7.3 core-seconds before the minute began, against a mean of 3.2, from five first
+seeds and their comparisons, and was paying it back; counted from the start, the share was 106%. For the
+rest we suspected that we charged for the time that a core was held, which on a crowded machine is not
+CPU time. We now charge CPU time, or a quarter of the time held if that is more. In one run since, at a
+load of 100 to 190, the rest had from 90% to 107% in the first minute, and from 96% to 104% over two.
+The user with five had 44% and 78%, or 109% counted from the start. The first result took 5.3 s at
+worst.
