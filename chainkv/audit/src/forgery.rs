@@ -2,6 +2,7 @@
 
 use crate::checks;
 use crate::record::{Family, Operation, Reply};
+use crate::traffic::{Access, Outcome, Tape, registers};
 
 /// Changes a record, or gives `None` if it lacks the material.
 type Forge = fn(&mut [Operation]) -> Option<()>;
@@ -18,8 +19,17 @@ const ALL: [(&str, &str, Forge); 8] = [
     ("a read in doubt", "refusals", doubtful_read),
 ];
 
+/// Changes the history of one key of a tape, which is in the order of sending.
+type ForgeHistory = fn(&mut [Access]) -> Option<()>;
+
+const ON_TAPE: [(&str, ForgeHistory); 3] = [
+    ("a stale GET", stale_get),
+    ("a SET that was lost by the end", lost_set),
+    ("a refused SET that took effect", refused_set),
+];
+
 /// How many lies are told.
-pub const COUNT: usize = ALL.len();
+pub const COUNT: usize = ALL.len() + ON_TAPE.len();
 
 /// The lies that went unnoticed, or could not be told.
 pub fn unnoticed(record: &[Operation]) -> Vec<String> {
@@ -32,6 +42,54 @@ pub fn unnoticed(record: &[Operation]) -> Vec<String> {
         }
     };
     ALL.iter().filter_map(missed).collect()
+}
+
+/// The same for a tape that has been checked, and so sorted. Each lie is told on the hottest key,
+/// and on the coldest that allows it, since those are judged in different ways.
+pub fn unnoticed_on_tape(tape: &Tape) -> Vec<String> {
+    let mut histories: Vec<_> = tape.accesses.chunk_by(|a, b| a.key == b.key).collect();
+    histories.sort_by_key(|history| history.len());
+    let missed = |&(lie, forge): &(&str, ForgeHistory)| {
+        let mut forgeries = histories.iter().filter_map(|history| {
+            let mut accesses = history.to_vec();
+            forge(&mut accesses).map(|()| Tape { run: tape.run, accesses, ..Tape::default() })
+        });
+        let Some((coldest, hottest)) = forgeries.next().zip(forgeries.next_back()) else {
+            return Some(format!("forgery: the tape has nothing from which to make {lie}"));
+        };
+        let passes = [coldest, hottest].iter_mut().any(|tape| registers::check(tape).is_ok());
+        passes.then(|| format!("forgery: registers missed {lie}"))
+    };
+    ON_TAPE.iter().filter_map(missed).collect()
+}
+
+/// The place of the last GET or SET that was carried out, and had ended before `time`.
+fn last_before(history: &[Access], is_write: bool, time: i64) -> Option<usize> {
+    history
+        .iter()
+        .rposition(|it| it.is_write == is_write && it.outcome == Outcome::Done && it.ended < time)
+}
+
+fn stale_get(history: &mut [Access]) -> Option<()> {
+    let read = last_before(history, false, history.last()?.sent)?;
+    overwritten_before(history, read).map(|stamp| history[read].stamp = stamp)
+}
+
+fn lost_set(history: &mut [Access]) -> Option<()> {
+    let read_back = history.len() - 1;
+    overwritten_before(history, read_back).map(|stamp| history[read_back].stamp = stamp)
+}
+
+/// A value that was certainly gone before a read was sent.
+fn overwritten_before(history: &[Access], read: usize) -> Option<u64> {
+    let newer = last_before(history, true, history[read].sent)?;
+    Some(history[last_before(history, true, history[newer].sent)?].stamp)
+}
+
+fn refused_set(history: &mut [Access]) -> Option<()> {
+    let seen = history[last_before(history, false, i64::MAX)?].stamp;
+    history.iter_mut().find(|it| it.is_write && it.stamp == seen)?.outcome = Outcome::Refused;
+    Some(())
 }
 
 /// The operations of one kind that were carried out.

@@ -19,7 +19,7 @@ struct Arguments {
     /// Repeat an earlier schedule [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
-    /// Operations a second, while all is well
+    /// Operations a second from each of the two kinds of client, while all is well
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u32).range(100..=50_000))]
     rate: u32,
     /// The program to audit [default: a release build of this tree]

@@ -133,10 +133,11 @@ impl fmt::Display for Operation {
 
 /// The one clock that all clients read.
 #[derive(Clone, Copy)]
-pub(crate) struct Clock(Instant);
+pub struct Clock(Instant);
 
 impl Clock {
-    pub(crate) fn start() -> Clock {
+    /// A clock that reads zero now.
+    pub fn start() -> Clock {
         Clock(Instant::now())
     }
 

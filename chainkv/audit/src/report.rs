@@ -3,6 +3,7 @@
 use crate::cluster::History;
 use crate::nemesis::Strike;
 use crate::record::{Mode, Operation};
+use crate::traffic::{Figures, Tape, registers};
 use crate::{checks, forgery};
 use std::fmt;
 
@@ -15,10 +16,17 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn new(record: &[Operation], strikes: &[Strike], history: History) -> Report {
+    pub(crate) fn new(
+        record: &[Operation],
+        mut tape: Tape,
+        strikes: &[Strike],
+        history: History,
+    ) -> Report {
         let mut failures = checks::judge(record);
+        failures.extend(registers::check(&mut tape).err().map(|it| format!("registers: {it}")));
         if failures.is_empty() {
             failures = forgery::unnoticed(record);
+            failures.extend(forgery::unnoticed_on_tape(&tape));
         }
         failures.extend(history.mishaps.iter().map(|mishap| format!("processes: {mishap}")));
 
@@ -30,6 +38,7 @@ impl Report {
         }
         summary.push(String::new());
         summary.extend(totals(record));
+        summary.push(format!("fixed-rate traffic: {}", Figures(&tape).totals()));
         let History { chains, checkpoints, snapshots, set_aside, .. } = history;
         summary.push(format!(
             "nodes: {chains} chains, {checkpoints} checkpoints, {snapshots} snapshots installed, \
@@ -92,7 +101,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.summary.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         if self.failures.is_empty() {
-            let (checks, lies) = (checks::ALL.len(), forgery::COUNT);
+            let (checks, lies) = (checks::ALL.len() + 1, forgery::COUNT);
             write!(f, "\nAll {checks} checks passed, and they caught all {lies} forgeries.")?;
         }
         self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED {failure}"))

@@ -1,20 +1,67 @@
 //! A client's end of the Redis protocol, which hands over each reply of a pipeline as it comes.
 
 use crate::record::Reply;
+use anyhow::{Context, Result};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-pub struct Connection(BufReader<TcpStream>);
+pub struct Connection(BufReader<Box<dyn Stream>>);
+
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// What a client needs to get into a cluster that `chainkv init` set up.
+#[derive(Clone)]
+pub struct Credentials {
+    tls: Arc<ClientConfig>,
+    password: String,
+}
+
+impl Credentials {
+    /// Reads the folder that `chainkv init` made for clients.
+    pub fn load(folder: &Path) -> Result<Credentials> {
+        let load = || {
+            let mut roots = RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_file(folder.join("authority.crt"))?)?;
+            #[allow(deprecated, reason = "as in the store, ring is the provider")]
+            let tls = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+            let password = std::fs::read_to_string(folder.join("password"))?.trim().into();
+            anyhow::Ok(Credentials { tls: tls.into(), password })
+        };
+        load().context("it must hold `authority.crt` and `password`")
+    }
+}
+
+/// Every step, from connecting on, fails once it has waited for `patience`.
+pub fn connect(address: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect_timeout(&address, patience)?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(patience))?;
+    stream.set_write_timeout(Some(patience))?;
+    Ok(stream)
+}
 
 impl Connection {
-    /// Every step, from connecting on, fails once it has waited for `patience`.
     pub fn open(address: SocketAddr, patience: Duration) -> io::Result<Connection> {
-        let stream = TcpStream::connect_timeout(&address, patience)?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(patience))?;
-        stream.set_write_timeout(Some(patience))?;
-        Ok(Connection(BufReader::new(stream)))
+        Ok(Connection(BufReader::new(Box::new(connect(address, patience)?))))
+    }
+
+    /// Speaks TLS to the node whose certificate names `host`, and gives it the password.
+    pub fn secure(stream: TcpStream, host: &str, with: &Credentials) -> io::Result<Connection> {
+        let name = ServerName::try_from(host.to_string()).map_err(io::Error::other)?;
+        let tls = ClientConnection::new(with.tls.clone(), name).map_err(io::Error::other)?;
+        let mut connection = Connection(BufReader::new(Box::new(StreamOwned::new(tls, stream))));
+        connection.send(&[vec!["AUTH".into(), with.password.clone()]])?;
+        match connection.receive()? {
+            Reply::Status(_) => Ok(connection),
+            other => Err(io::Error::other(format!("AUTH gave {other:?}"))),
+        }
     }
 
     pub fn send(&mut self, commands: &[Vec<String>]) -> io::Result<()> {
@@ -25,7 +72,8 @@ impl Connection {
                 write!(bytes, "${}\r\n{word}\r\n", word.len())?;
             }
         }
-        self.0.get_mut().write_all(&bytes)
+        self.0.get_mut().write_all(&bytes)?;
+        self.0.get_mut().flush()
     }
 
     /// Bytes that are no reply come back as an error reply, so that the checks see them.

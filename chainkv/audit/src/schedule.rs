@@ -133,6 +133,8 @@ impl Schedule {
             // Writes must queue and time out, or none is ever refused.
             ("lanes", rng.u64(1..=2)),
             ("request_timeout_ms", rng.u64(500..3000)),
+            // With odd seeds, jobs read beside the event loop, as they do in a large store.
+            ("background_bytes", if seed % 2 == 1 { 0 } else { 1 << 30 }),
         ];
         Schedule { seed, fragile: rng.usize(..NODES), settings, episodes }
     }

@@ -93,6 +93,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Does some `work`, and meanwhile restarts nodes that end by themselves.
+    pub fn tending(&mut self, work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+        std::thread::scope(|scope| {
+            let worker = scope.spawn(work);
+            while !worker.is_finished() {
+                self.idle(POLL_GAP)?;
+            }
+            worker.join().expect("the work does not panic")
+        })
+    }
+
     /// Waits until all five have synced the start of one chain, so that all five are intact.
     pub fn await_full_chain(&mut self) -> Result<()> {
         self.wait_for("a chain of all five nodes", |cluster| {
