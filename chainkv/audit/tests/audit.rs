@@ -13,6 +13,8 @@ fn real_processes_keep_their_promises_and_forged_records_are_caught() {
         (Fault::Rot, Target::Fragile, 100),
         (Fault::Rollback, Target::All, 100),
         (Fault::Wipe, Target::Two, 100),
+        (Fault::Kill, Target::All, 100),
+        (Fault::Wipe, Target::All, 100),
     ];
     let episode = |(fault, target, millis)| Episode {
         fault,
