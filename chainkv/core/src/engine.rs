@@ -31,7 +31,12 @@ pub type Change = (Bytes, Option<Bytes>);
 /// The one writer of an engine file. Dropping it is as safe as a crash, and writes nothing.
 pub trait Engine: Send {
     /// Makes `changes`, which are sorted by key, and a new `summary` durable, all or none.
+    /// Of several changes to one key, the last counts.
     fn checkpoint(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError>;
+
+    /// Takes some of the next checkpoint's changes early. A crash undoes them, and no view
+    /// may be asked for until that checkpoint.
+    fn stage(&mut self, changes: &[Change]) -> Result<(), StorageError>;
 
     /// The latest checkpoint.
     fn view(&self) -> Result<Arc<dyn View>, StorageError>;
@@ -42,6 +47,9 @@ pub trait Engine: Send {
 pub trait View: Send + Sync {
     /// The summary saved with it; empty if there has been no checkpoint.
     fn summary(&self) -> Result<Vec<u8>, StorageError>;
+
+    /// Roughly the size of the engine's file at that time.
+    fn file_bytes(&self) -> u64;
 
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;

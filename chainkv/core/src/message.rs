@@ -2,6 +2,7 @@
 
 use crate::chain::NodeSet;
 use crate::codec::layout;
+use crate::engine::Change;
 use crate::{BootId, Chain, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec};
 use alloc::vec::Vec;
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -56,17 +57,14 @@ pub enum Message {
     Fetch { last: Position, matched: u64 },
     /// Part of a log that has this `rank`, and is committed up to `committed`.
     Fetched { after: Position, entries: Vec<Entry>, rank: Position, committed: u64 },
-    /// That part of the log is trimmed, but the state after `snapshot` can be had.
-    SnapshotOffer { snapshot: Position },
-    /// Asks for the snapshot's keys from `first` on.
-    SnapshotFetch { snapshot: Position, first: Bytes },
-    /// Some of them. The last chunk also carries the encoded sessions and chain.
-    SnapshotChunk {
-        snapshot: Position,
-        first: Bytes,
-        pairs: Vec<(Bytes, Bytes)>,
-        last: Option<Bytes>,
-    },
+    /// That part of the log is trimmed, but the state after `snapshot`, or a later one, can be had.
+    SnapshotOffer { snapshot: Position, loan: u64 },
+    /// Asks for a chunk of it. They count from zero.
+    SnapshotFetch { loan: u64, number: u64 },
+    /// Keys to set or delete. The last chunk also carries the encoded position, sessions and chain.
+    SnapshotChunk { loan: u64, number: u64, changes: Vec<Change>, last: Option<Bytes> },
+    /// The loan is still needed, though no chunk is for now.
+    SnapshotKeep { loan: u64 },
 }
 
 layout!(enum Message {
@@ -87,9 +85,10 @@ layout!(enum Message {
     14: Confirmed { epoch },
     15: Fetch { last, matched },
     16: Fetched { after, entries, rank, committed },
-    17: SnapshotOffer { snapshot },
-    18: SnapshotFetch { snapshot, first },
-    19: SnapshotChunk { snapshot, first, pairs, last },
+    17: SnapshotOffer { snapshot, loan },
+    18: SnapshotFetch { loan, number },
+    19: SnapshotChunk { loan, number, changes, last },
+    20: SnapshotKeep { loan },
 });
 
 /// What a process says about itself.
@@ -166,7 +165,7 @@ layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
 
 impl Message {
     /// The name of each variant, in order.
-    pub const KINDS: [&str; 20] = [
+    pub const KINDS: [&str; 21] = [
         "heartbeat",
         "submit",
         "append",
@@ -187,6 +186,7 @@ impl Message {
         "snapshot_offer",
         "snapshot_fetch",
         "snapshot_chunk",
+        "snapshot_keep",
     ];
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.

@@ -80,12 +80,14 @@ const GIB: u64 = 1 << 30;
 
 // Each line gives the default, the least and the greatest value.
 settings! {
-    /// Applied log that triggers a checkpoint. Up to twice this much is held in memory.
+    /// Applied log that triggers a checkpoint. Up to four times this much is held in memory.
     checkpoint_bytes = 32 * MIB, KIB, 4 * GIB;
     /// Changed keys that trigger a checkpoint too. Each costs some 300 bytes, however small it is.
     checkpoint_keys = 1 << 18, 16, 1 << 26;
     /// The engine's page cache.
     cache_bytes = 128 * MIB, 16 * KIB, 64 * GIB;
+    /// The size of the engine's file from which jobs fetch its pages ahead of reads and checkpoints.
+    background_bytes = 128 * MIB, 0, u64::MAX >> 1;
     /// The size at which a new log file is begun.
     segment_bytes = 16 * MIB, KIB, GIB;
     /// Checkpointed log that is kept so that an absent node can catch up without a snapshot.

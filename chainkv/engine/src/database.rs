@@ -1,11 +1,11 @@
 //! The store's [`Engine`] and [`View`], on redb.
 
-use crate::pages::{Backend, Pages};
+use crate::pages::{Backend, Leaves, Pages};
 use bytes::Bytes;
 use chainkv_core::engine::{Change, Engine, StorageError, View};
 use redb::{
-    Database, ReadOnlyTable, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition,
-    TableError,
+    Database, Durability, ReadOnlyTable, ReadTransaction, ReadableDatabase, ReadableTable,
+    TableDefinition, TableError, WriteTransaction,
 };
 use reprise_host::File;
 use std::sync::Arc;
@@ -20,7 +20,9 @@ const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 pub fn open(file: Arc<dyn File>, cache_bytes: usize) -> Result<Box<dyn Engine>, StorageError> {
     // A byte of checksums covers 512 of data, so this share covers 32 times what redb caches.
     let checksum_cache_bytes = cache_bytes / 16;
-    let pages = Arc::new(Pages::open(file, checksum_cache_bytes)?);
+    // Two MiB with the default cache. It is scaled so that small tests meet such syncs too.
+    let unsynced_max = (cache_bytes / 64).clamp(256 << 10, 2 << 20);
+    let pages = Arc::new(Pages::open(file, checksum_cache_bytes, unsynced_max)?);
     let database = Database::builder()
         .set_cache_size(cache_bytes - checksum_cache_bytes)
         .create_with_backend(Backend(pages.clone()))
@@ -33,21 +35,46 @@ struct RedbEngine {
     pages: Arc<Pages>,
 }
 
+impl RedbEngine {
+    /// A transaction that makes these changes.
+    fn write(&self, changes: &[Change]) -> Result<WriteTransaction, redb::Error> {
+        let transaction = self.database.begin_write()?;
+        let mut values = transaction.open_table(VALUES)?;
+        for (key, value) in changes {
+            match value {
+                Some(value) => values.insert(&key[..], &value[..])?,
+                None => values.remove(&key[..])?,
+            };
+        }
+        drop(values);
+        Ok(transaction)
+    }
+}
+
+impl Drop for RedbEngine {
+    /// Otherwise redb would make what is staged durable, and that is half a checkpoint.
+    fn drop(&mut self) {
+        self.pages.stop_writing();
+    }
+}
+
 impl Engine for RedbEngine {
     fn checkpoint(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError> {
-        self.pages.writing(|| {
-            let mut transaction = self.database.begin_write()?;
+        self.pages.writing(Leaves::Committed, || {
+            let mut transaction = self.write(changes)?;
             // Saves the allocator's state, so that opening never has to scan the data.
             transaction.set_quick_repair(true);
-            let mut values = transaction.open_table(VALUES)?;
-            for (key, value) in changes {
-                match value {
-                    Some(value) => values.insert(&key[..], &value[..])?,
-                    None => values.remove(&key[..])?,
-                };
-            }
-            drop(values);
             transaction.open_table(SUMMARY)?.insert((), summary)?;
+            Ok(transaction.commit()?)
+        })
+    }
+
+    /// A commit of redb's reads and rewrites every page of its transaction that has left the cache.
+    /// One that is not durable settles them while they are still there.
+    fn stage(&mut self, changes: &[Change]) -> Result<(), StorageError> {
+        self.pages.writing(Leaves::Staged, || {
+            let mut transaction = self.write(changes)?;
+            transaction.set_durability(Durability::None)?;
             Ok(transaction.commit()?)
         })
     }
@@ -60,7 +87,7 @@ impl Engine for RedbEngine {
             Err(TableError::TableDoesNotExist(_)) => return Ok(Arc::new(EmptyView)),
             Err(error) => return Err(pages.explain(error)),
         };
-        Ok(Arc::new(RedbView { values, transaction, pages }))
+        Ok(Arc::new(RedbView { values, transaction, file_bytes: pages.virtual_size(), pages }))
     }
 }
 
@@ -68,6 +95,7 @@ impl Engine for RedbEngine {
 struct RedbView {
     values: ReadOnlyTable<&'static [u8], &'static [u8]>,
     transaction: ReadTransaction,
+    file_bytes: u64,
     pages: Arc<Pages>,
 }
 
@@ -77,6 +105,10 @@ impl View for RedbView {
         let table = table.map_err(|error| self.pages.explain(error))?;
         let summary = table.get(()).map_err(|error| self.pages.explain(error))?;
         Ok(summary.expect("every checkpoint saves a summary").value().to_vec())
+    }
+
+    fn file_bytes(&self) -> u64 {
+        self.file_bytes
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
@@ -105,6 +137,10 @@ struct EmptyView;
 impl View for EmptyView {
     fn summary(&self) -> Result<Vec<u8>, StorageError> {
         Ok(Vec::new())
+    }
+
+    fn file_bytes(&self) -> u64 {
+        0
     }
 
     fn get(&self, _key: &[u8]) -> Result<Option<Bytes>, StorageError> {

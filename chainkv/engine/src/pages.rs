@@ -13,7 +13,7 @@ use chainkv_core::engine::StorageError;
 use redb::{BackendError, StorageBackend};
 use reprise_host::File;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 /// The verified pages of one file, shared by an engine and its views. No lock is held across a
@@ -24,9 +24,22 @@ pub struct Pages {
     headers: Mutex<Headers>,
     /// redb would also write when dropped, and when a reader finds the cache full.
     writable: AtomicBool,
+    /// A checkpoint syncs whenever it has written `unsynced_max` bytes. One sync of hundreds of
+    /// megabytes at its end would keep the log's syncs waiting, and so every client that writes.
+    unsynced: AtomicUsize,
+    unsynced_max: usize,
     /// The first failure, after which nothing more is written. redb swallows some failures, and
     /// after others stops its IO without saying why.
     failure: OnceLock<StorageError>,
+}
+
+/// What a transaction leaves behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leaves {
+    /// Changes that a crash would undo.
+    Staged,
+    /// A new checkpoint.
+    Committed,
 }
 
 struct Headers {
@@ -37,30 +50,50 @@ struct Headers {
 
 impl Pages {
     /// Recovers the file's last checkpoint.
-    pub fn open(file: Arc<dyn File>, cache_bytes: usize) -> Result<Pages, StorageError> {
+    pub fn open(
+        file: Arc<dyn File>,
+        cache_bytes: usize,
+        unsynced_max: usize,
+    ) -> Result<Pages, StorageError> {
         let durable = if file.size()? == 0 { Header::EMPTY } else { Header::recover(&*file)? };
         Ok(Pages {
             checksums: Mutex::new(Checksums::new(file.clone(), durable.root, cache_bytes)),
             headers: Mutex::new(Headers { working: durable.clone(), durable }),
             file,
             writable: AtomicBool::new(false),
+            unsynced: AtomicUsize::new(0),
+            unsynced_max,
             failure: OnceLock::new(),
         })
     }
 
-    /// Lets `transaction` write. If it succeeds, it must have committed once.
+    /// Lets `transaction` write. After a staged one readers may write too, since they make room in
+    /// redb's cache by flushing its pages.
     pub fn writing(
         &self,
+        leaves: Leaves,
         transaction: impl FnOnce() -> Result<(), redb::Error>,
     ) -> Result<(), StorageError> {
         let generation = || lock(&self.headers).durable.generation;
-        let before = generation();
+        let expected = generation() + u64::from(leaves == Leaves::Committed);
         self.writable.store(true, Ordering::SeqCst);
         let result = transaction();
-        self.writable.store(false, Ordering::SeqCst);
+        if result.is_err() || leaves == Leaves::Committed {
+            self.stop_writing();
+        }
         result.map_err(|error| self.explain(error))?;
-        assert_eq!(generation(), before + 1, "redb's commit was not recognised");
+        assert_eq!(generation(), expected, "redb's commit was not recognised");
         self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Refuses redb's writes from now on, until the next transaction.
+    pub fn stop_writing(&self) {
+        self.writable.store(false, Ordering::SeqCst);
+    }
+
+    /// The length of the file, as redb believes it to be.
+    pub fn virtual_size(&self) -> u64 {
+        lock(&self.headers).working.virtual_size
     }
 
     /// Turns an error from redb into its cause.
@@ -83,7 +116,15 @@ impl Pages {
             let checksum = Checksum::of(bytes);
             lock(&self.checksums).set_page(page, checksum)?;
         }
+        if self.unsynced.fetch_add(data.len(), Ordering::Relaxed) >= self.unsynced_max {
+            self.sync()?;
+        }
         Ok(())
+    }
+
+    fn sync(&self) -> Result<(), StorageError> {
+        self.unsynced.store(0, Ordering::Relaxed);
+        Ok(self.file.sync()?)
     }
 
     fn commit_if_switched(&self) -> Result<(), StorageError> {
@@ -99,7 +140,7 @@ impl Pages {
                 break root;
             }
         };
-        self.file.sync()?;
+        self.sync()?;
         header.save(&*self.file)?;
         lock(&self.headers).durable = header;
         Ok(())
@@ -138,7 +179,7 @@ pub struct Backend(pub Arc<Pages>);
 
 impl StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(lock(&self.0.headers).working.virtual_size)
+        Ok(self.0.virtual_size())
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {

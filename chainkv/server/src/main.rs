@@ -11,6 +11,11 @@ use clap::Parser;
 use commands::{cluster, init, recover, relocate, serve, status};
 use std::process::ExitCode;
 
+/// The engine's cache is filled by many threads. glibc's allocator keeps an arena for each, and so
+/// held several times the cache's size.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The exit status when the job cannot be done, and trying again will not help.
 const EXIT_UNABLE: u8 = 2;
 

@@ -53,14 +53,17 @@ pub fn message(bytes: &[u8]) -> String {
                 "fetched after {after:?}, of a log to {rank:?} committed to #{committed}: {entries}"
             )
         }
-        Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
-        Message::SnapshotFetch { snapshot, first } => {
-            format!("snapshot_fetch {snapshot:?} from {}", text(&first))
+        Message::SnapshotOffer { snapshot, loan } => {
+            format!("snapshot_offer {snapshot:?} as loan {:04x}", loan as u16)
         }
-        Message::SnapshotChunk { snapshot, first, pairs, last } => {
-            let (first, end) = (text(&first), if last.is_some() { ", the last" } else { "" });
-            format!("snapshot_chunk {snapshot:?} from {first}: {} keys{end}", pairs.len())
+        Message::SnapshotFetch { loan, number } => {
+            format!("snapshot_fetch {number} of loan {:04x}", loan as u16)
         }
+        Message::SnapshotChunk { loan, number, changes, last } => {
+            let (loan, end) = (loan as u16, if last.is_some() { ", the last" } else { "" });
+            format!("snapshot_chunk {number} of loan {loan:04x}: {} keys{end}", changes.len())
+        }
+        Message::SnapshotKeep { loan } => format!("snapshot_keep loan {:04x}", loan as u16),
     }
 }
 

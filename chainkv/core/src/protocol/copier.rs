@@ -83,6 +83,8 @@ impl Protocol {
             if is_mute || buggify!(io.host, "copy.change_source") {
                 sometimes!(io.host, self.copier.snapshot.is_some(), "snapshot.abandoned");
                 self.copier.stop();
+            } else if let Some(copy) = &self.copier.snapshot {
+                copy.reminder(&self.settings).into_iter().for_each(|it| io.send(source.node, it));
             }
         }
         self.copier.wake();
@@ -91,7 +93,7 @@ impl Protocol {
     pub(super) fn advance_copier(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.write_snapshot(io);
         self.install_snapshot(io)?;
-        let is_busy = !self.store.log.is_settled() || self.store.is_congested();
+        let is_busy = !self.store.log.is_settled() || self.is_too_full_to_copy();
         if !self.copier.hungry || is_busy {
             return Ok(());
         }
@@ -123,6 +125,12 @@ impl Protocol {
         Ok(())
     }
 
+    /// A node that is catching up leaves its slack for when it has joined, unless it is awaited.
+    fn is_too_full_to_copy(&self) -> bool {
+        let is_awaited = self.duty.is_some() || self.proposal.is_some();
+        if is_awaited { self.store.is_congested() } else { self.store.is_checkpoint_due() }
+    }
+
     fn best_source(&self, now: Instant) -> Option<NodeId> {
         let last = self.store.log.last();
         if let Some(Duty::Join { chain, log }) = &self.duty {
@@ -148,7 +156,7 @@ impl Protocol {
             sometimes!(io.host, rank < log.last(), "copy.source_is_behind");
             return;
         }
-        if !log.is_settled() || self.store.is_congested() {
+        if !log.is_settled() || self.is_too_full_to_copy() {
             self.copier.wake();
             return;
         }

@@ -1,31 +1,58 @@
 //! The other side of catching up: serving the log, or a snapshot, to whoever asks.
 
 use super::Protocol;
+use super::loan::{ChunkRead, Loan};
+use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::Io;
-use crate::storage::{Chunk, Snapshot};
+use crate::storage::{Checkpointed, Store};
 use crate::{Message, NODES, Position};
-use bytes::Bytes;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 
 /// A loan that has not been used for this long ends.
 const LOAN_IDLE: Span = Span::secs(10);
 
-/// The snapshot that each peer is copying, and when it last did.
+/// The snapshot that each peer is copying.
 #[derive(Default)]
 pub(super) struct Lender {
-    loans: [Option<(Snapshot, Instant)>; NODES],
+    loans: [Option<Loan>; NODES],
 }
 
 impl Lender {
-    /// The index after which some peer will need the log.
-    pub(super) fn pinned(&self) -> Option<u64> {
-        self.loans.iter().flatten().map(|(snapshot, _)| snapshot.position.index).min()
+    pub(super) fn end_checkpoint(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        done: Checkpointed,
+    ) -> Result<(), StorageError> {
+        let pinned = self.loans.iter().flatten().map(|loan| loan.position.index).min();
+        let step = store.end_checkpoint(io.host, done, pinned)?;
+        self.loans.iter_mut().flatten().for_each(|loan| loan.checkpointed(io, &step));
+        store.discard(io.host, step);
+        Ok(())
+    }
+
+    pub(super) fn chunk_read(&mut self, read: ChunkRead) -> Result<(), StorageError> {
+        let loan = self.loans.iter_mut().flatten().find(|loan| loan.id == read.loan);
+        loan.map_or(Ok(()), |loan| loan.chunk_read(read))
+    }
+
+    pub(super) fn advance(&mut self, io: &mut Io<'_>, store: &mut Store) {
+        for (peer, loan) in all_nodes().zip(&mut self.loans) {
+            loan.iter_mut().for_each(|loan| loan.advance(io, store, peer));
+        }
+    }
+
+    /// Notes that a peer still wants its loan, and gives that if it has not ended.
+    pub(super) fn renew(&mut self, io: &mut Io<'_>, peer: NodeId, id: u64) -> Option<&mut Loan> {
+        let loan = self.loans[peer.index()].as_mut().filter(|loan| loan.id == id)?;
+        loan.used_at = io.host.now();
+        Some(loan)
     }
 
     pub(super) fn expire(&mut self, now: Instant) {
         for loan in &mut self.loans {
-            loan.take_if(|(_, used_at)| now.since(*used_at) >= LOAN_IDLE);
+            loan.take_if(|loan| now.since(loan.used_at) >= LOAN_IDLE);
         }
     }
 
@@ -62,29 +89,25 @@ impl Protocol {
         &mut self,
         io: &mut Io<'_>,
         from: NodeId,
-        wanted: Position,
-        first: Bytes,
-    ) -> Result<(), StorageError> {
+        id: u64,
+        number: u64,
+    ) {
         self.note_copying(io, from);
-        let loan = self.lender.loans[from.index()].as_mut();
-        let Some((snapshot, used_at)) = loan.filter(|(lent, _)| lent.position == wanted) else {
+        if let Some(loan) = self.lender.renew(io, from, id) {
+            loan.ask(number);
+        } else {
             sometimes!(io.host, "snapshot.loan_ended");
             self.offer_snapshot(io, from);
-            return Ok(());
-        };
-        *used_at = io.host.now();
-        let short = buggify!(io.host, "snapshot.short_chunk");
-        let limit = self.settings.chunk_bytes.min(if short { 2_048 } else { u64::MAX });
-        let Chunk { pairs, last } = snapshot.chunk(&first, limit)?;
-        sometimes!(io.host, !first.is_empty(), "snapshot.several_chunks");
-        io.send(from, Message::SnapshotChunk { snapshot: wanted, first, pairs, last });
-        Ok(())
+        }
     }
 
+    /// A repeated request gets the same loan, or each would cancel the answer to the one before.
     fn offer_snapshot(&mut self, io: &mut Io<'_>, to: NodeId) {
-        let snapshot = self.store.snapshot();
-        io.send(to, Message::SnapshotOffer { snapshot: snapshot.position });
-        self.lender.loans[to.index()] = Some((snapshot, io.host.now()));
+        let (store, loan) = (&self.store, &mut self.lender.loans[to.index()]);
+        loan.take_if(|loan| !loan.is_at_start() || !store.log.contains(loan.position));
+        let loan = loan.get_or_insert_with(|| Loan::new(io, store));
+        loan.used_at = io.host.now();
+        io.send(to, Message::SnapshotOffer { snapshot: loan.position, loan: loan.id });
     }
 
     /// A proposal whose members are still copying is making progress.

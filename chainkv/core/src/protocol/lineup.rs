@@ -4,7 +4,7 @@
 use super::peers::are_linked;
 use crate::chain::MAJORITY;
 use crate::io::Io;
-use crate::{Member, NODES, Status};
+use crate::{Chain, Member, NODES, Status};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 use reprise_host::{NodeId, buggify, sometimes};
@@ -45,4 +45,14 @@ pub(super) fn line_up(
         picked[1..].reverse();
     }
     picked.iter().map(member).collect()
+}
+
+/// Gives the tail's place to whichever process was nearest to it in the `last` chain. A newcomer
+/// has cold caches and checkpoints to make up, and reads would come on top of that.
+pub(super) fn keep_tail(members: &mut [Member], last: &Chain) {
+    let followers = &mut members[1..];
+    let place = |old: &Member| followers.iter().position(|member| member == old);
+    if let Some(place) = last.members.iter().rev().find_map(place) {
+        followers[place..].rotate_left(1);
+    }
 }

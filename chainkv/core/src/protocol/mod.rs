@@ -11,6 +11,7 @@ mod copier;
 mod lease;
 mod lender;
 mod lineup;
+mod loan;
 mod peers;
 mod proposer;
 mod reads;
@@ -24,15 +25,17 @@ pub use report::Role;
 use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
-use crate::storage::{Checkpointed, Chunk, ChunkWritten, Store};
-use crate::{Epoch, Member, Message, Route, Settings, Status};
+use crate::storage::{Checkpointed, Chunk, ChunkWritten, Staging, Store, Viewed};
+use crate::{Epoch, Member, Message, ReadMode, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
 use copier::Copier;
 use core::any::Any;
 use lender::Lender;
+use loan::ChunkRead;
 use peers::Peers;
 use proposer::Proposal;
+use reads::Read;
 use replication::Membership;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 use trigger::Force;
@@ -109,7 +112,7 @@ impl Protocol {
             Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
             Message::Ack { epoch, index } => self.on_ack(io, epoch, index),
             Message::Read { read, mode, commands } => {
-                self.on_read(io, reads::Read { from, id: read, commands }, mode)?;
+                self.warm_and_read(io, Read { from, id: read, commands }, mode)?;
             }
             Message::Probe { epoch, round } => self.on_probe(io, from, epoch, round),
             Message::Probed { epoch, round, wall } => {
@@ -123,13 +126,16 @@ impl Protocol {
             Message::Fetched { after, entries, rank, committed } => {
                 self.on_fetched(io, from, copier::Fetched { after, entries, rank, committed });
             }
-            Message::SnapshotOffer { snapshot } => self.on_snapshot_offer(io, from, snapshot),
-            Message::SnapshotFetch { snapshot, first } => {
-                self.on_snapshot_fetch(io, from, snapshot, first)?;
+            Message::SnapshotOffer { snapshot, loan } => {
+                self.on_snapshot_offer(io, from, snapshot, loan)
             }
-            Message::SnapshotChunk { snapshot, first, pairs, last } => {
-                self.on_snapshot_chunk(io, from, snapshot, &first, Chunk { pairs, last });
+            Message::SnapshotFetch { loan, number } => {
+                self.on_snapshot_fetch(io, from, loan, number)
             }
+            Message::SnapshotChunk { loan, number, changes, last } => {
+                self.on_snapshot_chunk(io, from, loan, number, Chunk { changes, last });
+            }
+            Message::SnapshotKeep { loan } => _ = self.lender.renew(io, from, loan),
             Message::Registered { .. }
             | Message::Written { .. }
             | Message::ReadDone { .. }
@@ -171,13 +177,28 @@ impl Protocol {
         io: &mut Io<'_>,
         output: Box<dyn Any + Send>,
     ) -> Result<(), StorageError> {
-        match output.downcast::<Checkpointed>() {
-            Ok(done) => self.store.end_checkpoint(io.host, *done, self.lender.pinned()),
-            Err(other) => {
-                let written = other.downcast::<ChunkWritten>().expect("there are two kinds of job");
-                self.chunk_written(written.0?);
-                Ok(())
+        let output = match output.downcast::<Viewed>() {
+            Ok(viewed) => {
+                self.store.viewed();
+                viewed.0
             }
+            Err(other) => other,
+        };
+        if output.is::<Checkpointed>() {
+            self.lender.end_checkpoint(io, &mut self.store, unbox(output))
+        } else if output.is::<Staging>() {
+            self.store.stage(io.host, unbox(output));
+            Ok(())
+        } else if output.is::<ChunkWritten>() {
+            unbox::<ChunkWritten>(output).0.map(|incoming| self.chunk_written(incoming))
+        } else if output.is::<ChunkRead>() {
+            self.lender.chunk_read(unbox(output))
+        } else if output.is::<(Read, ReadMode)>() {
+            let (read, mode) = unbox(output);
+            self.on_read(io, read, mode)
+        } else {
+            unbox::<()>(output);
+            Ok(())
         }
     }
 
@@ -187,9 +208,10 @@ impl Protocol {
         if self.membership.is_none() {
             self.advance_copier(io)?;
         }
+        self.lender.advance(io, &mut self.store);
         self.advance_duty(io);
         self.apply(io)?;
-        if self.store.is_congested() {
+        if self.store.is_checkpoint_due() {
             // This makes room, unless a checkpoint is under way already.
             self.store.begin_checkpoint(io.host);
             self.apply(io)?;
@@ -247,4 +269,8 @@ impl Protocol {
     fn is_disk_stuck(&self, now: Instant) -> bool {
         self.slow_sync.is_some_and(|(_, since)| now.since(since) >= Span::millis(500))
     }
+}
+
+fn unbox<T: Any>(output: Box<dyn Any + Send>) -> T {
+    *output.downcast().expect("no job has another kind of output")
 }

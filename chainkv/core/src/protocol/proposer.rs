@@ -5,7 +5,7 @@
 
 use super::Protocol;
 use super::lease::LEASE_WAIT;
-use super::lineup::{Report, line_up, member};
+use super::lineup::{Report, keep_tail, line_up, member};
 use super::trigger::Reason;
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -191,7 +191,10 @@ impl Protocol {
             return;
         }
         let enough = log.index.saturating_sub(self.settings.join_lag_entries);
-        let members = line_up(io, &proposal.reports, enough, self.force.is_some());
+        let mut members = line_up(io, &proposal.reports, enough, self.force.is_some());
+        if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
+            keep_tail(&mut members, last);
+        }
         let chain = Chain { epoch: proposal.epoch, members };
 
         // The last START was created only after all earlier leases had ended. If its tail is

@@ -51,6 +51,24 @@ impl Protocol {
         self.membership.as_mut().filter(|member| serves(member))
     }
 
+    /// Lets a job wait for the disk first. To all that follows, the read has merely come later.
+    pub(super) fn warm_and_read(
+        &mut self,
+        io: &mut Io<'_>,
+        read: Read,
+        mode: ReadMode,
+    ) -> Result<(), StorageError> {
+        let Some(warm) = self.store.warming(io.host, &read.commands) else {
+            return self.on_read(io, read, mode);
+        };
+        sometimes!(io.host, "read.warmed");
+        self.store.spawn_viewer(io.host, move || {
+            warm();
+            (read, mode)
+        });
+        Ok(())
+    }
+
     pub(super) fn on_read(
         &mut self,
         io: &mut Io<'_>,

@@ -6,13 +6,12 @@ use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::storage::{Chunk, Incoming};
 use crate::{Message, Position, Settings};
-use bytes::Bytes;
 use reprise_host::{NodeId, buggify, sometimes};
 
 pub(super) struct SnapshotCopy {
-    /// Every replica's state is the same at one position, so that names the snapshot.
-    position: Position,
-    next_key: Bytes,
+    loan: u64,
+    /// The number of chunks received.
+    received: u64,
     /// What has been received but not written. Chunks are gathered while the disk is busy, since
     /// each write costs several syncs and the log moves on meanwhile.
     gathered: Chunk,
@@ -25,9 +24,13 @@ pub(super) struct SnapshotCopy {
 impl SnapshotCopy {
     /// The request for the next chunk, if one is needed and there is room for it.
     pub(super) fn request(&self, settings: &Settings) -> Option<Message> {
-        let (snapshot, first) = (self.position, self.next_key.clone());
         let is_wanted = !self.has_all && !self.gathered.is_full(settings);
-        is_wanted.then_some(Message::SnapshotFetch { snapshot, first })
+        is_wanted.then_some(Message::SnapshotFetch { loan: self.loan, number: self.received })
+    }
+
+    /// What keeps the loan from ending while a slow write holds up the requests.
+    pub(super) fn reminder(&self, settings: &Settings) -> Option<Message> {
+        self.request(settings).is_none().then_some(Message::SnapshotKeep { loan: self.loan })
     }
 }
 
@@ -37,8 +40,15 @@ impl Protocol {
         snapshot.index <= self.store.committed() || self.store.log.contains(snapshot)
     }
 
-    pub(super) fn on_snapshot_offer(&mut self, io: &mut Io<'_>, from: NodeId, snapshot: Position) {
-        let is_stale = self.copier.snapshot.as_ref().is_some_and(|copy| copy.position >= snapshot);
+    pub(super) fn on_snapshot_offer(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        snapshot: Position,
+        loan: u64,
+    ) {
+        let is_stale =
+            self.copier.snapshot.as_ref().is_some_and(|copy| copy.loan == loan || copy.has_all);
         if is_stale || self.source_answered(io, from).is_none() {
             return;
         }
@@ -52,10 +62,10 @@ impl Protocol {
             self.store.commit(snapshot.index);
         } else {
             sometimes!(io.host, "snapshot.begun");
-            info!(io.host, "copying a snapshot up to {snapshot:?} from {from}");
+            info!(io.host, "copying a snapshot up to {snapshot:?} or later from {from}");
             self.copier.snapshot = Some(SnapshotCopy {
-                position: snapshot,
-                next_key: Bytes::new(),
+                loan,
+                received: 0,
                 gathered: Chunk::default(),
                 has_all: false,
                 incoming: Some(Incoming::default()),
@@ -68,20 +78,18 @@ impl Protocol {
         &mut self,
         io: &mut Io<'_>,
         from: NodeId,
-        snapshot: Position,
-        first: &[u8],
+        loan: u64,
+        number: u64,
         chunk: Chunk,
     ) {
         let is_wanted = |copy: &&mut SnapshotCopy| {
-            copy.position == snapshot && copy.next_key == first && !copy.has_all
+            copy.loan == loan && copy.received == number && !copy.has_all
         };
         let Some(copy) = self.copier.snapshot.as_mut().filter(is_wanted) else {
             sometimes!(io.host, "snapshot.stray_chunk");
             return;
         };
-        if let Some(next_key) = chunk.next_key() {
-            copy.next_key = next_key;
-        }
+        copy.received += 1;
         copy.has_all = chunk.last.is_some();
         copy.gathered.extend(chunk);
         self.source_answered(io, from);
@@ -112,15 +120,15 @@ impl Protocol {
     }
 
     pub(super) fn install_snapshot(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
-        let is_complete =
-            |copy: &mut SnapshotCopy| copy.incoming.as_ref().is_some_and(Incoming::is_complete);
+        let end = |copy: &SnapshotCopy| copy.incoming.as_ref()?.position();
+        let Some(position) = self.copier.snapshot.as_ref().and_then(end) else { return Ok(()) };
+        self.lender.recall();
         if self.store.can_install()
-            && let Some(SnapshotCopy { position, incoming: Some(incoming), .. }) =
-                self.copier.snapshot.take_if(is_complete)
+            && let Some(SnapshotCopy { incoming: Some(incoming), .. }) = self.copier.snapshot.take()
         {
-            // The log does not change during a copy, so it still falls short of the snapshot.
+            // The log does not change during a copy. It fell short of the snapshot that was offered,
+            // and so of any later one.
             assert!(!self.reaches(position));
-            self.lender.recall();
             self.store.install(io.host, incoming)?;
             self.learn_of_start(io, position.epoch);
             self.copier.wake();

@@ -8,7 +8,7 @@ use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, Host, Instruments, buggify, sometimes};
+use reprise_host::{Disk, File, Host, Instruments, buggify, sometimes};
 
 /// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
 pub(crate) struct Log {
@@ -259,11 +259,15 @@ impl Log {
     }
 
     /// Removes files that hold nothing after index `up_to`, keeping at least `retain` bytes.
-    /// Answers whether there were any.
-    pub(super) fn trim(&mut self, up_to: u64, retain: u64) -> Result<bool, StorageError> {
-        let mut trimmed = false;
-        while self.segments.remove_oldest(up_to, retain)? {
-            trimmed = true;
+    /// Their space is freed when the handles that it gives are dropped.
+    pub(super) fn trim(
+        &mut self,
+        up_to: u64,
+        retain: u64,
+    ) -> Result<Vec<Arc<dyn File>>, StorageError> {
+        let mut trimmed = Vec::new();
+        while let Some(file) = self.segments.remove_oldest(up_to, retain)? {
+            trimmed.push(file);
             let base = self.segments.base().expect("a later batch remains");
             self.contents.base = base;
             self.contents.starts.retain(|start| start.index > base.index);

@@ -7,27 +7,32 @@ mod directory;
 mod entry;
 mod log;
 mod offline;
+mod outgoing;
 mod segments;
 mod snapshot;
 mod summary;
 mod table;
+mod warming;
 
 pub use batch::{Batch, segment_number};
 pub(crate) use directory::mark_damaged;
 pub use entry::{Entry, RequestId};
 pub use offline::{Recovered, recover};
-pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming, Snapshot};
-pub(crate) use table::Checkpointed;
+pub(crate) use outgoing::{Outgoing, Step};
+pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming};
+pub(crate) use table::{Checkpointed, Staging};
+pub(crate) use warming::Viewed;
 
 use crate::engine::StorageError;
 use crate::io::{info, warning};
 use crate::{Chain, Config, Fact, Member, Position, command};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use bytes::Bytes;
 use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
-use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
+use reprise_host::{Disk, Host, Instant, Instruments, announce, buggify, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,6 +49,10 @@ pub(crate) struct Store {
     next_checkpoint: Position,
     /// The weight of the entries applied since the latest checkpoint began.
     unsaved_bytes: u64,
+    /// Jobs that hold a view of the engine.
+    viewers: usize,
+    /// When a lookup last held up the event loop.
+    slow_lookup_at: Option<Instant>,
 }
 
 /// What the gateway that submitted an entry should be told.
@@ -87,6 +96,8 @@ impl Store {
             checkpoint,
             next_checkpoint: checkpoint,
             unsaved_bytes: 0,
+            viewers: 0,
+            slow_lookup_at: None,
         })
     }
 
@@ -112,11 +123,21 @@ impl Store {
         self.committed = self.committed.max(index);
     }
 
-    /// Whether memory is full until a checkpoint ends. No entries should be taken meanwhile.
+    /// Whether enough has changed for a checkpoint.
+    pub(crate) fn is_checkpoint_due(&self) -> bool {
+        self.holds_checkpoints(1)
+    }
+
+    /// Whether memory is full until a checkpoint ends. No entries should be taken meanwhile. The
+    /// slack rides out a slow checkpoint, and makes the next larger, which costs less for each key.
     pub(crate) fn is_congested(&self) -> bool {
+        self.holds_checkpoints(2)
+    }
+
+    fn holds_checkpoints(&self, count: u64) -> bool {
         let settings = &self.config.settings;
-        self.unsaved_bytes >= settings.checkpoint_bytes
-            || self.table.changed_keys() >= settings.checkpoint_keys
+        self.unsaved_bytes >= count * settings.checkpoint_bytes
+            || self.table.changed_keys() >= count * settings.checkpoint_keys
     }
 
     pub(crate) fn can_apply(&self) -> bool {
@@ -171,12 +192,15 @@ impl Store {
 
     /// The encoded replies to encoded reads, or to the first of them, from the applied state.
     pub(crate) fn read(
-        &self,
+        &mut self,
         host: &mut dyn Host,
         commands: &[u8],
     ) -> Result<Vec<u8>, StorageError> {
         let limit = if buggify!(host, "read.answer_in_part") { 16 } else { command::REPLIES_BYTES };
-        command::read_some(&self.table, commands, limit)
+        let began = self.is_large().then(|| host.now());
+        let replies = command::read_some(&self.table, commands, limit);
+        began.into_iter().for_each(|began| self.note_lookup(began, host.now()));
+        replies
     }
 
     /// Starts to make the log's changes durable.
@@ -189,7 +213,11 @@ impl Store {
         if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
             return;
         }
-        self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
+        self.table.begin_checkpoint(
+            host,
+            self.summary.encode(Owner::of(&self.config)),
+            self.is_large(),
+        );
         self.next_checkpoint = self.summary.applied;
         self.unsaved_bytes = 0;
     }
@@ -201,7 +229,8 @@ impl Store {
         host: &mut dyn Host,
         done: Checkpointed,
         pinned: Option<u64>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<Step, StorageError> {
+        let changes = self.table.frozen().clone();
         self.table.end_checkpoint(done.0?)?;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_congested(), "checkpoint.held_up_writes");
@@ -214,25 +243,34 @@ impl Store {
         let mut trimmed = self.log.trim(pinned.unwrap_or(saved), retain)?;
         if pinned.is_some() {
             sometimes!(host, "snapshot.pins_log");
-            trimmed |= self.log.trim(saved, retain + settings.log_pin_bytes)?;
+            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes)?);
         }
         info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
-        if trimmed {
+        if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");
             announce!(host, Fact::LogTrimmed);
+            self.discard(host, trimmed);
         }
-        Ok(())
+        Ok(Step { position: self.checkpoint, view: self.table.view().clone(), changes })
     }
 
-    /// The last checkpoint. It must be dropped before another snapshot is installed.
-    pub(crate) fn snapshot(&self) -> Snapshot {
-        let view = self.table.view().clone();
-        Snapshot { position: self.checkpoint, view, owner: Owner::of(&self.config) }
+    /// Drops something in a job, if it may be large. Freeing a checkpoint's changes, or the blocks
+    /// of a removed file, would hold up the event loop for many milliseconds.
+    pub(crate) fn discard(&mut self, host: &mut dyn Host, litter: impl Send + 'static) {
+        if self.is_large() {
+            self.spawn_viewer(host, move || drop(litter));
+        }
+    }
+
+    /// The last checkpoint, to be read from its start. It must be dropped before a snapshot is installed.
+    pub(crate) fn outgoing(&self) -> Outgoing {
+        let (view, owner) = (self.table.view().clone(), Owner::of(&self.config));
+        Outgoing { view, owner, next_key: Some(Bytes::new()), owed: Vec::new() }
     }
 
     /// Whether no disk work is under way that an installed snapshot would undercut.
     pub(crate) fn can_install(&self) -> bool {
-        self.log.is_settled() && !self.table.is_checkpointing()
+        self.log.is_settled() && !self.table.is_checkpointing() && self.viewers == 0
     }
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.

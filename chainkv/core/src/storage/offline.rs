@@ -45,8 +45,9 @@ impl Recovered {
         while self.store.applied().index < index.min(self.rank.index) {
             self.store.apply_next(&mut Unwatched)?;
         }
+        let saved = self.store.outgoing().chunk(u64::MAX)?.changes.into_iter();
         let mut contents: BTreeMap<_, _> =
-            self.store.snapshot().chunk(&[], u64::MAX)?.pairs.into_iter().collect();
+            saved.filter_map(|(key, value)| Some((key, value?))).collect();
         for (key, value) in self.store.table.changes() {
             match value {
                 Some(value) => contents.insert(key, value),

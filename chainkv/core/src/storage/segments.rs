@@ -167,19 +167,22 @@ impl Segments {
 
     /// Removes the oldest segment if it holds nothing after index `up_to`, and at least `retain`
     /// bytes remain without it.
-    pub(super) fn remove_oldest(&mut self, up_to: u64, retain: u64) -> Result<bool, StorageError> {
-        let Some(oldest) = self.segments.front() else { return Ok(false) };
+    pub(super) fn remove_oldest(
+        &mut self,
+        up_to: u64,
+        retain: u64,
+    ) -> Result<Option<Arc<dyn File>>, StorageError> {
+        let Some(oldest) = self.segments.front() else { return Ok(None) };
         let remaining: u64 = self.segments.iter().skip(1).map(|segment| segment.size).sum();
         let inside = self.places.partition_point(|place| place.segment <= oldest.number);
         // A later batch must be durable, or the promise would go with the segment.
         let superseded = self.places.get(inside).is_some_and(|later| later.after.index <= up_to);
         if !superseded || remaining < retain {
-            return Ok(false);
+            return Ok(None);
         }
         self.disk.remove(&segment_name(oldest.number))?;
-        self.segments.pop_front();
         self.places.drain(..inside);
-        Ok(true)
+        Ok(self.segments.pop_front().map(|segment| segment.file))
     }
 }
 

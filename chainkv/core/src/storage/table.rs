@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 type Key = SmallVec<[u8; 16]>;
 
 /// Never iterated without sorting, so its order cannot leak into a run.
-type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
+pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 
 pub(super) struct Table {
     recent: Changes,
@@ -28,6 +28,15 @@ pub(super) struct Table {
 
 /// A checkpoint job's output.
 pub(crate) struct Checkpointed(pub(super) Result<Box<dyn Engine>, StorageError>);
+
+/// A large checkpoint between two of its jobs.
+pub(crate) struct Staging {
+    pub(super) engine: Box<dyn Engine>,
+    pub(super) changes: Arc<Vec<Change>>,
+    /// How many of them the engine has been given.
+    pub(super) staged: usize,
+    pub(super) summary: Vec<u8>,
+}
 
 impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
@@ -44,6 +53,16 @@ impl Table {
         self.engine.is_none()
     }
 
+    /// Whether a key can be read without the engine.
+    pub(super) fn remembers(&self, key: &[u8]) -> bool {
+        self.recent.contains_key(key) || self.frozen.as_ref().is_some_and(|it| it.contains_key(key))
+    }
+
+    /// What the checkpoint that is under way is writing.
+    pub(super) fn frozen(&self) -> &Arc<Changes> {
+        self.frozen.as_ref().expect("a checkpoint is under way")
+    }
+
     /// The number of keys changed since the latest checkpoint began.
     pub(super) fn changed_keys(&self) -> u64 {
         self.recent.len() as u64
@@ -55,7 +74,13 @@ impl Table {
     }
 
     /// Hands the recent changes and the engine to a job, which answers with [`Checkpointed`].
-    pub(super) fn begin_checkpoint(&mut self, host: &mut dyn Host, summary: Vec<u8>) {
+    /// With `in_slices` it only sorts them, and answers with [`Staging`].
+    pub(super) fn begin_checkpoint(
+        &mut self,
+        host: &mut dyn Host,
+        summary: Vec<u8>,
+        in_slices: bool,
+    ) {
         let mut engine = self.engine.take().expect("one checkpoint at a time");
         let next =
             Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
@@ -63,7 +88,11 @@ impl Table {
         self.frozen = Some(frozen.clone());
         host.spawn(Box::new(move |host| {
             sometimes!(host, "checkpoint.writing");
-            Box::new(Checkpointed(engine.checkpoint(&sorted(&frozen), &summary).map(|()| engine)))
+            let changes = sorted(&frozen);
+            if in_slices {
+                return Box::new(Staging { engine, changes: changes.into(), staged: 0, summary });
+            }
+            Box::new(Checkpointed(engine.checkpoint(&changes, &summary).map(|()| engine)))
         }));
     }
 

@@ -84,3 +84,15 @@ fn an_engine_that_failed_makes_no_more_checkpoints() {
     assert!(matches!(failure, Err(StorageError::Disk(_))));
     assert_eq!(contents.checkpoint(&mut *engine, &mut dice), failure);
 }
+
+#[test]
+fn staged_changes_go_with_an_engine_that_is_dropped() {
+    let (device, contents) = used_device(&mut Dice::new(0));
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
+    let view = engine.view().unwrap();
+    let deletions: Vec<_> = contents.values.keys().map(|key| (key.clone(), None)).collect();
+    engine.stage(&deletions[1..]).unwrap();
+    assert!(Contents::of(&*view).unwrap() == contents);
+    drop((view, engine));
+    assert!(Contents::on(&device).unwrap() == contents);
+}

@@ -49,7 +49,12 @@ impl Contents {
         }
         let changes: Vec<Change> = changes.into_iter().collect();
         self.summary = dice.roll().to_le_bytes().to_vec();
-        self.apply(engine, &changes)
+        // Half of all checkpoints come in slices.
+        let staged = if dice.below(2) == 0 { dice.below(changes.len() as u64 + 1) } else { 0 };
+        let (staged, rest) = changes.split_at(staged as usize);
+        self.note(&changes);
+        staged.chunks(25).try_for_each(|slice| engine.stage(slice))?;
+        engine.checkpoint(rest, &self.summary)
     }
 
     pub fn apply(
@@ -57,13 +62,17 @@ impl Contents {
         engine: &mut dyn Engine,
         changes: &[Change],
     ) -> Result<(), StorageError> {
+        self.note(changes);
+        engine.checkpoint(changes, &self.summary)
+    }
+
+    fn note(&mut self, changes: &[Change]) {
         for (key, value) in changes {
             match value {
                 Some(value) => self.values.insert(key.clone(), value.clone()),
                 None => self.values.remove(key),
             };
         }
-        engine.checkpoint(changes, &self.summary)
     }
 }
 

@@ -191,8 +191,8 @@ fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
     struct AddsKey;
     impl Sabotage for AddsKey {
         fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::SnapshotChunk { pairs, last: Some(_), .. } = &mut message {
-                pairs.push(("stowaway".into(), "1".into()));
+            if let Message::SnapshotChunk { changes, last: Some(_), .. } = &mut message {
+                changes.push(("stowaway".into(), Some("1".into())));
             }
             Some(message)
         }

@@ -6,6 +6,7 @@ mod porcupine;
 mod reference;
 mod regressions;
 mod saboteur;
+mod space;
 mod stories;
 
 use reprise_plan::{Outcome, Plan};

@@ -1,0 +1,59 @@
+//! A node that lends its state must not run out of disk for it.
+
+use crate::saboteur::{Sabotage, Sabotaged};
+use crate::{plan, run};
+use chainkv_core::Message;
+use reprise_host::{Host, NodeId};
+use serde_json::{Value, json};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The size of the lender's file at the first request for a chunk, and at the last.
+static SIZES: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+#[derive(Default)]
+struct Weighs;
+
+impl Sabotage for Weighs {
+    fn receive(
+        &mut self,
+        host: &mut dyn Host,
+        from: NodeId,
+        message: Message,
+    ) -> Vec<(NodeId, Message)> {
+        if let Message::SnapshotFetch { .. } = message {
+            let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
+            let _ = SIZES[0].compare_exchange(0, size, Relaxed, Relaxed);
+            SIZES[1].store(size, Relaxed);
+        }
+        vec![(from, message)]
+    }
+}
+
+/// The percentage by which the lender's file grows, over a rebuild that outlasts many checkpoints.
+fn growth(more_faults: &[Value]) -> u64 {
+    let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
+    let mut plan = plan([&[wipe], more_faults].concat().into());
+    plan.calm_at = reprise_host::Span::secs(120);
+    (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) = (2_000, 1, 200);
+    let settings = [
+        ("checkpoint_bytes", 4_096),
+        ("segment_bytes", 4_096),
+        ("log_retain_bytes", 0),
+        ("chunk_bytes", 256),
+        ("network_latency_us", 30_000),
+    ];
+    plan.settings.extend(settings.map(|(name, value)| (name.into(), value)));
+    assert_eq!(run::<Sabotaged<Weighs>>(&plan).violation, None);
+    let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
+    println!("the lender's file went from {first} to {last} bytes");
+    (last - first) * 100 / first
+}
+
+#[test]
+fn a_slow_rebuild_does_not_swell_the_lender() {
+    assert!(growth(&[]) < 100);
+
+    // It would, if the loan stayed on one checkpoint.
+    let stays = json!({ "buggify": { "site": "snapshot.stays", "per_million": 1_000_000 } });
+    assert!(growth(&[json!({ "at": "0s", "lasts": "120s", "target": "all", "do": stays })]) > 200);
+}
