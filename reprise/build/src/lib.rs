@@ -15,6 +15,7 @@ mod observer;
 mod output;
 mod recorder;
 mod serve;
+mod stand_in;
 mod standalone;
 mod sys;
 mod system_calls;

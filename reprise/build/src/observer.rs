@@ -5,7 +5,7 @@ use crate::recorder::Recorder;
 use crate::{channel, logging, watchdog};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
-use reprise_sim::{Handler, LogSource, Watcher};
+use reprise_sim::{Handler, LogSource, StandIn, Watcher};
 
 /// The most events at one instant of simulated time.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
@@ -64,6 +64,10 @@ impl Watcher for Observer<'_> {
             Tracing::Discard => Some(TraceOptions::default()),
             Tracing::Send(options) => Some(options.clone()),
         }
+    }
+
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+        crate::stand_in::get()
     }
 
     fn entering(&mut self, handler: &Handler) {

@@ -15,7 +15,7 @@ use std::os::fd::AsRawFd;
 use std::sync::mpsc;
 
 /// Fixed, so that the same recursion overflows on every machine.
-const STACK_BYTES: usize = 8 << 20;
+pub const STACK_BYTES: usize = 8 << 20;
 /// Far from any that a hunt or a benchmark is likely to use.
 const TRAINING_SEEDS: std::ops::Range<u64> = 1 << 62..(1 << 62) + 32;
 /// An expedition reports this often, so that the driver can charge for it and call it off.
@@ -38,6 +38,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
         death::catch_panics();
         sys::catch_signals(STACK_BYTES);
         sys::vary_heap(variant);
+        sys::find_generators();
         let mut server =
             Server { recorder, statics: Statics::snapshot(), profile: None, expedition: None };
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
@@ -53,6 +54,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
 /// instrumented build can write down what it counted.
 pub fn train<S: System>() -> Status {
     sys::vary_heap(1);
+    sys::find_generators();
     let (recorder, statics) = (Recorder::unshared(), Statics::snapshot());
     let mut server = Server { recorder, statics, profile: None, expedition: None };
     for seed in TRAINING_SEEDS {

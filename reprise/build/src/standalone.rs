@@ -1,16 +1,27 @@
 //! Running a plan file by hand or under a debugger.
 
-use crate::{Status, sys};
+use crate::serve::STACK_BYTES;
+use crate::{Status, stand_in, sys, system_calls};
 use reprise_host::Node;
 use reprise_plan::Plan;
-use reprise_sim::{Handler, System, Watcher};
+use reprise_sim::{Handler, Reaches, StandIn, System, Watcher};
 
-pub fn run<S: System>(path: &str, stop_at: Option<&str>) -> Status {
+pub fn run<S: System + 'static>(path: &str, stop_at: Option<&str>) -> Status {
     let stop_at = stop_at.map(str::parse).transpose().map_err(|_| "EVENT must be a number")?;
     let text = std::fs::read_to_string(path).map_err(|error| format!("{path}: {error}"))?;
     let mut stop =
         StopAt { event: stop_at, node_handle: <S::Node as Node>::handle as *const () as usize };
-    let outcome = reprise_sim::run::<S>(&Plan::from_json(&text)?, &mut stop)?;
+    let plan = Plan::from_json(&text)?;
+    // A served run has the process's second thread, and some generators seed themselves from that.
+    let thread = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
+    let running = thread.spawn(move || {
+        if S::REACHES == Reaches::Answered {
+            sys::find_generators();
+            system_calls::trap_answerable();
+        }
+        reprise_sim::run::<S>(&plan, &mut stop)
+    })?;
+    let outcome = running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     println!("{}", serde_json::to_string(&outcome)?);
     Ok(outcome.violation.is_some().into())
 }
@@ -21,6 +32,10 @@ struct StopAt {
 }
 
 impl Watcher for StopAt {
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+        stand_in::get()
+    }
+
     fn entering(&mut self, handler: &Handler) {
         if self.event == Some(handler.number) {
             let Handler { number, at, actor, kind, label, .. } = handler;

@@ -32,6 +32,18 @@ pub fn trap(socket: RawFd) {
     let _ = seccompiler::apply_filter(&program);
 }
 
+/// For a run that has no traps, stops only the calls that the stand-in answers.
+pub fn trap_answerable() {
+    let calls = [libc::SYS_getrandom, libc::SYS_clock_gettime].map(|call| (call, Vec::new()));
+    let program = std::env::consts::ARCH.try_into().and_then(|architecture| {
+        SeccompFilter::new(calls.into(), SeccompAction::Allow, SeccompAction::Trap, architecture)?
+            .try_into()
+    });
+    let program: BpfProgram = program.expect("the filter is well formed");
+    sys::catch_system_calls();
+    let _ = seccompiler::apply_filter(&program);
+}
+
 fn filter(socket: RawFd) -> Result<BpfProgram, seccompiler::BackendError> {
     let with_first_argument = |values: &[i32]| -> Result<Vec<SeccompRule>, _> {
         let (size, equal) = (SeccompCmpArgLen::Dword, SeccompCmpOp::Eq);

@@ -83,6 +83,28 @@ pub struct Variable {
     pub size: u64,
 }
 
+/// The length of the table by which the driver tells a build where its generators are.
+pub const GENERATOR_TABLE_WORDS: usize = 1 + 3 * 256;
+
+impl Variable {
+    /// The table: a count, and three words for each variable. `None` if there are too many.
+    pub fn to_table(variables: &[Variable]) -> Option<[u64; GENERATOR_TABLE_WORDS]> {
+        let rows = variables.iter().flat_map(|it| [it.thread_local.into(), it.offset, it.size]);
+        let words: Vec<u64> = [variables.len() as u64].into_iter().chain(rows).collect();
+        let mut table = [0; GENERATOR_TABLE_WORDS];
+        table.get_mut(..words.len())?.copy_from_slice(&words);
+        Some(table)
+    }
+
+    /// The variables in a table. `None` if its count is out of range, as it is until it is filled.
+    pub fn from_table([count, rows @ ..]: &[u64; GENERATOR_TABLE_WORDS]) -> Option<Vec<Variable>> {
+        let rows = rows.as_chunks().0.get(..*count as usize)?;
+        let read =
+            |&[local, offset, size]: &[u64; 3]| Variable { thread_local: local != 0, offset, size };
+        Some(rows.iter().map(read).collect())
+    }
+}
+
 /// Whether a run is traced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -7,6 +7,11 @@ const MILLION: i64 = 1_000_000;
 /// True time zero, as wall clocks tell it: the start of 2025.
 const EPOCH: i64 = 1_735_689_600 * MILLION;
 
+/// What a wall clock with no error reads.
+pub(crate) fn true_wall_time(now: u64) -> WallTime {
+    WallTime(EPOCH + now as i64)
+}
+
 #[derive(Default)]
 pub(crate) struct MonotonicClock {
     /// It reads `base` until `from`, and runs on from there, `drift` parts per million fast.

@@ -27,6 +27,7 @@ pub(crate) enum Purpose {
     Background,
     Burst,
     Expansion,
+    Entropy,
 }
 
 impl Purpose {

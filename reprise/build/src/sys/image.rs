@@ -21,7 +21,7 @@ pub extern "C" fn reprise_stop(node_handle: usize) {
 }
 
 /// The executable's program headers and load address.
-fn executable() -> libc::dl_phdr_info {
+pub(super) fn executable() -> libc::dl_phdr_info {
     unsafe extern "C" fn first(info: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {
         // SAFETY: both pointers are to this type, and valid during the call.
         unsafe { to.cast::<libc::dl_phdr_info>().write(*info) };

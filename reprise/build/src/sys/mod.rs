@@ -10,6 +10,8 @@
 compile_error!("simulation builds run on x86-64 Linux only");
 
 mod allocator;
+mod answerable;
+mod generators;
 mod image;
 mod process;
 mod signals;
@@ -18,9 +20,12 @@ mod wrappers;
 pub use allocator::{
     allow_memory, begin_trial, keep_freed_memory, prefetch, trial_allocations, vary_heap,
 };
+pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{Statics, reprise_stop, walk_stack};
 pub use process::{
     EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,
     silence_standard_streams, take_standard_streams, wait_for_hangup,
 };
-pub use signals::{BLOATED, BLOCKED, SPINNING, catch_signals, trap_cycle_counter};
+pub use signals::{
+    BLOATED, BLOCKED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
+};

@@ -28,15 +28,25 @@ pub fn catch_signals(stack_bytes: usize) {
     let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
     let stack =
         libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
-    // SAFETY: the spare stack lives for ever, all zeros is a valid `sigaction`, and the handler
-    // has the signature that `SA_SIGINFO` calls for.
+    // SAFETY: the spare stack lives for ever.
+    assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
+    catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, BLOATED]);
+    catch_system_calls();
+}
+
+/// Handles the signal with which a filter stops a system call.
+pub fn catch_system_calls() {
+    catch(&[SIGSYS]);
+}
+
+fn catch(signals: &[c_int]) {
+    // SAFETY: all zeros is a valid `sigaction`, and the handler has the signature that
+    // `SA_SIGINFO` calls for.
     unsafe {
-        assert_eq!(libc::sigaltstack(&stack, null_mut()), 0);
         let mut action: libc::sigaction = std::mem::zeroed();
         action.sa_sigaction = align_and_call_on_signal as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
-        let fatal = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS];
-        for signal in fatal.into_iter().chain([SPINNING, BLOCKED, BLOATED]) {
+        for &signal in signals {
             assert_eq!(libc::sigaction(signal, &action, null_mut()), 0);
         }
     }
@@ -65,7 +75,7 @@ extern "C" fn align_and_call_on_signal() {
     )
 }
 
-extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontext_t) {
+extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::ucontext_t) {
     let register = |name: c_int| context.uc_mcontext.gregs[name as usize];
     // SAFETY: a code of zero or less means that a process sent the signal, and `si_pid` is set.
     if info.si_code <= 0 && unsafe { info.si_pid() } != PROCESS_ID.load(Relaxed) {
@@ -78,13 +88,22 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &libc::ucontex
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
         BLOATED => die(Cause::Memory, format_args!("took too much memory from the C library")),
-        // The kernel leaves the call's number where the caller put it.
-        SIGSYS => system_calls::trapped(register(libc::REG_RAX)),
+        SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
         SIGILL => die(Cause::Signal, format_args!("an illegal instruction")),
         SIGFPE => die(Cause::Signal, format_args!("an arithmetic fault")),
         _ => die(Cause::Signal, format_args!("signal {signal}")),
     }
+}
+
+/// The kernel leaves the call's number and arguments where the caller put them.
+fn on_system_call(registers: &mut [libc::greg_t]) {
+    let number = registers[libc::REG_RAX as usize];
+    let arguments = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX];
+    let arguments = arguments.map(|name| registers[name as usize] as usize);
+    // SAFETY: the caller meant these arguments for this call.
+    let answer = unsafe { super::answerable::system_call(number, arguments) };
+    registers[libc::REG_RAX as usize] = answer.unwrap_or_else(|| system_calls::trapped(number));
 }
 
 /// Whether a signal interrupted a wait on a lock, the only wait that the filter allows. The kernel

@@ -44,11 +44,11 @@ macro_rules! forbid {
 }
 
 forbid! {
-    Clock -> usize: clock_gettime gettimeofday time clock getrusage;
-    Entropy -> usize: getrandom getentropy arc4random rand random;
+    Clock -> usize: clock getrusage;
+    Entropy -> usize: rand random;
     Thread -> usize: pthread_create;
-    File -> usize: open open64 openat openat64 opendir read stat64 lstat64 statx mkdir unlink
-        rename readlink realpath;
+    File -> usize: openat openat64 opendir stat64 lstat64 statx mkdir unlink rename readlink
+        realpath;
     Socket -> usize: socket socketpair getaddrinfo;
     Environment -> usize: getcwd gethostname uname getuid setenv sched_getaffinity sched_getcpu;
     Process -> usize: getpid getppid fork posix_spawnp;
@@ -110,5 +110,5 @@ fn the_manifest_names_every_wrapper() {
     let listed = manifest["package"]["metadata"]["linker"]["wrap"].as_array().unwrap();
     let listed: Vec<&str> = listed.iter().map(|name| name.as_str().unwrap()).collect();
     let special = ["getenv", "write", "writev", "exit", "_exit", "abort", "raise"];
-    assert_eq!(listed, [FORBIDDEN, &special].concat());
+    assert_eq!(listed, [super::answerable::ANSWERABLE, FORBIDDEN, &special].concat());
 }

@@ -5,7 +5,7 @@
 
 use super::error::At;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Source, patched, tuning};
+use super::{BuildError, Source, generators, patched, tuning};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -97,7 +97,8 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     }
     // Read while the slot is still ours, since the next build overwrites it.
     let executable = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    let executable = fs::read(&executable).at(&executable)?;
+    let mut executable = fs::read(&executable).at(&executable)?;
+    generators::record(&mut executable, &workspace.generators)?;
     if is_tuned
         && source.show_progress
         && tuning::is_stale(&fs::read(&tuning).at(&tuning)?, &executable, &workspace.package)

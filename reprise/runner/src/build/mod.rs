@@ -3,6 +3,7 @@
 mod cache;
 mod compile;
 mod error;
+mod generators;
 mod id;
 mod patched;
 mod symbols;
@@ -94,7 +95,9 @@ impl Build {
     /// It then carries out the gdb commands in `then`.
     pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
         let mut gdb = Command::new("gdb");
-        gdb.args(["--quiet", "-ex", "break reprise_stop", "-ex", "run"]);
+        // That signal is how some of a system's reaches for the real world are answered.
+        gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
+        gdb.args(["-ex", "break reprise_stop", "-ex", "run"]);
         gdb.args(then.iter().flat_map(|command| ["-ex", command]));
         gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
         gdb

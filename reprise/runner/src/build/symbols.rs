@@ -76,18 +76,25 @@ fn read_statics(executable: &Path) -> Option<Vec<Static>> {
     /// A process cannot do without their state, even between runs.
     const RUNTIME: [&str; 5] = ["alloc::", "core::", "std::", "std_detect::", "reprise_build::"];
     let bytes = std::fs::read(executable).ok()?;
-    let file = object::File::parse(&*bytes).ok()?;
+    let mut statics = variables(&object::File::parse(&*bytes).ok()?);
+    statics.retain(|Static { name, .. }| {
+        let path = name.trim_start_matches('<');
+        // The variables of other C code cannot be told from the C library's.
+        path.contains("::") && !RUNTIME.iter().any(|prefix| path.starts_with(prefix))
+    });
+    Some(statics)
+}
+
+/// Every writable variable.
+pub(super) fn variables(file: &object::File<'_>) -> Vec<Static> {
     let describe = |symbol: object::Symbol<'_, '_>| {
         let section = file.section_by_index(symbol.section_index()?).ok()?;
         [".data", ".bss", ".tdata", ".tbss"].contains(&section.name().ok()?).then_some(())?;
         let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None);
-        let path = name.trim_start_matches('<');
-        // The variables of other C code cannot be told from the C library's.
-        if !path.contains("::") || RUNTIME.iter().any(|prefix| path.starts_with(prefix)) {
-            return None;
-        }
         // `tracing` links these into one list, which setting some of them back would break.
-        if path.starts_with("tracing_core::") || path.contains("::__CALLSITE") {
+        if name.trim_start_matches('<').starts_with("tracing_core::")
+            || name.contains("::__CALLSITE")
+        {
             return None;
         }
         let thread_local = symbol.kind() == SymbolKind::Tls;
@@ -97,7 +104,7 @@ fn read_statics(executable: &Path) -> Option<Vec<Static>> {
         let variable = Variable { thread_local, offset: symbol.address(), size: symbol.size() };
         Some(Static { name, variable })
     };
-    Some(file.symbols().filter_map(describe).collect())
+    file.symbols().filter_map(describe).collect()
 }
 
 fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {

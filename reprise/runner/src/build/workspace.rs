@@ -19,6 +19,8 @@ pub struct Workspace {
     pub tuning: PathBuf,
     /// The C functions that its version of `reprise-build` wants wrapped.
     pub wrapped: Vec<String>,
+    /// The paths of variables that keep entropy, beyond the well-known ones.
+    pub generators: Vec<String>,
     /// The folders into which cargo has put the sources of downloaded packages.
     pub downloads: BTreeSet<PathBuf>,
     /// The folders of path dependencies that lie outside the workspace.
@@ -60,6 +62,7 @@ impl Workspace {
                 .unwrap_or(&folder(package))
                 .join(tuning::FILE),
             wrapped: wrapped(&metadata),
+            generators: strings(package, "/reprise/generators"),
             downloads: downloads.collect(),
             neighbours: local.into_iter().map(folder).filter(|f| !f.starts_with(&root)).collect(),
             root,
@@ -116,6 +119,11 @@ fn choose<'a>(
 
 fn wrapped(metadata: &Metadata) -> Vec<String> {
     let build = metadata.packages.iter().find(|package| package.name.as_str() == "reprise-build");
-    let names = build.and_then(|build| build.metadata.pointer("/linker/wrap")?.as_array());
+    build.map(|build| strings(build, "/linker/wrap")).unwrap_or_default()
+}
+
+/// A list in a package's `metadata` table.
+fn strings(package: &Package, pointer: &str) -> Vec<String> {
+    let names = package.metadata.pointer(pointer).and_then(|list| list.as_array());
     names.into_iter().flatten().filter_map(|name| Some(name.as_str()?.into())).collect()
 }

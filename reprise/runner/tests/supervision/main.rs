@@ -1,5 +1,6 @@
 //! The runner against real builds of the testbed.
 
+mod answers;
 mod builds;
 mod deaths;
 mod leaks;

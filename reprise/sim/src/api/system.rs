@@ -1,6 +1,6 @@
 //! A system under test.
 
-use crate::{ClientEvent, Clients, Damage, Inspector, Observation};
+use crate::{ClientEvent, Clients, Damage, Inspector, Observation, Reaches};
 use reprise_host::{Host, Node, NodeId, TimerId};
 use reprise_plan::{PlanError, Setting, Violation, Workload};
 use std::collections::BTreeMap;
@@ -9,6 +9,9 @@ use std::collections::BTreeMap;
 pub trait System: Sized {
     /// One process.
     type Node: Node;
+
+    /// What happens when its code, or a dependency's, asks the real world for entropy or the time.
+    const REACHES: Reaches = Reaches::Trapped;
 
     /// The names that plans and profiles may use.
     fn spec() -> Spec;

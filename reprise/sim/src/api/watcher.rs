@@ -1,6 +1,6 @@
 //! How whoever starts a run follows it.
 
-use crate::{DamageKind, Survival};
+use crate::{DamageKind, StandIn, Survival};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, EventKind, TraceEvent, TraceHash, TraceOptions};
 
@@ -8,6 +8,11 @@ use reprise_plan::{Actor, EventKind, TraceEvent, TraceHash, TraceOptions};
 pub trait Watcher {
     /// What to trace, asked once at the start. By default nothing is.
     fn trace_options(&self) -> Option<TraceOptions> {
+        None
+    }
+
+    /// Who can answer a system's reaches for the real world, asked once at the start.
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
         None
     }
 

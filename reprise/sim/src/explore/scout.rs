@@ -5,7 +5,7 @@ use crate::digest::hash_bytes;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Condition, Handler, Survival, Watcher};
+use crate::{Condition, Handler, StandIn, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
 
 /// A feature, and where a run showed it.
@@ -118,6 +118,10 @@ fn is_away(condition: Condition) -> bool {
 }
 
 impl Watcher for Scout<'_> {
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+        self.supervisor.stand_in()
+    }
+
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
         self.events = handler.number;

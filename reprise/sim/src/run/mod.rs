@@ -7,11 +7,14 @@ mod subject;
 pub(crate) use subject::Checks;
 
 use crate::arrivals::Arrivals;
+use crate::clock::true_wall_time;
+use crate::luck::{Purpose, mix};
 use crate::validate::validate;
-use crate::world::{Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
-use crate::{ClientEvent, Observation, Setup, System, Watcher, catalog};
+use crate::world::{Answers, Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
+use crate::{ClientEvent, Observation, Reaches, Setup, System, Watcher, catalog};
 use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use subject::{ProcessTable, Processes};
 
@@ -31,14 +34,36 @@ pub(crate) fn run_in<S: System>(
     watcher: &mut dyn Watcher,
 ) -> Result<Outcome, PlanError> {
     let settings = validate(plan, catalog)?;
+    if S::REACHES == Reaches::Trapped {
+        return run_valid::<S>(catalog, plan, &settings, watcher, None);
+    }
+    let advice = "its reaches are answered, so it runs only in a build that `reprise` has made";
+    let stand_in = watcher.stand_in().ok_or_else(|| PlanError::new("system", advice))?;
+    stand_in.begin_run();
+    // These two last until the first event, for `System::new`.
+    stand_in.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
+    stand_in.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
+    let outcome = run_valid::<S>(catalog, plan, &settings, watcher, Some(Answers::new(stand_in)));
+    stand_in.end_run();
+    outcome
+}
+
+fn run_valid<S: System>(
+    catalog: &Catalog,
+    plan: &Plan,
+    settings: &BTreeMap<String, u64>,
+    watcher: &mut dyn Watcher,
+    answers: Option<Box<Answers>>,
+) -> Result<Outcome, PlanError> {
     let mut system = S::new(&Setup {
-        settings: &settings,
+        settings,
         workload: &plan.workload,
         calm_at: plan.calm_at,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
     let mut processes = ProcessTable::<S, _>::new(system.booter(), catalog.nodes);
-    let world = World::new(plan, catalog, &settings, Vocabulary::of::<S>(), watcher);
+    let mut world = World::new(plan, catalog, settings, Vocabulary::of::<S>(), watcher);
+    world.recorder.answers = answers;
     let mut outcome = simulate(world, &mut system, &mut processes);
     system.stats(&mut outcome.stats);
     Ok(outcome)
@@ -159,6 +184,9 @@ impl Simulation<'_, '_> {
         cause: Option<u64>,
     ) {
         self.world.recorder.begin(self.world.now, actor, kind, label, content, cause);
+        if self.world.recorder.answers.is_some() {
+            self.world.offer(actor);
+        }
     }
 
     fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is generic, so an edit to a system does not recompile its world.
 
+mod answers;
 mod clients;
 mod connections;
 mod due;
@@ -20,6 +21,7 @@ mod timers;
 mod triggers;
 mod wheel;
 
+pub(crate) use answers::Answers;
 pub(crate) use due::{Due, Flow, Input, Outgoing};
 pub(crate) use host::Context;
 pub(crate) use machine::{Power, Task};

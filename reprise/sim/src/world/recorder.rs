@@ -2,8 +2,9 @@
 //!
 //! Nothing here that depends on tracing may feed the hash or the run.
 
+use super::Answers;
 use crate::digest::Digest;
-use crate::{Handler, LogSource, Watcher};
+use crate::{Drawn, Handler, LogSource, Watcher};
 use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
 
 pub(crate) struct Recorder<'a> {
@@ -14,12 +15,21 @@ pub(crate) struct Recorder<'a> {
     pub events: u64,
     /// The event being handled, if it is traced.
     pub traced: Option<Box<TraceEvent>>,
+    /// Present if the system's reaches for the real world are answered.
+    pub answers: Option<Box<Answers>>,
 }
 
 impl<'a> Recorder<'a> {
     pub fn new(watcher: &'a mut dyn Watcher) -> Recorder<'a> {
         let options = watcher.trace_options();
-        Recorder { watcher, options, digest: Digest::default(), events: 0, traced: None }
+        Recorder {
+            watcher,
+            options,
+            digest: Digest::default(),
+            events: 0,
+            traced: None,
+            answers: None,
+        }
     }
 
     pub fn wants_states(&self) -> bool {
@@ -161,8 +171,21 @@ impl<'a> Recorder<'a> {
 
     #[inline]
     pub fn end(&mut self) {
+        if self.answers.is_some() {
+            self.note_drawn();
+        }
         if self.traced.is_some() {
             self.hand_over();
+        }
+    }
+
+    #[inline(never)]
+    fn note_drawn(&mut self) {
+        if let Some(Drawn { bytes, digest }) = self.answers.as_mut().and_then(|it| it.take_drawn())
+        {
+            self.call(b'e', digest, || {
+                format!("a library drew {bytes} random bytes: {digest:016x}")
+            });
         }
     }
 

@@ -154,6 +154,7 @@ impl World<'_> {
             self.machine(node).fuses.iter_mut().for_each(|fuse| fuse.calls_left -= 1);
         }
         self.order_cut(node);
+        self.offer_clocks(node);
     }
 
     pub fn file_report(&mut self, node: NodeId, report: Report) {

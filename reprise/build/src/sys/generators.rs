@@ -1,0 +1,81 @@
+//! The variables in which libraries keep the entropy that they have drawn.
+//!
+//! Left alone, they would carry one run's luck into the next, and one node's to another. So they
+//! are set back to how the thread began, and a library that needs one seeds it again. Only the
+//! symbol table knows where they are, so the driver writes that into the executable after linking.
+
+use super::image::executable;
+use libc::c_void;
+use reprise_plan::protocol::{GENERATOR_TABLE_WORDS, Variable};
+use std::cell::Cell;
+
+/// The driver finds this by the name of its section.
+#[used]
+#[unsafe(link_section = ".reprise_generators")]
+static TABLE: [u64; GENERATOR_TABLE_WORDS] = [u64::MAX; GENERATOR_TABLE_WORDS];
+
+pub type Destructor = unsafe extern "C" fn(*mut c_void);
+
+struct Generator {
+    start: *mut u8,
+    initial: Box<[u8]>,
+    thread_local: bool,
+    /// What the thread would have called at its end.
+    destructor: Cell<Option<(Destructor, *mut c_void)>>,
+}
+
+thread_local! {
+    /// Leaked, since a destructor for this would be registered through [`adopt_destructor`].
+    static GENERATORS: Cell<Option<&'static [Generator]>> = const { Cell::new(None) };
+}
+
+/// Notes where the generators are. Call it on a new thread, before any of the system's code.
+pub fn find_generators() {
+    // SAFETY: the table is readable. The compiler must not assume that it holds what the source says.
+    let table = unsafe { (&raw const TABLE).read_volatile() };
+    let image = executable();
+    let locate = |Variable { thread_local, offset, size }| {
+        let base = if thread_local { image.dlpi_tls_data as u64 } else { image.dlpi_addr };
+        let start = (base + offset) as *mut u8;
+        // SAFETY: the driver took this span from the symbol table.
+        let initial = unsafe { std::slice::from_raw_parts(start, size as usize) }.into();
+        Generator { start, initial, thread_local, destructor: Cell::new(None) }
+    };
+    let variables = Variable::from_table(&table);
+    GENERATORS.set(variables.map(|all| &*Vec::from_iter(all.into_iter().map(locate)).leak()));
+}
+
+pub fn knows_generators() -> bool {
+    GENERATORS.get().is_some()
+}
+
+/// What is beginning or ending.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// Statics are set back too, now that no node can be holding a reference to one.
+    Run,
+    Handler,
+}
+
+/// Sets the generators back. None of the system's code may be running.
+pub fn renew_generators(scope: Scope) {
+    for generator in GENERATORS.get().unwrap_or_default() {
+        if generator.thread_local || scope == Scope::Run {
+            // SAFETY: nothing borrows a thread-local between handlers, nor a static between runs.
+            // Its value is destroyed as at the thread's end, and it is then as at the start.
+            unsafe {
+                if let Some((destroy, value)) = generator.destructor.take() {
+                    destroy(value);
+                }
+                generator.start.copy_from(generator.initial.as_ptr(), generator.initial.len());
+            }
+        }
+    }
+}
+
+/// Takes charge of a thread-local's destructor, if it is a generator's, and says so.
+pub fn adopt_destructor(destroy: Destructor, value: *mut c_void) -> bool {
+    let holds = |it: &&Generator| value.addr().wrapping_sub(it.start.addr()) < it.initial.len();
+    let generator = GENERATORS.get().unwrap_or_default().iter().find(holds);
+    generator.inspect(|generator| generator.destructor.set(Some((destroy, value)))).is_some()
+}

@@ -1,0 +1,77 @@
+//! The entropy and clock readings that a handler gets if it reaches past its host.
+//!
+//! What a handler is offered is hashed, whether or not it looks. Its looking is hashed only if it
+//! draws entropy for something other than a hash map. A table that is built on first use, or a log
+//! line that reads the clock only when traced, must not make two runs differ.
+
+use super::World;
+use crate::clock::true_wall_time;
+use crate::luck::{Draws, Purpose};
+use crate::{Drawn, StandIn};
+use reprise_host::{NodeId, Span, WallTime};
+use reprise_plan::Actor;
+
+/// One for the world, one for each possible node, and the rest shared among clients.
+const PARTIES: usize = 64;
+const FIRST_CLIENT: usize = 17;
+
+pub(crate) struct Answers {
+    stand_in: &'static dyn StandIn,
+    draws: [Draws; PARTIES],
+    /// The present party, and its count if this handler draws. Only then does that move on.
+    pending: (usize, Draws),
+}
+
+impl Answers {
+    pub fn new(stand_in: &'static dyn StandIn) -> Box<Answers> {
+        let draws = [Draws::default(); PARTIES];
+        Box::new(Answers { stand_in, draws, pending: (0, Draws::default()) })
+    }
+
+    pub fn take_drawn(&mut self) -> Option<Drawn> {
+        let drawn = Some(self.stand_in.take_drawn()).filter(|drawn| drawn.bytes > 0)?;
+        self.draws[self.pending.0] = self.pending.1;
+        Some(drawn)
+    }
+}
+
+impl World<'_> {
+    /// Prepares the answers for the event that has just begun.
+    #[inline(never)]
+    pub fn offer(&mut self, actor: Actor) {
+        let (entity, party) = match actor {
+            Actor::World => (0, 0),
+            Actor::Node(node) => (1 + node.index(), 1 + node.index()),
+            Actor::Client(client) => {
+                let client = client as usize;
+                (FIRST_CLIENT + client, FIRST_CLIENT + client % (PARTIES - FIRST_CLIENT))
+            }
+        };
+        let key = self.key(Purpose::Entropy, entity as u64);
+        let (monotonic, wall) = match actor {
+            Actor::Node(node) => self.clocks(node, self.now),
+            _ => (Span::micros(self.now), true_wall_time(self.now)),
+        };
+        let Some(answers) = &mut self.recorder.answers else { return };
+        answers.pending = (party, answers.draws[party]);
+        let entropy = answers.pending.1.next(key, self.now);
+        answers.stand_in.set_entropy(entropy);
+        answers.stand_in.set_clocks(monotonic, wall);
+        for word in [entropy, monotonic.as_micros(), wall.0 as u64] {
+            self.recorder.digest.add(word);
+        }
+    }
+
+    /// Moves the clocks on, for a handler that may have waited.
+    pub(super) fn offer_clocks(&self, node: NodeId) {
+        if let Some(answers) = &self.recorder.answers {
+            let (monotonic, wall) = self.clocks(node, self.machines[node.index()].local_time);
+            answers.stand_in.set_clocks(monotonic, wall);
+        }
+    }
+
+    fn clocks(&self, node: NodeId, at: u64) -> (Span, WallTime) {
+        let machine = &self.machines[node.index()];
+        (Span::micros(machine.monotonic.read(at)), machine.wall.read(at))
+    }
+}
