@@ -1,0 +1,11 @@
+//! A key-value store on the `raft` crate, under the simulator. See the README.
+
+mod invariants;
+mod log;
+mod message;
+mod node;
+mod system;
+
+fn main() {
+    reprise_kit::main::<system::Store>()
+}
