@@ -26,7 +26,7 @@ fn a_patch_that_does_not_apply_is_named() {
 #[test]
 fn a_package_that_is_no_simulation_is_refused() {
     let source = Source { package: Some("reprise-plan".into()), ..source(&[]) };
-    assert!(cache().make(&source).unwrap_err().to_string().contains("reprise_kit::main"));
+    assert!(cache().make(&source).unwrap_err().to_string().contains("reprise-kit"));
 }
 
 #[test]
