@@ -3,8 +3,10 @@
 use crate::show::{note, quoted};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, ensure};
+use reprise_runner::DEFAULT_STATE;
 use serde_json::json;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -21,11 +23,9 @@ const PACKAGE: [(&str, &str); 9] = [
     ("src/system.rs", include_str!("../../template/src/system.rs")),
     ("tests/simulation.rs", include_str!("../../template/tests/simulation.rs")),
 ];
-/// The files for the root of its workspace, which may have them already.
-const WORKSPACE: [(&str, &str); 2] = [
-    (".gitignore", "/target\n.reprise/\n"),
-    (".github/workflows/simulation.yml", include_str!("../../template/workflow.yml")),
-];
+/// This one belongs at the root of the workspace.
+const WORKFLOW: (&str, &str) =
+    (".github/workflows/simulation.yml", include_str!("../../template/workflow.yml"));
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,12 +74,14 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     for (file, text) in PACKAGE {
         write(&package.join(file), fill(text))?;
     }
-    let mut shared: Vec<_> = WORKSPACE.iter().map(|(file, text)| (*file, fill(text))).collect();
-    // Starts from the versions that reprise was tested with. Cargo drops the unused ones.
-    shared.extend(fs::read_to_string(checkout.join("Cargo.lock")).map(|it| ("Cargo.lock", it)));
-    for (file, text) in shared.into_iter().filter(|(file, _)| !root.join(file).exists()) {
-        write(&root.join(file), text)?;
+    // The lock file holds the versions that reprise was tested with. Cargo drops the unused ones.
+    let lock = fs::read_to_string(checkout.join("Cargo.lock")).map(|text| ("Cargo.lock", text));
+    for (file, text) in lock.into_iter().chain([(WORKFLOW.0, fill(WORKFLOW.1))]) {
+        if !root.join(file).exists() {
+            write(&root.join(file), text)?;
+        }
     }
+    ignore_state(&root.join(".gitignore"))?;
     if root != package {
         note(format_args!(
             "note: {name} turns on reprise-host's `simulation` feature for all that cargo builds \
@@ -112,6 +114,19 @@ fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
     checkout.filter(|it| it.join("reprise/kit/Cargo.toml").is_file()).with_context(|| {
         format!("{} is not a checkout of reprise; name one with --checkout", quoted(path))
     })
+}
+
+/// Keeps the state directory out of commits, and out of the copies that get patched.
+fn ignore_state(list: &Path) -> Result<()> {
+    let addition = match fs::read(list).map(|bytes| String::from_utf8_lossy(&bytes).into_owned()) {
+        Ok(rules) if rules.contains(DEFAULT_STATE) => return Ok(()),
+        Ok(rules) if rules.ends_with('\n') => "",
+        Ok(_) => "\n",
+        Err(_) => "/target\n",
+    };
+    let file = fs::OpenOptions::new().append(true).create(true).open(list);
+    file.and_then(|mut file| writeln!(file, "{addition}{DEFAULT_STATE}/"))
+        .with_context(|| format!("cannot write {}", list.display()))
 }
 
 fn relative(path: &Path, from: &Path) -> PathBuf {

@@ -7,6 +7,7 @@ mod findings;
 mod guided;
 mod hunting;
 mod replaying;
+mod starting;
 mod stopping;
 mod triaging;
 mod zoo;

@@ -1,0 +1,57 @@
+//! `init` and `completions`. scripts/tutorial compiles and runs what `init` writes.
+
+use crate::desk::{Desk, Reply, Running};
+use std::fs;
+
+/// Unlike the other commands here, this needs cargo.
+fn init(desk: &Desk, words: &str) -> Reply {
+    Running::start(desk.command(&format!("init {words}")).envs(std::env::vars_os())).finish()
+}
+
+#[test]
+fn in_a_workspace_the_package_joins_it_and_nothing_is_lost() {
+    let desk = Desk::new();
+    desk.write("Cargo.toml", "[workspace]\nresolver = \"3\"\nmembers = []\n");
+    desk.write(".gitignore", "mine\n");
+    let checkout = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    fs::create_dir_all(desk.path("vendor/reprise")).unwrap();
+    std::os::unix::fs::symlink(format!("{checkout}/reprise"), desk.path("vendor/reprise/reprise"))
+        .unwrap();
+
+    let reply = init(&desk, "crates/sim --name store-sim --checkout vendor/reprise --json");
+    assert_eq!(reply.json(0)["name"], "store-sim");
+    assert!(reply.errors().contains("default-members"));
+    assert!(desk.read("Cargo.toml").contains("\"crates/sim\""));
+    assert_eq!(desk.read(".gitignore"), "mine\n.reprise/\n");
+    let manifest: toml::Table = desk.read("crates/sim/Cargo.toml").parse().unwrap();
+    let kit = &manifest["dependencies"]["reprise-kit"]["path"];
+    assert_eq!(kit.as_str(), Some("../../vendor/reprise/reprise/kit"));
+    assert!(desk.read(".github/workflows/simulation.yml").contains("directory: \"crates/sim\""));
+}
+
+#[test]
+fn a_refusal_says_what_to_do_and_changes_nothing() {
+    let desk = Desk::new();
+    desk.write("reference.toml", "mine");
+    for (words, advice) in [
+        ("--name ids", "reference.toml exists"),
+        ("ids --checkout .", "name one with --checkout"),
+        ("3.ids", "--name"),
+    ] {
+        let reply = init(&desk, words);
+        reply.text(2);
+        assert!(reply.errors().contains(advice), "{}", reply.errors());
+        assert_eq!(fs::read_dir(desk.path("")).unwrap().count(), 1, "{words}");
+    }
+    assert_eq!(desk.read("reference.toml"), "mine");
+}
+
+#[test]
+fn bash_completes_commands_and_options() {
+    let script = Desk::new().run("completions bash").text(0);
+    let ask = "COMP_WORDS=(reprise hunt --bud); COMP_CWORD=2; _reprise reprise --bud hunt";
+    let mut bash = std::process::Command::new("bash");
+    let desk = Desk::new();
+    desk.write("script", &format!("{script}\n{ask}; echo ${{COMPREPLY[@]}}"));
+    assert_eq!(bash.arg(desk.path("script")).output().unwrap().stdout, b"--budget\n");
+}
