@@ -1,8 +1,8 @@
 //! The `chainkv-load` program.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use chainkv_audit::record::Clock;
-use chainkv_audit::traffic::{Figures, Mix, Pool, Tape, registers};
+use chainkv_audit::traffic::{Access, Figures, Mix, Pool, Tape, registers};
 use clap::Parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::PathBuf;
@@ -50,7 +50,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Preload(pool) => preload(&pool),
         Command::Run(arguments) => run(&arguments),
-        Command::Judge { tape } => Tape::load(&tape).map(|mut tape| {
+        Command::Judge { tape } => Tape::load(&tape).and_then(|mut tape| {
             println!("{}", Figures(&tape));
             judge(&mut tape)
         }),
@@ -63,12 +63,14 @@ fn main() -> ExitCode {
 
 fn preload(pool: &Pool) -> Result<bool> {
     let began = Instant::now();
+    pool.knock()?;
     pool.preload()?;
     println!("Preloaded {} keys in {:.1} s.", pool.keys, began.elapsed().as_secs_f64());
     Ok(true)
 }
 
 fn run(Run { pool, mix, seconds, read_all, tape: path }: &Run) -> Result<bool> {
+    pool.knock()?;
     // A path that cannot be written should fail now, and not after the run.
     path.iter().try_for_each(|path| Tape::default().save(path))?;
     let stopping = Arc::new(AtomicBool::new(false));
@@ -88,11 +90,16 @@ fn run(Run { pool, mix, seconds, read_all, tape: path }: &Run) -> Result<bool> {
     // A cluster that is stuck may also have answered wrongly, so its tape is judged too.
     let read_back = pool.read_back(&mut tape, clock, *read_all);
     let saved = path.iter().try_for_each(|path| tape.save(path));
-    let passed = judge(&mut tape);
+    let passed = judge(&mut tape)?;
     if passed { read_back.and(saved).map(|()| true) } else { Ok(false) }
 }
 
-fn judge(tape: &mut Tape) -> bool {
+fn judge(tape: &mut Tape) -> Result<bool> {
+    let is_answered = |it: &Access| it.due >= 0 && it.is_answered();
+    ensure!(
+        tape.accesses.iter().any(is_answered),
+        "nothing was answered, so there is nothing to judge"
+    );
     let (began, count) = (Instant::now(), tape.accesses.len());
     let read_back = tape.accesses.iter().filter(|it| it.due < 0).count();
     let verdict = registers::check(tape);
@@ -104,5 +111,5 @@ fn judge(tape: &mut Tape) -> bool {
         ),
         Err(failure) => println!("FAILED {failure}"),
     }
-    verdict.is_ok()
+    Ok(verdict.is_ok())
 }

@@ -68,6 +68,13 @@ impl Pool {
         Client { nodes: self.nodes.clone(), node, patience, session: None }
     }
 
+    /// Fails, with the reason, unless some node lets a client in.
+    pub fn knock(&self) -> Result<()> {
+        let tries = (0..self.nodes.addresses.len())
+            .map(|node| self.nodes.open(node, READER_PATIENCE).map(drop));
+        tries.reduce(Result::or).context("name a node")?.context("no node lets a client in")
+    }
+
     /// Gives every key a value. A run counts a missing key as lost.
     pub fn preload(&self) -> Result<()> {
         let keys: Vec<u32> = (0..self.keys).collect();

@@ -27,7 +27,10 @@ pub fn check(tape: &mut Tape) -> Result<usize, String> {
 fn check_key(history: &[Access], run: u32) -> Result<(), String> {
     let is_wrong = |it: &&Access| matches!(it.outcome, Outcome::Missing | Outcome::Garbled);
     if let Some(access) = history.iter().find(is_wrong) {
-        return Err(format!("no store may answer so: {access}"));
+        return Err(match access.outcome {
+            Outcome::Missing => format!("a key was lost, or never preloaded: {access}"),
+            _ => format!("no store may answer so: {access}"),
+        });
     }
     let (first, steps) = steps(history, run);
     if steps.len() <= SEARCHED_MAX

@@ -78,7 +78,8 @@ impl Access {
         };
     }
 
-    pub(super) fn is_answered(&self) -> bool {
+    /// Whether it got a reply that can be judged.
+    pub fn is_answered(&self) -> bool {
         !matches!(self.outcome, Outcome::Refused | Outcome::Unknown)
     }
 }
