@@ -109,8 +109,12 @@ impl<'a> Breeder<'a> {
 }
 
 impl<'a> Expansion<'a> {
-    /// Adds the profile's number of patterns to a seed's plan, each at a time of its own.
+    /// Adds the profile's number of patterns to a seed's plan, each at a time of its own. A profile
+    /// that lists its kinds of fault gets those at its own rates, and nothing else.
     pub(super) fn add_patterns(&self, plan: &mut Plan) {
+        if self.rules.only_faults.is_some() {
+            return;
+        }
         let (rules, mut dice) = (self.rules, self.dice("patterns", ""));
         let kinds = self.kinds_where(|kind, percent| self.uses(kind, percent));
         for _ in 0..rules.aim.patterns.uniform(&mut dice) {
