@@ -97,7 +97,8 @@ impl Build {
         let mut gdb = Command::new("gdb");
         // That signal is how some of a system's reaches for the real world are answered.
         gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
-        gdb.args(["-ex", "break reprise_stop", "-ex", "run"]);
+        // The thread's name makes a stop's line long enough to be wrapped.
+        gdb.args(["-ex", "set width unlimited", "-ex", "break reprise_stop", "-ex", "run"]);
         gdb.args(then.iter().flat_map(|command| ["-ex", command]));
         gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
         gdb
