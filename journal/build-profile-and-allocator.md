@@ -18,7 +18,7 @@ three separate trials. Differences under about 3% are noise.
 We began with thin, guessing that calls between the simulator and the store would want inlining. It
 gained nothing that we could measure; most of those calls go through `dyn Host`. Commit e4abfc4 removes
 it. Fat is 10% faster, and pays for itself after about a thousand checked seeds, but not in the
-edit loop, so it is left to two environment variables (see docs/determinism.md).
+edit loop, so it was left to two environment variables. [Tuning](tuning.md) has since replaced those.
 
 `panic=abort` was not an option: a broken `always!` leaves its handler by unwinding. Overflow
 checks stay on because they find bugs; their cost was not measured.

@@ -19,7 +19,7 @@ simulator's own functions take 17% of the time. The rest is the store, the check
 
 The guess was that the long list would win everywhere, as it does in a bare event loop with few
 events pending. Bursts leave hundreds pending, and it loses there. The short list is near the best
-of both, and was kept, though the whole choice is worth under 1% of a run.
+of both, and was kept, though the whole choice is worth under 1% of a run. A timing wheel [came later](cheaper-seeds.md).
 
 **The disk.** The obvious model keeps a cached and a durable image and a list of pending writes:
 three copies of each byte. This one keeps only the cached image, with an undo record for each

@@ -44,4 +44,5 @@ is as good as missing.
 
 A Redis request is a flat list of strings. The RESP libraries parse any frame into an allocated
 tree, and the one that resists deep nesting does not read inline commands, which `redis-benchmark`
-sends. The parser here is 60 lines and borrows from the input. Everything else is encoded by postcard.
+sends. The parser here is 60 lines and borrows from the input. Everything else was encoded by postcard,
+and [still has its bytes](cheaper-seeds.md).

@@ -79,3 +79,17 @@ fn run(command: &mut Command) -> Result<String, BuildError> {
     }
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::is_stale;
+
+    #[test]
+    fn a_tuning_is_stale_once_it_names_none_of_the_package_s_functions() {
+        let executable = std::fs::read(std::env::current_exe().unwrap()).unwrap();
+        // Like a tuning, an executable holds its functions' mangled names in plain text.
+        assert!(!is_stale(&executable, &executable, "reprise-runner"));
+        let renamed = b"_ZN14reprise_runner5build7compile17h0123456789abcdefE";
+        assert!(is_stale(renamed, &executable, "reprise-runner"));
+    }
+}
