@@ -21,6 +21,8 @@ pub(super) enum Malformed {
         "ERR Protocol error: a request may have {REQUEST_BYTES_MAX} bytes and {WORDS_MAX} words"
     )]
     TooLarge,
+    #[error("ERR Protocol error: inline commands cannot have quotes; send a list of bulk strings")]
+    Quoted,
 }
 
 /// Puts the first request's words in `words` and gives its size, or `None` if it is incomplete.
@@ -32,7 +34,7 @@ pub(super) fn parse<'a>(
     let allowed = &input[..input.len().min(REQUEST_BYTES_MAX)];
     let rest = match allowed.first() {
         Some(b'*') => parse_list(allowed, words)?,
-        _ => parse_inline(allowed, words),
+        _ => parse_inline(allowed, words)?,
     };
     match rest {
         Some(rest) => Ok(Some(allowed.len() - rest.len())),
@@ -42,10 +44,17 @@ pub(super) fn parse<'a>(
 }
 
 /// One line of words, as typed into a terminal.
-fn parse_inline<'a>(input: &'a [u8], words: &mut Vec<&'a [u8]>) -> Option<&'a [u8]> {
-    let end = input.iter().position(|&byte| byte == b'\n')?;
+fn parse_inline<'a>(
+    input: &'a [u8],
+    words: &mut Vec<&'a [u8]>,
+) -> Result<Option<&'a [u8]>, Malformed> {
+    let Some(end) = input.iter().position(|&byte| byte == b'\n') else { return Ok(None) };
+    // Redis would take them off, so keeping them would store what the client did not mean.
+    if input[..end].iter().any(|byte| matches!(byte, b'"' | b'\'')) {
+        return Err(Malformed::Quoted);
+    }
     words.extend(input[..end].split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()));
-    Some(&input[end + 1..])
+    Ok(Some(&input[end + 1..]))
 }
 
 fn parse_list<'a>(
@@ -176,5 +185,10 @@ mod tests {
         assert_eq!(verdict(b"*1\r\n$-1\r\n"), Err(Malformed::Syntax));
         assert_eq!(verdict(b"*1\r\n$9999999\r\n"), Err(Malformed::TooLarge));
         assert_eq!(verdict(&alloc::vec![b'x'; REQUEST_BYTES_MAX]), Err(Malformed::TooLarge));
+    }
+
+    #[test]
+    fn an_inline_command_with_quotes_is_refused_and_not_misread() {
+        assert_eq!(parse(b"SET k \"two words\"\r\n", &mut Vec::new()), Err(Malformed::Quoted));
     }
 }
