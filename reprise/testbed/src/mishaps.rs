@@ -117,6 +117,7 @@ fn die_by_event_storm(host: &mut dyn Host, _: u32) -> u64 {
 }
 
 /// Harmless, although an argument has an effect and a span's ID gets out.
+#[expect(clippy::modulo_one, reason = "the draw is the point, and its value would only be noise")]
 fn logging(host: &mut dyn Host, ticket: u32) -> u64 {
     let span = tracing::info_span!("copy", ticket, late = tracing::field::Empty).entered();
     span.record("late", false);
