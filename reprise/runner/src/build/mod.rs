@@ -90,15 +90,18 @@ impl Build {
         &self.path
     }
 
-    /// A gdb session that stops just before an event. Run it from the workspace's root, where the
-    /// sources are found.
-    /// It then carries out the gdb commands in `then`.
+    /// A gdb session that stops just before an event. Run it from inside the workspace, so that
+    /// the sources are found. It then carries out the gdb commands in `then`.
     pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
         let mut gdb = Command::new("gdb");
         // That signal is how some of a system's reaches for the real world are answered.
         gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
         // The thread's name makes a stop's line long enough to be wrapped.
         gdb.args(["-ex", "set width unlimited", "-ex", "break reprise_stop", "-ex", "run"]);
+        let here = std::env::current_dir().unwrap_or_default();
+        if let Some(root) = here.ancestors().find(|folder| folder.join("Cargo.lock").exists()) {
+            gdb.arg("--directory").arg(root);
+        }
         gdb.args(then.iter().flat_map(|command| ["-ex", command]));
         gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
         gdb
