@@ -5,7 +5,7 @@ use crate::log::{Item, Log};
 use crate::message::{node_id, pack, raft_id, unpack};
 use raft::prelude::{Entry, Message, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole, Storage};
-use reprise_kit::registers::{Op, Reply, Request, TookEffect, Value};
+use reprise_kit::registers::{Op, Reply, Request, Value};
 use reprise_kit::{
     ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, announce, decode, encode,
     sometimes,
@@ -161,7 +161,6 @@ impl Replica {
 
     fn execute(&mut self, host: &mut dyn Host, Request { id, op }: Request) {
         let output = op.apply(self.registers.entry(op.key()).or_default());
-        announce!(host, TookEffect { id, position: self.applied });
         if let Some(conn) = self.waiting.remove(&id) {
             host.write(conn, &encode(&Reply::Done(output)));
         }

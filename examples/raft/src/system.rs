@@ -80,7 +80,6 @@ impl System for Store {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
-        self.clients.observe(&seen);
         self.invariants.observe(world, &seen)
     }
 

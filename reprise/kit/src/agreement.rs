@@ -48,10 +48,13 @@ impl<Question: Ord, Answer: PartialEq + Debug> Agreement<Question, Answer> {
             other if other == node => ("self-contradiction", format!("{node} contradicted itself")),
             other => ("contradiction", format!("{node} contradicted {other}")),
         };
+        let tell = |Claim { at, node, answer, .. }: &Claim<Answer>| {
+            format!("{at}: by {node}'s word, {subject} is {answer:?}")
+        };
         let mut nodes = vec![both[0].node, node];
         nodes.dedup();
         Err(Violation {
-            evidence: both.map(|it| format!("{}: {} had {:?}", it.at, it.node, it.answer)).into(),
+            evidence: both.map(tell).into(),
             nodes,
             events: both.map(|claim| claim.event).into(),
             ..Violation::new(self.property, symptom, format!("{summary} about {subject}."))

@@ -1,11 +1,11 @@
 //! The clients.
 
 use super::judge::Judge;
-use super::{LIVENESS, Op, Reply, Request, TookEffect, Value};
+use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::Calls;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
-use reprise_sim::{Arrival, ClientEvent, Clients, Observation, Setup};
+use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
 use reprise_wire::{decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +13,8 @@ const TIMEOUT: Span = Span::millis(500);
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
-/// The clients of a store of registers, and their checks. A [`System`](crate::System) passes each
-/// of its calls on to the method of the same name.
+/// The clients of a store of registers, and their checks. A [`System`](crate::System) passes its
+/// calls on to the methods of the same names.
 pub struct RegisterClients {
     nodes: u8,
     keys: u32,
@@ -85,17 +85,8 @@ impl RegisterClients {
         }
     }
 
-    /// Listens for [`TookEffect`].
-    pub fn observe(&mut self, seen: &Observation<'_>) {
-        if let Observation::Announced { fact, .. } = seen
-            && let Some(&fact) = fact.downcast_ref::<TookEffect>()
-        {
-            self.judge.hint(fact);
-        }
-    }
-
     /// Checks linearizability, and then liveness.
-    pub fn finish(&self) -> Result<(), Violation> {
+    pub fn finish(&mut self) -> Result<(), Violation> {
         self.judge.verdict()?;
         let (symptom, what) = match self.unread.first() {
             _ if !self.has_written => ("writes stuck", "No write succeeded".into()),

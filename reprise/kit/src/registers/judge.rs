@@ -1,7 +1,8 @@
 //! The history, with what it takes to tell of a contradiction in it.
 
 use super::model::Registers;
-use super::{Op, TookEffect, Value};
+use super::order::likely_order;
+use super::{Op, Value};
 use reprise_host::{NodeId, Span};
 use reprise_linearizability::{DEFAULT_BUDGET, History, OpId, Outcome, Verdict, check};
 use reprise_plan::Violation;
@@ -43,25 +44,19 @@ impl Judge {
         }
     }
 
-    pub fn hint(&mut self, TookEffect { id, position }: TookEffect) {
-        if id < self.calls() {
-            let is_read = matches!(self.history.input(OpId(id)), Op::Read { .. });
-            self.history.hint(OpId(id), position << 1 | u64::from(is_read));
+    pub fn verdict(&mut self) -> Result<(), Violation> {
+        for (position, id) in (0..).zip(likely_order(&self.history)) {
+            self.history.hint(id, position);
         }
-    }
-
-    pub fn verdict(&self) -> Result<(), Violation> {
-        let (found, doubt) = match check(&self.history, DEFAULT_BUDGET) {
+        let found = match check(&self.history, DEFAULT_BUDGET) {
             Verdict::Linearizable => return Ok(()),
-            Verdict::Violated(found) => (found, ""),
-            Verdict::Undecided(found) => {
-                (found, " The search for one gave up; announcing `TookEffect` would settle it.")
-            }
+            // The hinted order fails only if all do, so the search has merely not said why.
+            Verdict::Violated(found) | Verdict::Undecided(found) => found,
         };
         let answer = |id: &OpId| self.notes[id.0 as usize].answer;
         let (node, at, _) = answer(&found.culprit).expect("a culprit has an output");
         let (op, symptom) = (self.history.input(found.culprit), found.symptom.to_string());
-        let summary = format!("No order of operations explains {node}'s reply to `{op}`.{doubt}");
+        let summary = format!("No order of operations explains {node}'s reply to `{op}`.");
         Err(Violation {
             evidence: found.operations.iter().map(|&id| self.describe(id)).collect(),
             nodes: vec![node],

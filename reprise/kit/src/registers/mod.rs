@@ -7,6 +7,7 @@
 mod clients;
 mod judge;
 mod model;
+mod order;
 
 pub use clients::RegisterClients;
 pub use model::{Op, Value};
@@ -43,14 +44,4 @@ pub enum Reply {
         /// A better node to ask, if one is known.
         leader: Option<NodeId>,
     },
-}
-
-/// A fact for a node to [`announce!`](crate::announce), so that the check need not search for the
-/// order of operations. It is only a hint: a wrong one cannot hide a violation.
-#[derive(Clone, Copy, Debug)]
-pub struct TookEffect {
-    /// The request.
-    pub id: u32,
-    /// A write's place in the order of writes, or for a read, the place of the last write before it.
-    pub position: u64,
 }

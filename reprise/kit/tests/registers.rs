@@ -1,0 +1,112 @@
+//! The ready-made clients and checks, against one node that keeps its registers in memory.
+
+use reprise_kit::registers::{self, Op, RegisterClients, Reply, Request, Value};
+use reprise_kit::*;
+use reprise_plan::{Outcome, Seed};
+use std::collections::BTreeMap;
+
+const FLAWS: [&str; 4] = ["none", "ignores_some_writes", "applies_refused_writes", "never_reads"];
+
+struct Store {
+    flaw: &'static str,
+    inbox: Inbox,
+    registers: BTreeMap<u32, Value>,
+}
+
+impl Node for Store {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Received { conn, bytes } = event else { return };
+        for Request { id, op } in self.inbox.feed(conn, bytes).unwrap() {
+            let register = self.registers.entry(op.key()).or_default();
+            let reply = match (self.flaw, op, id % 8) {
+                ("ignores_some_writes", Op::Write { .. }, 0) => Reply::Done(0),
+                ("applies_refused_writes", Op::Write { .. }, 0) => {
+                    op.apply(register);
+                    Reply::Refused { leader: None }
+                }
+                ("never_reads", Op::Read { .. }, _) => continue,
+                _ => Reply::Done(op.apply(register)),
+            };
+            host.write(conn, &encode(&reply));
+        }
+    }
+}
+
+struct Lone(&'static str, RegisterClients);
+
+impl System for Lone {
+    type Node = Store;
+
+    fn spec() -> Spec {
+        Spec {
+            name: "lone",
+            nodes: 1,
+            operations: registers::OPERATIONS,
+            properties: &[registers::LINEARIZABILITY, registers::LIVENESS],
+            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 3 }],
+            reference_profile: "duration = '20s'\ncalm = '3s'\nonly_faults = ['pause']\n\
+                bursts.count = 0\nworkload = { keys = 3, omit_percent = 0 }\n\
+                faults.pause = { every = '5s', lasts = '700ms' }",
+            ..Spec::default()
+        }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Lone, PlanError> {
+        Ok(Lone(FLAWS[setup.settings["flaw"] as usize], RegisterClients::new(setup, 1)))
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Store> + 'static {
+        let flaw = self.0;
+        move |_, _| Some(Store { flaw, inbox: Inbox::default(), registers: BTreeMap::new() })
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
+        self.1.drive(clients, &event);
+        Ok(())
+    }
+
+    fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
+        self.1.finish()
+    }
+
+    fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        self.1.stats(stats);
+    }
+}
+
+fn run(flaw: &str) -> impl Iterator<Item = Outcome> {
+    let flaw = FLAWS.iter().position(|&known| known == flaw).unwrap();
+    (0..8).map(move |seed| {
+        let mut plan =
+            reprise_sim::expand::<Lone>(&reprise_sim::Profile::reference::<Lone>(), Seed(seed));
+        plan.settings.insert("flaw".into(), flaw as u64);
+        reprise_sim::run::<Lone>(&plan, &mut ()).unwrap()
+    })
+}
+
+#[test]
+fn a_sound_store_passes_with_no_hints_although_requests_time_out() {
+    let outcomes: Vec<Outcome> = run("none").collect();
+    assert!(outcomes.iter().any(|outcome| outcome.stats["ops_unanswered"] > 0));
+    for outcome in outcomes {
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.stats["writes_acked"] > 20);
+    }
+}
+
+#[test]
+fn each_flaw_breaks_its_property() {
+    for (flaw, property) in [
+        ("ignores_some_writes", "linearizability"),
+        ("applies_refused_writes", "linearizability"),
+        ("never_reads", "liveness"),
+    ] {
+        for outcome in run(flaw) {
+            assert_eq!(
+                outcome.violation.map(|it| it.property).as_deref(),
+                Some(property),
+                "{flaw}"
+            );
+        }
+    }
+}
