@@ -16,7 +16,7 @@ TICK_SECONDS = 0.5
 LEADERLESS_SECONDS = 60
 # The leader of a cold start may have much log to replay.
 RECOVERY_SECONDS = 900
-# A standby that neither streams nor replays has diverged, or needs log that is gone.
+# A standby that is behind and replays nothing has diverged, or needs log that is gone.
 STUCK_SECONDS = 15
 STARTING_SECONDS = 120
 # etcd allocates this much as it starts.
@@ -146,7 +146,9 @@ class Life:
                 patience = STUCK_SECONDS
             place = health and health.get("xlog", {}).get("replayed_location")
             streaming = health and health.get("replication_state") == "streaming"
-            if not reign or reign.leader == self.settings.me or streaming or place != last_place:
+            # A copy that has diverged streams too, the same stretch over and over.
+            keeps_up = reign and streaming and place and place >= patroni.log_end(reign.leader)
+            if not reign or reign.leader == self.settings.me or keeps_up or place != last_place:
                 last_progress, last_place = time.monotonic(), place
             elif time.monotonic() - last_progress > patience:
                 logging.warning("this copy cannot follow %s", reign.leader.name)

@@ -54,6 +54,11 @@ def health(member):
     return web.ask(member.patroni, "/health")
 
 
+def log_end(primary):
+    """0 if it does not say."""
+    return (health(primary) or {}).get("xlog", {}).get("location") or 0
+
+
 def kill_postgres(settings):
     """PostgreSQL outlives a killed Patroni. Its pid file may be from an old disk, so is not asked."""
     while running := list(postgres_processes(settings)):
