@@ -77,7 +77,9 @@ def start_fetching(settings, primary):
     """The present copy stays until the new one is whole, since it may yet be the best there is."""
     command = [settings.programs / "pg_basebackup", "-D", clear_incoming(settings), "-w",
                "-h", primary.host, "-p", primary.port, "-U", "replicator",
-               "--checkpoint=fast", "--wal-method=stream", "--no-manifest"]
+               "--checkpoint=fast", "--wal-method=stream", "--no-manifest",
+               # With a slot it reports log as flushed, and a lone primary takes it for a standby.
+               "--no-slot"]
     secrets = {"PGPASSWORD": settings.admin_password, "PGCONNECT_TIMEOUT": "10"}
     return child.start(command, env=os.environ | secrets)
 
