@@ -90,7 +90,7 @@ impl System for ChainKv {
         Ok(ChainKv {
             workload: Workload::new(setup, &settings)?,
             record: Record::new(),
-            checks: Checks::new(&config),
+            checks: Checks::new(setup, &config),
             stats: Stats::default(),
             config,
         })

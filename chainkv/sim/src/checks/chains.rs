@@ -6,7 +6,7 @@
 
 use crate::record::Moment;
 use chainkv_core::{BootId, Chain, Epoch, Fact, Member, NODES};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Span};
 use reprise_sim::{Damage, DamageKind, Inspector};
 
 #[derive(Default)]
@@ -41,6 +41,11 @@ impl Chains {
     /// The chains of higher epochs.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &(Chain, Moment)> {
         self.started.iter().rev().take_while(move |(chain, _)| chain.epoch > epoch)
+    }
+
+    /// The creation of each chain from this time on.
+    pub fn created_since(&self, time: Span) -> impl Iterator<Item = &Moment> {
+        self.started.iter().map(|(_, created)| created).filter(move |created| created.at >= time)
     }
 
     fn members(&self) -> &[Member] {

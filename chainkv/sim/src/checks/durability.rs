@@ -67,6 +67,10 @@ impl Durability {
         }
     }
 
+    pub fn logs(&self) -> &DurableLogs {
+        &self.logs
+    }
+
     pub fn acknowledged(&mut self, scene: &Scene<'_>, op: OpId) -> Result<(), Violation> {
         let Some((index, request)) = self.find(scene, op) else {
             return self.acknowledged_without_hint(scene, op);

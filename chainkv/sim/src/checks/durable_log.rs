@@ -82,6 +82,19 @@ impl DurableLogs {
         self.logs[node.index()].entries.len().saturating_sub(1) as u64
     }
 
+    /// The number of a node's newest log file, or 0.
+    pub fn newest_file(&self, node: NodeId) -> u64 {
+        let log = &self.logs[node.index()];
+        log.unread.first().or(log.segments.back()).map_or(0, |segment| segment.number)
+    }
+
+    /// The sizes of a node's files that lie wholly before `index`, oldest first.
+    pub fn sizes_before(&self, node: NodeId, index: u64) -> impl Iterator<Item = u64> {
+        let segments = &self.logs[node.index()].segments;
+        let needed = segments.iter().rposition(|segment| segment.after < index);
+        segments.iter().take(needed.unwrap_or(0)).map(|segment| segment.end)
+    }
+
     pub fn take_rewritten(&mut self, node: NodeId) -> Option<u64> {
         self.logs[node.index()].rewritten_from.take()
     }

@@ -1,6 +1,7 @@
 //! Verifies that every read was entitled to its answer. The store says when it serves a read; the
 //! probe rounds are taken from the wire, and the times and skews from the true clocks.
 //!
+//! - No chain starts while an earlier tail holds a lease, whether or not anyone reads by it.
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
 //! - A lease read needs such a round from less than a lease before it arrived, during which any two
 //!   members' clocks could be read within the bound of each other; and no later chain may have started.
@@ -10,7 +11,7 @@
 use super::Chains;
 use super::rising_map::RisingMap;
 use crate::record::{Hint, Moment, Record};
-use chainkv_core::{Epoch, NODES, ReadId, ReadMode};
+use chainkv_core::{Chain, Epoch, NODES, ReadId, ReadMode};
 use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
@@ -29,6 +30,9 @@ const SKEW_BOUND: Span = Span::millis(500);
 
 /// The true length of a lease that is timed by a clock 1% slow, rounded up.
 const LEASE_MAX: Span = Span::micros(LEASE.as_micros() * 100 / 99 + 1_000);
+
+/// The same, by a clock 1% fast, rounded down.
+const LEASE_MIN: Span = Span::micros(LEASE.as_micros() * 100 / 101 - 1_000);
 
 /// How long the protocol allows a tail's clock to stand still unnoticed during one lease.
 const STANDSTILL_MAX: Span = Span::millis(500);
@@ -54,6 +58,8 @@ struct Tail {
     rounds_begun: u64,
     /// Reads served, less answers sent. Those to its own gateway are not sent.
     answers_due: u64,
+    /// The round that it last took a lease from, unless it has been sealed since.
+    held: Option<Round>,
 }
 
 #[derive(Clone, Copy)]
@@ -131,8 +137,10 @@ impl Leases {
     }
 
     /// A node says that it took a lease from a round.
-    pub fn granted(&self, node: NodeId, number: u64) -> Result<(), Violation> {
-        let round = self.tails[node.index()].rounds.iter().find(|round| round.number == number);
+    pub fn granted(&mut self, node: NodeId, number: u64) -> Result<(), Violation> {
+        let tail = &mut self.tails[node.index()];
+        let round = tail.rounds.iter().find(|round| round.number == number);
+        tail.held = round.copied();
         let (symptom, why) = match round {
             Some(Round { skewed: Some((a, b, skew)), .. }) => (
                 "lease granted despite skew",
@@ -149,6 +157,33 @@ impl Leases {
             format!("{node} took a lease from round {number}, {why}"),
             round,
         ))
+    }
+
+    pub fn sealed(&mut self, node: NodeId) {
+        self.tails[node.index()].held = None;
+    }
+
+    pub fn chain_started(
+        &mut self,
+        world: &dyn Inspector,
+        head: NodeId,
+        chain: &Chain,
+    ) -> Result<(), Violation> {
+        // A proposer's report to itself is not on the wire.
+        self.sealed(head);
+        for (node, tail) in (0..).map(NodeId).zip(&self.tails) {
+            if let Some(round) = &tail.held
+                && round.epoch < chain.epoch
+                && world.now() < round.began.at + LEASE_MIN
+            {
+                let (old, new) = (round.epoch, chain.epoch);
+                let summary = format!(
+                    "{head} started {new:?} ({chain}) while {node} held a lease of {old:?}"
+                );
+                return Err(violation(node, "lease outlived its chain", summary, Some(round)));
+            }
+        }
+        Ok(())
     }
 
     pub fn read_arrived(&mut self, world: &dyn Inspector, node: NodeId, read: ReadId) {

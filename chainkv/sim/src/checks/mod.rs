@@ -7,9 +7,11 @@ mod agreement;
 mod chains;
 mod durability;
 mod durable_log;
+mod economy;
 mod lease;
 mod linearizability;
 pub mod liveness;
+mod log_size;
 mod membership;
 mod money;
 pub mod replies;
@@ -19,16 +21,18 @@ pub use chains::Chains;
 pub use durable_log::logged_command;
 
 use crate::record::Record;
-use crate::workload::Workload;
+use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
 use chainkv_core::{Config, Fact, Message};
 use durability::{Durability, Occasion, Scene};
+use economy::Economy;
 use lease::Leases;
+use log_size::LogSize;
 use membership::Membership;
 use reprise_host::NodeId;
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
-use reprise_sim::{Damage, Inspector};
+use reprise_sim::{Damage, Inspector, Setup};
 
 pub const PROPERTIES: &[(&str, &str)] = &[
     linearizability::PROPERTY,
@@ -39,6 +43,7 @@ pub const PROPERTIES: &[(&str, &str)] = &[
     membership::PROPERTY,
     liveness::PROPERTY,
     replies::PROPERTY,
+    economy::PROPERTY,
 ];
 
 pub struct Checks {
@@ -47,6 +52,8 @@ pub struct Checks {
     agreement: Agreement,
     leases: Leases,
     membership: Membership,
+    economy: Economy,
+    log_size: LogSize,
     /// Decoding every message would cost more than all the checks, so kinds are looked at first.
     watched: Watched,
 }
@@ -60,7 +67,7 @@ struct Watched {
 }
 
 impl Checks {
-    pub fn new(config: &Config) -> Checks {
+    pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let [probe, probed, sealed, read_done] = ["probe", "probed", "sealed", "read_done"]
             .map(|name| Message::KINDS.iter().position(|kind| *kind == name).expect("a kind"));
         Checks {
@@ -69,6 +76,8 @@ impl Checks {
             agreement: Agreement::default(),
             leases: Leases::default(),
             membership: Membership::default(),
+            economy: Economy::new(setup),
+            log_size: LogSize::new(&config.settings),
             watched: Watched { probe, probed, sealed, read_done },
         }
     }
@@ -84,6 +93,9 @@ impl Checks {
             lease::check_mode(record, op)?;
             money::check_audit(record, op)
         } else {
+            if record.details(op).client >= RESTING_CLIENTS {
+                self.economy.answered(record, op, world.now());
+            }
             self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)
         }
     }
@@ -115,8 +127,17 @@ impl Checks {
                 membership::check_damage_is_real(&self.chains, node)
             }
             Fact::Booted(_) => self.durability.audit(scene, node, Occasion::Boot),
-            Fact::ChainStarted(_) => self.durability.audit_all(scene, Occasion::NewChain),
-            Fact::Checkpointed { .. } => self.durability.checkpointed(scene, node),
+            Fact::ChainStarted(ref chain) => {
+                self.durability.audit_all(scene, Occasion::NewChain)?;
+                self.leases.chain_started(world, node, chain)
+            }
+            Fact::Checkpointed { index } => {
+                self.durability.checkpointed(scene, node)?;
+                if self.chains.may_be_corrupt(node) {
+                    return Ok(());
+                }
+                self.log_size.checkpointed(self.durability.logs(), node, index)
+            }
             _ => Ok(()),
         }
     }
@@ -129,6 +150,7 @@ impl Checks {
     ) -> Result<(), Violation> {
         let (kind, Watched { probe, probed, sealed, read_done }) =
             (Message::kind(bytes), &self.watched);
+        kind.into_iter().for_each(|kind| self.economy.sent(kind));
         if kind == Some(*read_done) {
             return self.leases.answer_sent(from);
         }
@@ -140,7 +162,10 @@ impl Checks {
             Some(Message::Probed { epoch, .. }) => {
                 self.membership.vouched(&self.chains, from, epoch)?;
             }
-            Some(Message::Sealed(status)) => self.membership.sealed(world, from, status.promised),
+            Some(Message::Sealed(status)) => {
+                self.leases.sealed(from);
+                self.membership.sealed(world, from, status.promised);
+            }
             _ => {}
         }
         Ok(())
@@ -163,6 +188,7 @@ impl Checks {
         self.chains.down(node);
         self.leases.down(node);
         self.membership.down(node);
+        self.log_size.down(node);
         self.durability.down(&Scene { world, record, chains: &self.chains }, node)
     }
 
@@ -183,6 +209,8 @@ impl Checks {
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
-        liveness::check_recovered(world, record, &self.chains, workload)
+        liveness::check_recovered(world, record, &self.chains, workload)?;
+        let rest = workload.prover.rests_from();
+        rest.map_or(Ok(()), |rest| self.economy.check(record, &self.chains, rest))
     }
 }

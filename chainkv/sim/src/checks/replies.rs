@@ -1,5 +1,6 @@
 //! Verifies that each command gets at most one reply, in the Redis protocol, of a shape that the
-//! command allows, and with no value that a client could not have written.
+//! command allows, and with no value that a client could not have written. Also that a node's
+//! status gives its own number, and a role that fits the chain that it gives.
 //!
 //! It leaves alone whether a reply is the right one, and the wording after an error's first word.
 
@@ -59,6 +60,27 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
 /// Whether an error blames the lease, so that another node would do no better.
 pub fn refuses_lease(frame: Frame<'_>) -> bool {
     matches!(frame, Frame::Error(text) if text.starts_with(b"NOLEASE"))
+}
+
+/// `field` gives the rest of the line, in a node's status, that begins with some text.
+pub fn check_status<'a>(
+    node: NodeId,
+    field: impl Fn(&str) -> Option<&'a str>,
+) -> Result<(), Violation> {
+    let [number, role, chain] = ["node:", "role:", "chain:"].map(|it| field(it).unwrap_or(""));
+    let (name, members) = (node.to_string(), chain.split('>').collect::<Vec<_>>());
+    let fitting = match members.iter().position(|member| *member == name) {
+        None => "outsider",
+        Some(0) => "head",
+        Some(place) if place + 1 == members.len() => "tail",
+        Some(_) => "middle",
+    };
+    if role == fitting && number.parse() == Ok(node.0) {
+        return Ok(());
+    }
+    let summary = format!("{node} says that it is node {number}, and {role} in the chain {chain}");
+    let broken = Violation::new(PROPERTY.0, "status contradicts itself", summary);
+    Err(Violation { nodes: vec![node], ..broken })
 }
 
 pub fn malformed(node: NodeId, bytes: &[u8]) -> Violation {

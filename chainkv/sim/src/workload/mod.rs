@@ -7,7 +7,7 @@ mod prover;
 pub mod resp;
 
 pub use generator::{FUNDS, OPERATIONS};
-pub use prover::{Goal, Prover};
+pub use prover::{Goal, Prover, RESTING_CLIENTS};
 
 use crate::checks::Chains;
 use crate::record::Record;
@@ -27,6 +27,8 @@ const PROVE: u64 = 2;
 
 const SWEEP_EVERY: Span = Span::secs(1);
 const POLL_EVERY: Span = Span::millis(250);
+/// Long enough for all that one write sets off to die down before the next.
+const REST_EVERY: Span = Span::secs(1);
 
 pub struct Workload {
     generator: Generator,
@@ -107,9 +109,8 @@ impl Workload {
                     let Workload { prover, connections, generator, .. } = self;
                     prover.poll(clients, record, connections, generator, chains.is_whole());
                 }
-                if self.prover.unmet().is_some() {
-                    clients.set_timer(PROVE, POLL_EVERY);
-                }
+                let is_proving = self.prover.unmet().is_some();
+                clients.set_timer(PROVE, if is_proving { POLL_EVERY } else { REST_EVERY });
             }
         }
         Ok(())

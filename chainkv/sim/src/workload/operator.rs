@@ -90,7 +90,9 @@ impl Watched {
             match frames.take() {
                 Ok(Frame::Bulk(status)) => {
                     let status = String::from_utf8_lossy(status);
-                    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+                    let field =
+                        |name: &str| status.lines().find_map(|line| line.strip_prefix(name));
+                    replies::check_status(node, field)?;
                     self.boot_id = field("boot_id:").map(String::from);
                     self.has_voted |= field("voter:") == Some("1");
                 }

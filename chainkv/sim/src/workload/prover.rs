@@ -1,14 +1,21 @@
 //! The traffic that shows, once faults have stopped, that the store has recovered. It does not
-//! depend on the plan's arrivals, so a plan with none still tests liveness.
+//! depend on the plan's arrivals, so a plan with none still tests liveness. After that,
+//! a trickle of writes shows what the store does at rest.
 
 use super::connections::{Connections, Lane};
 use super::generator::Generator;
 use crate::model::{Command, Condition, Key, Keys, Space, UNIQUE_BYTES, Value};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_sim::Clients;
+
+/// Clients from this number on send the trickle.
+pub const RESTING_CLIENTS: u32 = FIRST_OWN_CLIENT + 100;
+
+/// How long after its recovery the store is taken to be at rest.
+const SETTLING: Span = Span::secs(5);
 
 /// Something that must be achieved by the deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +41,7 @@ enum Stage {
     AwaitingChain,
     Serving,
     ReadingBack,
+    Resting { from: Span, writes: u32 },
 }
 
 impl Prover {
@@ -50,6 +58,11 @@ impl Prover {
     /// Every unmet goal, with its latest attempt.
     pub fn goals(&self) -> &[(Goal, Option<OpId>)] {
         &self.goals
+    }
+
+    /// When the store's rest begins, once every goal has been met.
+    pub fn rests_from(&self) -> Option<Span> {
+        if let Stage::Resting { from, .. } = self.stage { Some(from) } else { None }
     }
 
     /// Drops the goals that are met, and tries again for those that failed.
@@ -69,6 +82,19 @@ impl Prover {
             let groups = generator.touched_groups().into_iter();
             self.goals = groups.map(|keys| (Goal::ReadBack(keys), None)).collect();
             self.stage = Stage::ReadingBack;
+        }
+        if self.stage == Stage::ReadingBack && self.goals.is_empty() {
+            self.stage = Stage::Resting { from: clients.now() + SETTLING, writes: 0 };
+        }
+        if let Stage::Resting { from, writes } = &mut self.stage
+            && clients.now() >= *from
+        {
+            let node = *writes % NODES as u32;
+            let write = Goal::Write(NodeId(node as u8)).attempt(clients);
+            let (lane, command) = write.expect("a write has a command");
+            let lane = Lane { client: RESTING_CLIENTS + node, ..lane };
+            connections.send(clients, record, lane, command);
+            *writes += 1;
         }
         for (goal, attempt) in &mut self.goals {
             if attempt.is_none_or(|op| record.details(op).ended.is_some())

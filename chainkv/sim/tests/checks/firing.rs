@@ -3,10 +3,10 @@
 use crate::saboteur::{Sabotage, Sabotaged, encoded};
 use crate::{plan, run};
 use chainkv_core::{Batch, Entry, Fact, Message, ReadId, segment_number};
-use reprise_host::{Disk, File, Host, NodeId};
+use reprise_host::{Disk, File, Host, NodeId, Span};
 use reprise_plan::{Plan, Violation};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The plan must pass on the real store, and break this property under the sabotage.
@@ -267,11 +267,13 @@ fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
         json!({ "at": "10s", "lasts": "4s", "target": from, "do": { "loss": loss } })
     };
     let (tail, all) = (&json!({ "role": "tail" }), &json!("all"));
-    let plan = plan(json!([
+    let mut plan = plan(json!([
         lose("heartbeat", tail, all),
         lose("heartbeat", all, tail),
         lose("seal", all, tail),
     ]));
+    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
+    plan.workload.only_during = Some(Vec::new());
     fires::<Impatient>(&plan, "lease", "lease outlived its chain");
 }
 
@@ -406,4 +408,99 @@ fn replies_catches_a_value_with_a_damaged_byte() {
         }
     }
     fires::<Garbles>(&quiet(), "replies", "value that nobody wrote");
+}
+
+#[test]
+fn replies_catches_a_status_with_the_wrong_role() {
+    #[derive(Default)]
+    struct Boasts;
+    impl Sabotage for Boasts {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if let Some(at) = bytes.windows(9).position(|line| line == b"role:tail") {
+                bytes[at..at + 9].copy_from_slice(b"role:head");
+            }
+        }
+    }
+    fires::<Boasts>(&quiet(), "replies", "status contradicts itself");
+}
+
+fn idle() -> Plan {
+    let mut plan = quiet();
+    plan.workload.only_during = Some(Vec::new());
+    plan.calm_for = Span::secs(40);
+    plan
+}
+
+#[test]
+fn economy_catches_appends_that_wait_for_a_heartbeat() {
+    #[derive(Default)]
+    struct Dawdles(Vec<(NodeId, Message)>);
+    impl Sabotage for Dawdles {
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            match message {
+                Message::Append { .. } => {
+                    self.0.push((from, message));
+                    vec![]
+                }
+                Message::Heartbeat(_) => self.0.drain(..).chain([(from, message)]).collect(),
+                _ => vec![(from, message)],
+            }
+        }
+    }
+    fires::<Dawdles>(&idle(), "economy", "every write is slow");
+}
+
+#[test]
+fn economy_catches_acknowledgements_that_depend_on_resending() {
+    #[derive(Default)]
+    struct LosesFirstAcks(BTreeSet<u64>);
+    impl Sabotage for LosesFirstAcks {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            let is_first = matches!(message, Message::Ack { index, .. } if self.0.insert(index));
+            (!is_first).then_some(message)
+        }
+    }
+    fires::<LosesFirstAcks>(&idle(), "economy", "every write takes too many messages");
+}
+
+#[test]
+fn economy_catches_a_chain_that_never_settles() {
+    /// Every few heartbeats, seems to have restarted.
+    #[derive(Default)]
+    struct Flickers(u32);
+    impl Sabotage for Flickers {
+        fn send(&mut self, mut message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = &mut message {
+                self.0 += 1;
+                status.boot.0 ^= u64::from(self.0 % 20 < 4);
+            }
+            Some(message)
+        }
+    }
+    fires::<Flickers>(&idle(), "economy", "a healthy chain keeps changing");
+}
+
+#[test]
+fn economy_catches_a_log_that_outlasts_its_checkpoints() {
+    /// Claims checkpoints from before it has them, so the log that they cover stays.
+    #[derive(Default)]
+    struct Hoards;
+    impl Sabotage for Hoards {
+        fn announce(&mut self, fact: Fact) -> Option<Fact> {
+            Some(match fact {
+                Fact::Checkpointed { index } => Fact::Checkpointed { index: index + 1_000 },
+                other => other,
+            })
+        }
+    }
+    let mut plan = quiet();
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192)];
+    let keeping = [("log_retain_bytes", 0), ("log_pin_bytes", 0)];
+    plan.settings.extend(sizes.into_iter().chain(keeping).map(|(name, to)| (name.into(), to)));
+    fires::<Hoards>(&plan, "economy", "checkpointed log is never removed");
 }

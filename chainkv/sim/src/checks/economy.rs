@@ -1,0 +1,99 @@
+//! Verifies that a store which has recovered, and is then left alone, keeps its chain, and that a
+//! write costs it about one pass down the chain and back. Retries, resends and chain changes can
+//! make up for a broken ordinary path, so well that no other check notices.
+//!
+//! Any one write may be unlucky, so only the best of many is judged. It leaves alone the store
+//! under load, and networks and disks so slow that the store's timeouts are bound to go off.
+
+use super::Chains;
+use crate::record::Record;
+use chainkv_core::{Message, NODES};
+use reprise_host::Span;
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::Setup;
+
+pub const PROPERTY: (&str, &str) = (
+    "economy",
+    "At rest the chain stays and a write takes one pass, and checkpoints free the log.",
+);
+
+/// A very late heartbeat or sync may cost a chain now and then.
+const CHAIN_CHANGES_MAX: usize = 10;
+/// With fewer writes, even the best might have been unlucky.
+const WRITES_MIN: u32 = 16;
+/// A pass is two messages for each node, and half as many again are allowed.
+const MESSAGES_MAX: u64 = 3 * NODES as u64;
+/// Beyond this time for a typical pass, nothing is judged.
+const PASS_MAX: Span = Span::millis(100);
+
+/// What an idle store sends.
+const BACKGROUND: [&str; 3] = ["heartbeat", "probe", "probed"];
+
+pub struct Economy {
+    /// The typical time for a write to go from a client, through every disk, and back.
+    pass: Span,
+    is_background: [bool; Message::KINDS.len()],
+    /// Other messages, since the last write at rest was answered.
+    messages: u64,
+    /// The writes at rest that met no other operation, and the best that they did.
+    writes: u32,
+    fastest: Option<(Span, OpId)>,
+    cheapest: Option<(u64, OpId)>,
+}
+
+impl Economy {
+    pub fn new(setup: &Setup<'_>) -> Economy {
+        let [hop, sync] = ["network_latency_us", "sync_latency_us"].map(|it| setup.settings[it]);
+        Economy {
+            pass: Span::micros((NODES as u64 + 3) * hop + NODES as u64 * sync),
+            is_background: Message::KINDS.map(|kind| BACKGROUND.contains(&kind)),
+            messages: 0,
+            writes: 0,
+            fastest: None,
+            cheapest: None,
+        }
+    }
+
+    pub fn sent(&mut self, kind: usize) {
+        self.messages += u64::from(!self.is_background[kind]);
+    }
+
+    /// One of the writes that are sent to a store at rest has succeeded.
+    pub fn answered(&mut self, record: &Record, op: OpId, now: Span) {
+        let messages = (std::mem::take(&mut self.messages), op);
+        if record.in_flight == 0 {
+            let took = (now.saturating_sub(record.details(op).called.at), op);
+            self.writes += 1;
+            self.fastest = Some(self.fastest.map_or(took, |best| best.min(took)));
+            self.cheapest = Some(self.cheapest.map_or(messages, |best| best.min(messages)));
+        }
+    }
+
+    pub fn check(&self, record: &Record, chains: &Chains, rest: Span) -> Result<(), Violation> {
+        let Economy { pass, writes, .. } = *self;
+        if pass > PASS_MAX {
+            return Ok(());
+        }
+        let changes = chains.created_since(rest).count();
+        if changes > CHAIN_CHANGES_MAX {
+            let summary = format!("with no faults, {changes} chains were started after {rest}");
+            let events = chains.created_since(rest).take(2).map(|made| made.event).collect();
+            let broken = Violation::new(PROPERTY.0, "a healthy chain keeps changing", summary);
+            return Err(Violation { events, ..broken });
+        }
+        let (symptom, op, best) = match (self.fastest, self.cheapest) {
+            _ if writes < WRITES_MIN => return Ok(()),
+            (Some((took, op)), _) if took > pass * 3 + Span::millis(10) => {
+                ("every write is slow", op, format!("{took}, though a pass takes about {pass}"))
+            }
+            (_, Some((messages, op))) if messages > MESSAGES_MAX => {
+                ("every write takes too many messages", op, format!("{messages} messages"))
+            }
+            _ => return Ok(()),
+        };
+        let summary =
+            format!("with no faults and no load, the best of {writes} writes took {best}");
+        Err(record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary)))
+    }
+}
