@@ -1,8 +1,9 @@
 //! Checked runs: the same input in processes that have as little in common as possible.
 
+use super::death::{MEMORY, SPIN};
 use super::process::Sink;
 use super::runner::{Attempt, FRESH, LASTING};
-use super::{Input, Run, RunError, Runner, death};
+use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
 use reprise_plan::protocol::Tracing;
 use std::collections::VecDeque;
@@ -113,12 +114,33 @@ fn is_trapped(run: &Run) -> bool {
 
 fn agree(first: &Run, second: &Run) -> bool {
     match (&first.outcome, &second.outcome, &first.failure, &second.failure) {
-        // Tracing needs memory too, so a slow leak may reach the limit a few events sooner.
-        (None, None, Some(one), Some(other)) if one.property == other.property => {
-            one.property == death::MEMORY
-                || (first.trace_hash, first.events) == (second.trace_hash, second.events)
+        (None, None, Some(one), Some(other)) => {
+            let same_place = (first.trace_hash, first.events) == (second.trace_hash, second.events);
+            deaths_agree([&one.property, &other.property], same_place)
         }
         (Some(one), Some(other), ..) => one == other,
         _ => false,
+    }
+}
+
+fn deaths_agree(properties: [&str; 2], same_place: bool) -> bool {
+    match properties {
+        // Tracing needs memory too, so a slow leak may reach the limit a few events sooner.
+        [MEMORY, MEMORY] => true,
+        // Which limit stops a loop that allocates depends on the machine's speed.
+        [MEMORY, SPIN] | [SPIN, MEMORY] => same_place,
+        [one, other] => one == other && same_place,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handler_that_runs_away_is_no_leak_whichever_limit_stops_it() {
+        assert!(deaths_agree([SPIN, MEMORY], true) && deaths_agree([MEMORY, SPIN], true));
+        assert!(!deaths_agree([SPIN, MEMORY], false));
+        assert!(!deaths_agree([SPIN, "panic"], true));
     }
 }

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 /// The property of a run that allocated too much.
 pub const MEMORY: &str = "memory";
+/// The property of a run that used up its CPU time.
+pub const SPIN: &str = "spin";
 
 const BACKTRACE_LINES_MAX: usize = 16;
 const SYMPTOM_CHARS_MAX: usize = 100;
@@ -103,7 +105,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::Exit => (FailureKind::Crash, "exit"),
         Cause::Memory => (FailureKind::Crash, MEMORY),
         Cause::Output => (FailureKind::Crash, "output"),
-        Cause::Spin => (FailureKind::Hang, "spin"),
+        Cause::Spin => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),
         Cause::Standstill => (FailureKind::Hang, "standstill"),
         Cause::Storm => (FailureKind::Hang, "event_storm"),
