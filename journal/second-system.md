@@ -25,8 +25,13 @@ looked for unapplied entries that the snapshot had replaced. So the first fix ha
 A snapshot is now synced and reported within its handler.
 
 **Campaigns.** Seeds 0 to 100,000 were checked with no mismatch and no violation, at 29 ms each.
+Then seeds gained patterns of faults, and the kit its own ordering, so 100,000 more were checked, from
+100,000 on: again none failed, at 24 ms each. Nothing was found in `raft` itself, unless those two panics
+count.
 
-Guided search ran 600 expeditions, 289,150 short runs, with no failure. On a farm of four sandboxed
+Guided search ran 600 expeditions on the first of those builds and 400 on the second, 464,706 short runs
+in all, with no failure.
+On a farm of four sandboxed
 workers, 1,000 clean seeds passed, and `read-without-quorum` failed 6 of 1,000, as it had locally.
 
 **What did less well.** `reply-before-sync` is one mistake but gives four findings: two different panics

@@ -8,6 +8,29 @@ use std::collections::btree_map::Entry;
 use std::fmt::Debug;
 
 /// Checks that all who answer a question, such as "who leads term 3?", answer alike.
+///
+/// A node says `announce!(host, Leads { term })`, and the system hears it in `observe`:
+///
+/// ```
+/// use reprise_kit::{Agreement, Inspector, NodeId, Observation, Violation};
+///
+/// struct Leads {
+///     term: u64,
+/// }
+///
+/// type Leaders = Agreement<u64, NodeId>;
+///
+/// fn observe(leaders: &mut Leaders, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
+///     if let Observation::Announced { node, fact } = seen
+///         && let Some(Leads { term }) = fact.downcast_ref()
+///     {
+///         leaders.claim(world, node, *term, node)?;
+///     }
+///     Ok(())
+/// }
+///
+/// let leaders = Leaders::new("one_leader", |term| format!("the leader of term {term}"));
+/// ```
 pub struct Agreement<Question, Answer> {
     property: &'static str,
     describe: fn(&Question) -> String,
@@ -48,8 +71,8 @@ impl<Question: Ord, Answer: PartialEq + Debug> Agreement<Question, Answer> {
             other if other == node => ("self-contradiction", format!("{node} contradicted itself")),
             other => ("contradiction", format!("{node} contradicted {other}")),
         };
-        let tell = |Claim { at, node, answer, .. }: &Claim<Answer>| {
-            format!("{at}: by {node}'s word, {subject} is {answer:?}")
+        let tell = |Claim { at, node, answer, event }: &Claim<Answer>| {
+            format!("{at}, event {event}: by {node}'s word, {subject} is {answer:?}")
         };
         let mut nodes = vec![both[0].node, node];
         nodes.dedup();
