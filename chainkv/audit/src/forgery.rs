@@ -3,14 +3,17 @@
 use crate::checks;
 use crate::record::{Family, Operation, Reply};
 use crate::traffic::{Access, Outcome, Tape, registers};
+use std::collections::BTreeSet;
 
 /// Changes a record, or gives `None` if it lacks the material.
 type Forge = fn(&mut [Operation]) -> Option<()>;
 
 /// Each lie, with the check that must catch it.
-const ALL: [(&str, &str, Forge); 8] = [
+const ALL: [(&str, &str, Forge); 10] = [
     ("a stale read", "linearizability", stale_read),
-    ("half of an MSET", "linearizability", torn_write),
+    ("half of an MSET", "linearizability", |record| tear(record, "MSET")),
+    ("half of a transaction", "linearizability", |record| tear(record, "MULTI")),
+    ("a write in the middle of a transaction", "linearizability", invaded_transaction),
     ("a lost write", "durability", lost_write),
     ("a refused write that took effect", "durability", refused_write),
     ("an increment applied twice", "counting", repeated_increment),
@@ -114,15 +117,24 @@ fn stale_read(record: &mut [Operation]) -> Option<()> {
     })
 }
 
-/// The write is made to carry another value for `b` than the one that a read saw it leave there.
-fn torn_write(record: &mut [Operation]) -> Option<()> {
-    let seen = done(record, Family::Cell, "MGET").find_map(|read| {
+/// A write that ends by setting `b` is made to carry another value than a read saw it leave there.
+fn tear(record: &mut [Operation], verb: &str) -> Option<()> {
+    let seen = done(record, Family::Cell, "MGET").filter_map(|read| {
         let [(_, a), (_, b)] = [read.values().next()?, read.values().nth(1)?];
         a.filter(|_| a == b).map(String::from)
-    })?;
-    let write = record.iter_mut().find(|it| it.verb() == "MSET" && it.words[2] == seen)?;
-    write.words[4] = "another".into();
+    });
+    let seen: BTreeSet<String> = seen.collect();
+    let mut last_words = done(record, Family::Cell, verb).filter_map(|it| it.words.last_mut());
+    *last_words.find(|value| seen.contains(*value))? = "another".into();
     Some(())
+}
+
+/// A transaction reads a number that it has just added to, and finds one more.
+fn invaded_transaction(record: &mut [Operation]) -> Option<()> {
+    done(record, Family::Cell, "MULTI").find_map(|transaction| {
+        let Reply::Bulk(Some(number)) = parts(transaction)?.last_mut()? else { return None };
+        add_one(number)
+    })
 }
 
 fn lost_write(record: &mut [Operation]) -> Option<()> {

@@ -17,7 +17,7 @@ pub struct Operation {
     pub node: usize,
     /// The connection's read mode.
     pub mode: Mode,
-    /// The command, as sent.
+    /// The command, as sent. A transaction is `MULTI` and then its commands, with `;` between them.
     pub words: Vec<String>,
     /// Microseconds into the audit.
     pub sent: i64,
@@ -71,7 +71,7 @@ impl Operation {
 
     /// The first key.
     pub(crate) fn key(&self) -> &str {
-        &self.words[1]
+        &self.words[if self.verb() == "MULTI" { 2 } else { 1 }]
     }
 
     /// The first key's name up to its last colon.
@@ -162,7 +162,9 @@ pub fn load(path: &Path) -> Result<Vec<Operation>> {
         let text = std::fs::read_to_string(path)?;
         let record: Vec<Operation> =
             serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?;
-        anyhow::ensure!(record.iter().all(|it| it.words.len() > 1), "a command has no key");
+        let has_key =
+            |it: &Operation| it.words.len() > 1 && it.words[..] != ["MULTI", &it.words[1]];
+        anyhow::ensure!(record.iter().all(has_key), "a command has no key");
         Ok(record)
     };
     load().with_context(|| format!("cannot use {}", path.display()))

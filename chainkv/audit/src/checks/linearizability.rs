@@ -66,6 +66,10 @@ impl<'a> porcupine_rs::Model for Group<'a> {
 fn execute<'a>(keys: &mut Keys<'a>, words: &[&'a str]) -> Option<Reply> {
     let get = |key: &str| Reply::Bulk(keys.get(key).cloned());
     Some(match *words {
+        ["MULTI", ref body @ ..] => {
+            let commands = body.split(|&word| word == ";");
+            Reply::Array(commands.map(|command| execute(keys, command)).collect::<Option<_>>()?)
+        }
         ["GET", key] => get(key),
         ["MGET", ref names @ ..] => Reply::Array(names.iter().map(|key| get(key)).collect()),
         ["SET", key, _, "NX"] if keys.contains_key(key) => Reply::Bulk(None),

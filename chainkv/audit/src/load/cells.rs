@@ -48,8 +48,8 @@ impl Cells {
         let number = self.live[rng.usize(..LIVE_GROUPS)];
         let [a, b, x, y] = self.enter(number)?;
         let (value, amount) = (rng.u64(..), rng.u32(1..1000));
-        let (kind, old) = (rng.u8(..12), self.groups[number].latest);
-        if kind <= 5 {
+        let (kind, old) = (rng.u8(..14), self.groups[number].latest);
+        if kind <= 5 || kind >= 12 {
             self.groups[number].latest = value;
         }
         Some(match kind {
@@ -61,7 +61,10 @@ impl Cells {
             8 => format!("INCRBY {x} {amount}"),
             9 => format!("INCR {y}"),
             10 => format!("TRANSFER {x} {y} {}", amount * 2),
-            _ => format!("TRANSFER {y} {x} {amount}"),
+            11 => format!("TRANSFER {y} {x} {amount}"),
+            // One that only writes may share a log entry with other clients. One that reads may not.
+            12 => format!("MULTI SET {a} {value:x} ; INCR {y} ; SET {b} {value:x}"),
+            _ => format!("MULTI GET {a} ; SET {a} {value:x} ; INCRBY {x} {amount} ; GET {x}"),
         })
     }
 

@@ -1,7 +1,8 @@
 //! One client of one node. It never repeats a command, and writes down each.
 
-use crate::record::{Clock, Mode, Operation};
+use crate::record::{Clock, Mode, Operation, Reply};
 use crate::resp::{Connection, words};
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,15 +29,38 @@ impl Client {
     pub fn exchange(&mut self, mode: Mode, commands: &[String]) -> Vec<Operation> {
         // The mode goes along, so that even a paused node can be sent a read in any mode.
         let mut pipeline = vec![words(&format!("READMODE {mode:?}"))];
-        pipeline.extend(commands.iter().map(|line| words(line)));
+        pipeline.extend(commands.iter().flat_map(|line| requests(line)));
         let sent = self.clock.micros();
         self.connection.take_if(|it| it.send(&pipeline).and_then(|()| it.receive()).is_err());
         let (client, node) = (self.number, self.node);
-        let finish = |words| {
-            let reply = self.connection.as_mut().and_then(|it| it.receive().ok());
+        let finish = |line: &String| {
+            let reply = self.connection.as_mut().and_then(|it| receive(it, line).ok());
             self.connection.take_if(|_| reply.is_none());
-            Operation { client, node, mode, words, sent, ended: self.clock.micros(), reply }
+            let (words, ended) = (words(line), self.clock.micros());
+            Operation { client, node, mode, words, sent, ended, reply }
         };
-        pipeline.into_iter().skip(1).map(finish).collect()
+        commands.iter().map(finish).collect()
     }
+}
+
+/// What is sent for a command or a transaction.
+fn requests(line: &str) -> Vec<Vec<String>> {
+    match line.strip_prefix("MULTI ") {
+        Some(body) => {
+            ["MULTI"].into_iter().chain(body.split(" ; ")).chain(["EXEC"]).map(words).collect()
+        }
+        None => vec![words(line)],
+    }
+}
+
+/// A transaction's reply is that of `EXEC`. Any surprise before it becomes an error for the checks.
+fn receive(connection: &mut Connection, line: &str) -> io::Result<Reply> {
+    let mut surprise = None;
+    for nth in 0..requests(line).len() - 1 {
+        let reply = connection.receive()?;
+        if reply != Reply::Status(if nth == 0 { "OK" } else { "QUEUED" }.into()) {
+            surprise = Some(Reply::Error(format!("GARBLED before EXEC: {reply:?}")));
+        }
+    }
+    connection.receive().map(|last| surprise.unwrap_or(last))
 }

@@ -156,4 +156,44 @@ mod tests {
         }
         assert!(verdicts.iter().all(|&count| count > 5_000), "{verdicts:?}");
     }
+
+    /// Gibbons and Korach's test, which neither sorts nor searches: two values conflict if each has
+    /// an operation that ended before one of the other's was sent.
+    fn has_conflict(history: &[Access]) -> bool {
+        let mut zones = HashMap::<u64, (i64, i64)>::new();
+        for it in history {
+            let (first_end, last_sent) = zones.entry(it.stamp).or_insert((it.ended, it.sent));
+            (*first_end, *last_sent) = (it.ended.min(*first_end), it.sent.max(*last_sent));
+        }
+        let is_too_early = |write: &Access| write.is_write && zones[&write.stamp].0 < write.sent;
+        let crosses = |(a, x): (&u64, &(i64, i64))| {
+            zones.iter().any(|(b, y)| a != b && x.0 < y.1 && y.0 < x.1)
+        };
+        history.iter().any(is_too_early) || zones.iter().any(crosses)
+    }
+
+    #[test]
+    fn a_lie_anywhere_in_a_history_of_several_pieces_is_judged_rightly() {
+        let (mut rng, mut written, mut verdicts) = (fastrand::Rng::with_seed(2), 0, [0; 2]);
+        let access = |nth: usize| {
+            let (is_write, instant) = (nth == 0 || rng.u8(..4) == 0, 100 + 10 * nth as i64);
+            written += u64::from(is_write);
+            let (sent, ended) = (instant - rng.i64(0..100), instant + rng.i64(0..100));
+            let (outcome, stamp) = (Outcome::Done, 1 << 32 | written);
+            Access { is_write, outcome, stamp, sent, ended, ..Access::read(0, 0) }
+        };
+        let honest: Vec<Access> = (0..2 * PIECE + 50).map(access).collect();
+        assert_eq!(check_key(&honest, 1), Ok(()));
+
+        // Each read in turn sees a value that is a little older or newer. Some of those still fit.
+        for read in (0..honest.len()).filter(|&nth| !honest[nth].is_write) {
+            let mut forged = honest.clone();
+            let nth = (honest[read].stamp as u32 as i64 + rng.i64(-4..=4)).clamp(1, written as i64);
+            forged[read].stamp = 1 << 32 | nth as u64;
+            let is_wrong = has_conflict(&forged);
+            assert_eq!(check_key(&forged, 1).is_err(), is_wrong, "{}", forged[read]);
+            verdicts[usize::from(is_wrong)] += 1;
+        }
+        assert!(verdicts.iter().all(|&count| count > 100), "{verdicts:?}");
+    }
 }
