@@ -31,6 +31,8 @@ pub(super) struct Source {
     pub(super) node: NodeId,
     /// The index up to which its log is known to be the same as ours.
     pub(super) matched: u64,
+    /// Its rank in its last answer, which is fresher than its heartbeats.
+    rank: Option<Position>,
     pub(super) answered_at: Instant,
     asked_at: Option<Instant>,
 }
@@ -103,7 +105,7 @@ impl Protocol {
         if self.copier.source.as_ref().is_none_or(|source| source.node != node) {
             self.copier.snapshot = None;
             self.copier.source =
-                Some(Source { node, matched: 0, answered_at: now, asked_at: None });
+                Some(Source { node, matched: 0, rank: None, answered_at: now, asked_at: None });
         }
         let source = self.copier.source.as_mut().expect("it was just chosen");
         let request = match &self.copier.snapshot {
@@ -141,7 +143,11 @@ impl Protocol {
         }
         // Changing source would restart a snapshot, so the present one is kept while it will do.
         let present = self.copier.source.as_ref().map(|source| source.node);
-        let ahead = self.peers.reachable(now).filter(|(_, peer)| peer.rank > last);
+        // A copy that ended at the last heartbeat's rank would never draw level under load.
+        let has_more = self.copier.source.as_ref().is_some_and(|source| source.rank > Some(last));
+        let peers = self.peers.reachable(now);
+        let ahead =
+            peers.filter(|&(node, it)| it.rank > last || (has_more && Some(node) == present));
         ahead.max_by_key(|&(node, peer)| (Some(node) == present, peer.rank)).map(|(node, _)| node)
     }
 
@@ -151,6 +157,7 @@ impl Protocol {
         if self.copier.snapshot.is_some() || self.source_answered(io, from).is_none() {
             return;
         }
+        self.copier.source.iter_mut().for_each(|source| source.rank = Some(rank));
         let log = &self.store.log;
         if rank <= log.last() {
             sometimes!(io.host, rank < log.last(), "copy.source_is_behind");
