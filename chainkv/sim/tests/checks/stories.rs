@@ -45,3 +45,17 @@ fn a_tail_that_slept_through_its_lease_serves_nothing_stale() {
     let story = Story::new().wait("5s").inject("tail", Action::Suspend).wait("10s").resume("tail");
     play(story.wait("5s").reaches("lease.clocks_disagree"));
 }
+
+/// The last crash strikes only if the node is taken back before the calm, while the load is on.
+/// The disks are fast, since no node can catch up on one that the load alone saturates.
+#[test]
+fn a_node_rejoins_although_each_tick_brings_many_chunks_of_log() {
+    let busy = "workload.rate = 1000\nsettings.chunk_bytes = 512\n\
+        settings.network_latency_us = 100\nsettings.sync_latency_us = 100\n\
+        settings.job_latency_us = 1000";
+    let story = Story::new().wait("3s").crash("middle").wait("3s").restart("middle");
+    let story = story.when("proposal.to_grow").crash(Target::Prober).wait("6s");
+    for outcome in Simulation::new().profile(busy).check_story(&story, 0..16) {
+        assert!(outcome.faults[1].struck.is_some(), "the node stayed out under load");
+    }
+}
