@@ -2,22 +2,23 @@
 //! such as two errors from one recovery.
 
 use reprise_plan::{Failure, FailureKind};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// Two summaries differ if each has this many words that the other lacks.
 const OWN_WORDS_MIN: usize = 2;
 
 /// A summary's words in small letters. The others are mostly data.
-#[derive(Clone, Debug)]
-pub(crate) struct Wording(BTreeSet<String>);
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Wording(BTreeSet<String>);
 
 impl Wording {
-    pub fn of(failure: &Failure) -> Wording {
+    pub(crate) fn of(failure: &Failure) -> Wording {
         let prose = words(failure, 0).filter(|word| !word.contains(char::is_uppercase));
         Wording(prose.map(String::from).collect())
     }
 
-    pub fn differs_from(&self, other: &Wording) -> bool {
+    pub(crate) fn differs_from(&self, other: &Wording) -> bool {
         let own = |a: &Wording, b: &Wording| a.0.difference(&b.0).count();
         own(self, other).min(own(other, self)) >= OWN_WORDS_MIN
     }

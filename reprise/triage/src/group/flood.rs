@@ -8,6 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Members that could not be examined, after which a class no longer has first claim.
 const ATTEMPTS_MAX: usize = 3;
+/// One plan may by chance show none of its bug's other symptoms, so with time to spare each class
+/// has this many members examined, whether or not they are unusual.
+const SAMPLES_MIN: usize = 3;
 /// Members less unusual than this are not worth examining.
 const NOVELTY_MIN: f64 = 0.5;
 /// How much more surprising it is to break a law than to have an equally rare mark.
@@ -55,6 +58,11 @@ impl Flood {
         let mut untaken = self.members.iter().filter(|(seed, _)| !self.taken.contains(seed));
         if self.is_unexamined() {
             return untaken.next().map(|(&seed, _)| (f64::INFINITY, seed));
+        }
+        if self.taken.len() < SAMPLES_MIN {
+            return untaken
+                .next()
+                .map(|(&seed, _)| (f64::MAX / (1 + self.taken.len()) as f64, seed));
         }
         let mut lacking_all = 0.0;
         let mut having = vec![0.0; 1 << u16::BITS];

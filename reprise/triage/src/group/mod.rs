@@ -7,6 +7,7 @@ mod cluster;
 mod flood;
 mod laws;
 mod naming;
+mod turning;
 
 use crate::{Cause, Class, Sample, Signature};
 use cluster::cluster;
@@ -75,7 +76,7 @@ impl Groups {
     }
 
     /// The seed to [`examine`](crate::examine) next, which is then not offered again. The first of
-    /// each class is always offered. With `spare` time, so is the most unusual of the rest.
+    /// each class is always offered. With `spare` time, so are two more, and then the most unusual.
     pub fn next_to_shrink(&mut self, spare: bool) -> Option<Seed> {
         let shrinkable =
             self.floods.iter_mut().filter(|(class, _)| class.kind != FailureKind::Nondeterminism);

@@ -42,7 +42,10 @@ pub(super) fn name(findings: Vec<(Class, Finding)>, known: &[(FindingId, Cause)]
         named.push((Finding { id: id.expect("names do not run out"), ..finding }, None));
     }
     let remember = |(mut finding, earlier): (Finding, Option<&Cause>)| {
-        finding.cause.classes.extend(earlier.into_iter().flat_map(|it| it.classes.clone()));
+        if let Some(earlier) = earlier {
+            finding.cause.classes.extend(earlier.classes.clone());
+            finding.cause.wordings.extend(earlier.wordings.clone());
+        }
         finding
     };
     named.into_iter().map(remember).collect()
@@ -57,4 +60,5 @@ fn absorb(holder: &mut Finding, other: Finding) {
     }
     holder.seeds.extend(other.seeds);
     holder.cause.classes.extend(other.cause.classes);
+    holder.cause.wordings.extend(other.cause.wordings);
 }

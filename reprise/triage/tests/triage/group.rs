@@ -1,6 +1,8 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_plan::{Action, Plan, Seed, Span};
-use reprise_triage::{Cause, Finding, FindingId, Groups, Marks, Oracle, Signature, examine};
+use reprise_triage::{
+    Cause, Class, Finding, FindingId, Groups, Marks, Oracle, Sample, Signature, Variations, examine,
+};
 
 /// A few seeds have what the rarer bugs need.
 fn expand(seed: u64) -> Plan {
@@ -129,8 +131,63 @@ fn a_bug_whose_variations_wake_a_flood_is_not_taken_for_it() {
     let flood = groups.findings(400).remove(0);
     for seed in seeds_of(Bug::TwoFaced).take(6) {
         let mut sample = examine(toy, &expand(seed)).unwrap();
-        sample.cause.classes.insert(flood.class.clone());
+        sample.variations.failed.push((flood.class.clone(), sample.variations.tried));
         groups.add_sample(Seed(seed), sample);
     }
     assert_eq!(groups.findings(400)[0].seeds, flood.seeds);
+}
+
+#[test]
+fn a_new_bug_with_a_known_symptom_in_other_words_is_new() {
+    let earlier = hunt(&Toy::with(&[Bug::OldLease]), 20, 0, Vec::new()).remove(0);
+    let known = vec![(earlier.id.clone(), earlier.cause)];
+    let later = hunt(&Toy::with(&[Bug::Twin]), 500, 0, known).remove(0);
+    assert_eq!(later.class, earlier.class);
+    assert!(!later.known && later.id != earlier.id);
+}
+
+/// Other symptoms, each with how many of a plan's 300 variations show it.
+type Turns<'a> = &'a [(&'a str, usize)];
+
+/// The sizes of the findings among 10,000 seeds, given how many seeds have each symptom.
+fn sizes(symptoms: &[(&str, u64, Turns<'_>)]) -> Vec<usize> {
+    let toy = Toy::with(&[Bug::BadSnapshot]);
+    let model = examine(&toy, &wipe_then_crash(1)).unwrap();
+    let class = |name: &str| Class { symptom: name.into(), ..Class::of(&model.failure) };
+    let (mut groups, mut first) = (Groups::new(Vec::new()), 0);
+    for &(name, seeds, turns) in symptoms {
+        for seed in first..first + seeds {
+            groups.add(Seed(seed), Signature { class: class(name), marks: Marks::default() });
+        }
+        let failed = turns.iter().map(|&(other, count)| (class(other), count)).collect();
+        let variations = Variations { tried: 300, failed, length_percent: 10 };
+        let mut sample = Sample { variations, ..model.clone() };
+        sample.failure.symptom = name.into();
+        sample.cause.faults = ["crash".into()].into();
+        groups.add_sample(Seed(first), sample);
+        first += seeds;
+    }
+    groups.findings(10_000).iter().map(|finding| finding.seeds.len()).collect()
+}
+
+#[test]
+fn a_floods_symptoms_turn_into_each_other_and_a_bug_that_only_wakes_it_stays_apart() {
+    let sizes = sizes(&[
+        ("early", 4_000, &[("late", 20)]),
+        ("late", 1_000, &[("early", 20)]),
+        ("another", 200, &[("early", 90), ("late", 70)]),
+    ]);
+    assert_eq!(sizes, [5_000, 200]);
+}
+
+#[test]
+fn a_symptom_whose_plan_wakes_two_bugs_joins_the_likelier_and_leaves_them_apart() {
+    let sizes =
+        sizes(&[("one", 100, &[]), ("two", 80, &[]), ("rare", 5, &[("one", 8), ("two", 40)])]);
+    assert_eq!(sizes, [100, 85]);
+}
+
+#[test]
+fn a_symptom_that_shows_no_more_often_than_in_seeds_is_not_joined() {
+    assert_eq!(sizes(&[("one", 500, &[]), ("two", 400, &[("one", 10)])]), [500, 400]);
 }
