@@ -69,6 +69,35 @@ answered, or the tail's steps back between two answers by less than the 50 ms to
 granted though two members were never within the bound, and the check would report it. No read is stale
 for that, since safety rests on the monotonic clocks.
 
+A third reading, after transactions, TLS and moving snapshots had come:
+
+- **cd00e01, one timeout and not two: stricter.** It still allows 5 s of slack, where clients are
+  promised half a second.
+- **9e92466, conformance over TLS: stricter.** Every story is still played without TLS, with the same
+  expectations, and the peer port meets 300 silent strangers where it met 100.
+- **1634f4a, 16e2c1a and f66567e, the audit's new traffic and faults: stricter.** No limit moved, and a
+  seed draws the same faults. The short audit now runs with `background_bytes` 0, so checkpoints in one
+  piece meet its faults only in runs by hand with even seeds.
+- **3b9e7f1 removed `a_refused_transaction_has_no_effect`: rightly,** since transactions are no longer
+  refused. That a spoiled one has no effect is tested by `client.py` and in `fuzz/tests/hostile`.
+- **2094629, two clocks that step within a round: the check was wrong, and the new one is looser.**
+  The plan fails on the old check. In it one member's clock is read, both step, and then the other's is
+  read, which the tail cannot tell from a run without skew. The new check is the same when at most one
+  of two clocks moves. When both do, it compares them at any two moments of the round and not only at
+  those when they were read, so it excuses a little more than it must. The planted `skew-of-last-answer`
+  still fails under 16 of 16 lucks. No stale read is excused: the rest of the check is unchanged.
+- **ce14aa2, regression plans on the real build: as strict.** Each still gets its own luck and seven
+  others, but other ones. All ten plans also pass under the former eight, so no failure was dodged.
+- **9721334, a killed handler's log lines: stricter.** It keeps its assertion, tries 400 crashes where it
+  stopped at the first that fell between two lines, and requires four places to be hit.
+
+**Can the check of hot keys pass a bad record?** No, by argument and by trial. The sort only proposes
+an order. That the order respects real time is then checked directly, and that it explains every read
+by Porcupine, with the value carried from each piece to the next. The existing test had at most eight
+operations, so never two pieces; a new one moves each read of 562 operations in turn, and the verdict
+must equal that of a different algorithm. Two things do escape it: a key's value from before the run is
+taken on trust, and a batch of the last reading that fails part way is repeated and not recorded.
+
 ## Choices in the audit
 
 **A relay, not network namespaces.** It needs no root and no packages, and can delay or hold bytes,
