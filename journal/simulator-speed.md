@@ -3,7 +3,7 @@
 **Problem.** A chainkv run is about 300,000 events. The aim was 100 ns of simulator for each.
 
 All timings were taken while other work filled the machine (a load of 30 on 32 cores, with the
-yardstick's floor at 38 ms against 27 ms earlier), so shares are more telling than times.
+[floor](../docs/measurements.md#speed) at 38 ms against 27 ms earlier), so shares are more telling than times.
 
 **Where it stands.** A system that does next to nothing, in chainkv's pattern of messages, writes
 and syncs, runs at 119 ns an event, hashing and disk included (best of 120 runs). Under chainkv the

@@ -1,0 +1,72 @@
+# Journal
+
+Why things are as they are. Each entry gives a problem, the options with their numbers, and what
+failed. Its figures are those of the day; [the measurements](../docs/measurements.md) have the present ones.
+
+## The simulator
+
+- [Keeping luck local](luck-locality.md), so that deleting one fault leaves the rest of a run alone
+- [Where a seed puts its faults](fault-episodes.md)
+- [Pausing a handler that cannot be paused](pauses-inside-handlers.md)
+- [Catching a leak, and saying where it is](locating-leaks.md)
+- [Answering reaches for entropy and the time](answered-reaches.md)
+
+## The cost of a seed
+
+- [What an event costs](simulator-speed.md)
+- [Where a reference seed's operations come from](reference-load.md)
+- [How builds are compiled, and what they allocate with](build-profile-and-allocator.md)
+- [Cheaper seeds](cheaper-seeds.md), step by step, and the bar that was missed
+- [Letting counts guide the compiler](tuning.md)
+
+## Hunting
+
+- [Sharing cores between searching and shrinking](hunt-scheduling.md)
+- [What a hunt writes down, and when](campaign-record.md)
+
+## From a failure to a fix
+
+- [Shrinking](shrinking.md) without changing bugs on the way
+- [Grouping](grouping-by-cause.md): split on contradiction, merge on experiment
+- [Finding a rare bug inside a flood with its very symptom](laws-of-a-flood.md)
+- [Telling a story from a trace](telling-a-story.md)
+- [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
+
+## Checks, and whether they can fail
+
+- [Checking linearizability with hundreds of operations in flight](linearizability-checker.md)
+- [Judging durability and leases without the store's word](checks-from-disks-and-wire.md)
+- [Planting leaks and bugs](planting-leaks-and-bugs.md)
+- [Thirteen bugs written without reading the fault generator](zoo-bugs-written-blind.md)
+- [What 150 mechanical mutants showed](mutants.md)
+
+## Other teams' systems
+
+- [What a second system taught](second-system.md)
+- [Simulations as tests, and other people's log lines](tests-and-logging.md)
+
+## The farm
+
+- [One writer at a time, and what a late report is worth](farm-record.md)
+- [A coordinator under 2,000 failing workers](farm-under-load.md)
+- [The shape of a worker](farm-worker.md)
+- [Confining an uploaded build](farm-sandbox.md)
+- [The dashboard](dashboard.md)
+- [Database failover, and disks that cannot be trusted](database-failover.md)
+- [Auditing the farm from outside](farm-audit.md)
+
+## The store's design
+
+- [The store's shape](store-shape.md): what was changed from the starting protocol
+- [Dropping is safe, and was wrong three times](store-bugs-and-back-pressure.md)
+- [Skew is confirmed between every two members](pairwise-skew.md)
+- [Page checksums below redb](page-checksums.md)
+
+## The store on real machines
+
+- [The real host, and a cluster on one machine](real-host.md)
+- [Strangers, floods and what clients can cost](strangers-and-overload.md)
+- [Checkpoints and reads on 3 GiB](large-checkpoints.md)
+- [A snapshot that follows the checkpoints](moving-snapshots.md)
+- [Checking every operation of a load test](checking-the-whole-load.md)
+- [Auditing the store from outside](outside-audit.md)
