@@ -28,9 +28,9 @@ Short runs of episodes like a seed's, branching after the rarest feature. About 
 | Guided by probes | 17 | 0 |
 | Guided by six signals | 18 | 1 |
 
-The guess was that any novelty would help. Six signals gave 89,000 features in 1,700 runs, so everything was
+The guess was that any novelty would help. Six signals gave 89,000 features in 2,000 runs, so everything was
 new. And rare states are often dead ones: three disks wiped, or a first boot that never ends. Ignoring those until a client
-has been answered later found the four hardest bugs twice as often (50 finds in 1,268 s, against 36 in 1,459).
+has been answered later found the four hardest bugs 1.6 times as often (50 finds in 1,268 s, against 36 in 1,459).
 
 ## Patterns: the largest gain
 
@@ -41,7 +41,7 @@ better up to the most tried, 30 and later 40. Letting buggify sites fire always 
 
 ## What guidance adds
 
-Three bugs were still never found without a signal. On 6,500 core-seconds, finds by signal:
+Three bugs were still never found without a signal. Finds by signal, in one round:
 
 | Signals | CPU | Four bugs that need patterns | `torn-header-not-mended` | Four snapshot mutants | Easy bugs, relative rate |
 |---|--:|--:|--:|--:|--:|
@@ -83,6 +83,6 @@ The two patterns that episodes do not form were added to reference seeds, and re
 | 0 to 4 | 160 | 3 | 0.82 |
 | 0 to 12 | 363 | 5 | 0.66 |
 
-0 to 4 was chosen, as the least change to the seed. A larger run of this comparison was lost, to an
-expedition that never returned in a harness with no watchdog. Weighting triggers towards rare
+0 to 4 was chosen, as the least change to the seed. A larger run of this comparison was lost, to a
+process that never returned in a harness with no watchdog. Weighting triggers towards rare
 probes was not tried: a seed's plan cannot depend on earlier seeds.
