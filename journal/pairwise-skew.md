@@ -14,8 +14,9 @@ comparison, and even imported the store's constants. A reader comparing both wit
 The share of reads served by lease stayed at 82%. The check now compares all pairs, with constants
 of its own.
 
-**What remains.** Members read their clocks at different moments. If two clocks step within one
-round, the store can confirm a pair that was never within the bound, and the check would object.
-No seed has shown it.
+**What came of it.** Members read their clocks at different moments, and that showed twice, each about
+once in 200,000 seeds. When two clocks step within one round, no node can see the skew, so the check was
+wrong to object. When the tail's clock drifts during a slow round it hides a few milliseconds, so the
+store was wrong, and now allows for drift of both clocks.
 
 **Lesson.** A check written beside the code inherits its reading of the requirement.

@@ -99,8 +99,8 @@ impl Lease {
         let Some(round) = self.round.as_mut().filter(is_awaited) else { return false };
         // The member read its clock at some point between our two readings.
         let (early, late) = (wall.micros_since(round.began.wall), wall.micros_since(now.wall));
-        // Our clocks may have run slow between them, which would hide skew between two others.
-        let elapsed_max = now.monotonic.since(round.began.monotonic).as_micros() * 100 / 99;
+        // Our clocks may have run 1% slow and its own 1% fast, which would hide skew among others.
+        let elapsed_max = now.monotonic.since(round.began.monotonic).as_micros() * 101 / 99;
         let late = late.min(early.saturating_sub_unsigned(elapsed_max));
         let (least, greatest) = (early.min(late), early.max(late));
         let skew = greatest.abs_diff(round.offsets.0).max(least.abs_diff(round.offsets.1));
@@ -155,8 +155,8 @@ mod tests {
     fn every_possible_offset_must_be_within_the_bound() {
         assert_eq!(lease_with_member_at(500).refusal(), None);
         assert_eq!(lease_with_member_at(501).refusal(), Some(Refusal::Skew));
-        assert_eq!(lease_with_member_at(-398).refusal(), None);
-        assert_eq!(lease_with_member_at(-399).refusal(), Some(Refusal::Skew));
+        assert_eq!(lease_with_member_at(-397).refusal(), None);
+        assert_eq!(lease_with_member_at(-398).refusal(), Some(Refusal::Skew));
     }
 
     #[test]
