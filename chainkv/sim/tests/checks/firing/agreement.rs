@@ -1,0 +1,46 @@
+//! Sabotages that `agreement` must catch.
+
+use super::{fires, quiet};
+use crate::plan;
+use crate::saboteur::Sabotage;
+use chainkv_core::{Fact, Message};
+use reprise_host::{Disk, NodeId};
+use serde_json::json;
+
+#[test]
+fn agreement_catches_replicas_that_reply_differently() {
+    #[derive(Default)]
+    struct Differs(u64);
+    impl Sabotage for Differs {
+        fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+            self.0 = u64::from(me == NodeId(3));
+        }
+
+        fn announce(&mut self, mut fact: Fact) -> Option<Fact> {
+            if let Fact::Applied { reply_hash, index: 100.., .. } = &mut fact {
+                *reply_hash ^= self.0;
+            }
+            Some(fact)
+        }
+    }
+    fires::<Differs>(&quiet(), "agreement", "replies differ");
+}
+
+#[test]
+fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
+    #[derive(Default)]
+    struct AddsKey;
+    impl Sabotage for AddsKey {
+        fn send(&mut self, mut message: Message) -> Option<Message> {
+            if let Message::SnapshotChunk { changes, last: Some(_), .. } = &mut message {
+                changes.push(("stowaway".into(), Some("1".into())));
+            }
+            Some(message)
+        }
+    }
+    let mut plan =
+        plan(json!([{ "at": "15s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" }]));
+    let small = [("checkpoint_bytes", 2_048), ("segment_bytes", 2_048), ("log_retain_bytes", 0)];
+    plan.settings.extend(small.map(|(name, value)| (name.into(), value)));
+    fires::<AddsKey>(&plan, "agreement", "recovered states differ");
+}

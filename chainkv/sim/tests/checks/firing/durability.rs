@@ -1,0 +1,77 @@
+//! Sabotages that `durability` must catch.
+
+use super::{fires, quick_restart, quiet};
+use crate::saboteur::Sabotage;
+use chainkv_core::{Batch, segment_number};
+use reprise_host::{Disk, File, NodeId};
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct SkipsSync;
+
+impl Sabotage for SkipsSync {
+    fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+        if file.size().unwrap() < 5_000 { file.clone() } else { disk.open("state").unwrap() }
+    }
+}
+
+#[test]
+fn durability_catches_a_missing_sync_with_no_fault_at_all() {
+    fires::<SkipsSync>(&quiet(), "durability", "acknowledged but on no disk");
+}
+
+#[test]
+fn durability_catches_one_replica_that_does_not_sync() {
+    #[derive(Default)]
+    struct OneSkipsSync(bool);
+    impl Sabotage for OneSkipsSync {
+        fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+            self.0 = me == NodeId(2);
+        }
+
+        fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            if self.0 { SkipsSync.sync(disk, file) } else { file.clone() }
+        }
+    }
+    let violation =
+        fires::<OneSkipsSync>(&quiet(), "durability", "acknowledged before it was synced");
+    assert_eq!(violation.nodes[0], NodeId(2));
+}
+
+/// The newest log file's number, handle and bytes.
+fn last_segment(disk: &dyn Disk) -> Option<(u64, Arc<dyn File>, Vec<u8>)> {
+    let name = disk.list().unwrap().into_iter().rfind(|name| segment_number(name).is_some())?;
+    let file = disk.open(&name).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read(0, &mut bytes).unwrap();
+    Some((segment_number(&name)?, file, bytes))
+}
+
+#[test]
+fn durability_catches_a_recovery_that_cuts_off_good_entries() {
+    #[derive(Default)]
+    struct CutsLog;
+    impl Sabotage for CutsLog {
+        fn before_boot(&mut self, _: NodeId, disk: &dyn Disk) {
+            if let Some((number, file, bytes)) = last_segment(disk) {
+                file.resize(Batch::decode(&bytes, number, 0).unwrap().1 as u64).unwrap();
+            }
+        }
+    }
+    fires::<CutsLog>(&quick_restart(), "durability", "acknowledged write erased at boot");
+}
+
+#[test]
+fn durability_catches_by_real_recovery_what_following_the_log_cannot() {
+    #[derive(Default)]
+    struct Scribbles;
+    impl Sabotage for Scribbles {
+        fn sync(&mut self, _: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            if file.size().unwrap() > 2_000 {
+                file.write(20, b"scribble").unwrap();
+            }
+            file.clone()
+        }
+    }
+    fires::<Scribbles>(&quiet(), "durability", "intact disk cannot be recovered");
+}

@@ -1,0 +1,118 @@
+//! Sabotages that `lease` must catch.
+
+use super::{fires, quiet};
+use crate::plan;
+use crate::saboteur::Sabotage;
+use chainkv_core::{Fact, Message};
+use reprise_host::{Host, NodeId};
+use serde_json::json;
+
+#[test]
+fn lease_catches_a_tail_that_ignores_skew() {
+    #[derive(Default)]
+    struct TrustsClocks;
+    impl Sabotage for TrustsClocks {
+        fn receive(
+            &mut self,
+            host: &mut dyn Host,
+            from: NodeId,
+            mut message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            if let Message::Probed { wall, .. } = &mut message {
+                *wall = host.wall_time();
+            }
+            vec![(from, message)]
+        }
+    }
+    let plan = plan(json!([{
+        "at": "10s", "lasts": "3s", "target": { "role": "head" },
+        "do": { "clock_break": { "micros": 2_000_000 } },
+    }]));
+    fires::<TrustsClocks>(&plan, "lease", "lease granted despite skew");
+}
+
+#[test]
+fn lease_catches_a_lease_that_lasts_too_long() {
+    #[derive(Default)]
+    struct SlowClocks;
+    impl Sabotage for SlowClocks {
+        fn clock_percents(&self) -> (u64, i64) {
+            (50, 50)
+        }
+    }
+    let plan = plan(json!([{
+        "at": "10s", "lasts": "3s", "target": "all",
+        "do": { "loss": { "per_million": 1_000_000, "kind": "probed" } },
+    }]));
+    fires::<SlowClocks>(&plan, "lease", "lease read after the lease expired");
+}
+
+#[test]
+fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
+    /// Its clock leaps when a chain of four is confirmed, so it does not wait.
+    #[derive(Default)]
+    struct Impatient(u64);
+    impl Sabotage for Impatient {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if matches!(&message, Message::Confirm { chain, .. } if chain.members.len() < 5) {
+                self.0 = 50;
+            }
+            Some(message)
+        }
+
+        fn clock_percents(&self) -> (u64, i64) {
+            (100 + self.0, 100)
+        }
+    }
+    // The tail is taken for dead and hears nothing of it, but renews its lease until the seal.
+    let lose = |kind, from, to| {
+        let loss = json!({ "per_million": 1_000_000, "kind": kind, "to": to });
+        json!({ "at": "10s", "lasts": "4s", "target": from, "do": { "loss": loss } })
+    };
+    let (tail, all) = (&json!({ "role": "tail" }), &json!("all"));
+    let mut plan = plan(json!([
+        lose("heartbeat", tail, all),
+        lose("heartbeat", all, tail),
+        lose("seal", all, tail),
+    ]));
+    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
+    plan.workload.only_during = Some(Vec::new());
+    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
+}
+
+#[test]
+fn lease_catches_a_round_that_one_answer_completes() {
+    #[derive(Default)]
+    struct OneForAll;
+    impl Sabotage for OneForAll {
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            match message {
+                Message::Probed { .. } => {
+                    (0..5).map(|node| (NodeId(node), message.clone())).collect()
+                }
+                _ => vec![(from, message)],
+            }
+        }
+    }
+    fires::<OneForAll>(&quiet(), "lease", "lease granted from an incomplete round");
+}
+
+#[test]
+fn lease_catches_a_lease_read_that_passes_for_clock_free() {
+    #[derive(Default)]
+    struct Pretends;
+    impl Sabotage for Pretends {
+        fn announce(&mut self, fact: Fact) -> Option<Fact> {
+            Some(match fact {
+                Fact::ReadServed { read, .. } => Fact::ReadServed { read, leased: false },
+                other => other,
+            })
+        }
+    }
+    fires::<Pretends>(&quiet(), "lease", "clock-free read without a fresh round");
+}

@@ -1,0 +1,58 @@
+//! Sabotages that `linearizability` must catch.
+
+use super::{fires, quiet};
+use crate::saboteur::Sabotage;
+use chainkv_core::{Message, ReadId};
+use reprise_host::{Host, NodeId};
+use std::collections::BTreeMap;
+
+/// The gateway answers every tenth read as it first answered the same question.
+#[derive(Default)]
+pub struct CachesReads {
+    asked: BTreeMap<ReadId, Vec<u8>>,
+    answers: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Sabotage for CachesReads {
+    fn send(&mut self, message: Message) -> Option<Message> {
+        if let Message::Read { read, commands, .. } = &message {
+            self.asked.insert(*read, commands.clone());
+        }
+        Some(message)
+    }
+
+    fn receive(
+        &mut self,
+        _: &mut dyn Host,
+        from: NodeId,
+        mut message: Message,
+    ) -> Vec<(NodeId, Message)> {
+        if let Message::ReadDone { read, replies, .. } = &mut message {
+            let first = self.answers.entry(self.asked[read].clone()).or_insert(replies.clone());
+            if read.number % 10 == 0 {
+                *replies = first.clone();
+            }
+        }
+        vec![(from, message)]
+    }
+}
+
+#[test]
+fn linearizability_catches_a_cached_read() {
+    let violation = fires::<CachesReads>(&quiet(), "linearizability", "stale read");
+    assert!((2..=6).contains(&violation.evidence.len()) && violation.at.is_some());
+}
+
+#[test]
+fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
+    #[derive(Default)]
+    struct Denies;
+    impl Sabotage for Denies {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
+                *bytes = b"-UNAVAILABLE\r\n".into();
+            }
+        }
+    }
+    fires::<Denies>(&quiet(), "linearizability", "refused write took effect");
+}

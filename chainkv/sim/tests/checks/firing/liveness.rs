@@ -1,0 +1,55 @@
+//! Sabotages that `liveness` must catch.
+
+use super::{fires, unloaded};
+use crate::plan;
+use crate::saboteur::Sabotage;
+use chainkv_core::{Entry, Message};
+use reprise_plan::Plan;
+use serde_json::json;
+
+fn crash_of(role: &str) -> Plan {
+    plan(json!([{ "at": "10s", "lasts": "4s", "target": { "role": role }, "do": "crash" }]))
+}
+
+#[test]
+fn liveness_catches_a_node_that_never_catches_up() {
+    #[derive(Default)]
+    struct NeverFetches;
+    impl Sabotage for NeverFetches {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            Some(message).filter(|message| !matches!(message, Message::Fetch { .. }))
+        }
+    }
+    let mut plan = crash_of("tail");
+    plan.settings.insert("join_lag_entries".into(), 0);
+    fires::<NeverFetches>(&plan, "liveness", "a node never rejoins the chain");
+}
+
+#[test]
+fn liveness_catches_a_gateway_that_cannot_write_even_with_no_load() {
+    #[derive(Default)]
+    struct DropsWrites;
+    impl Sabotage for DropsWrites {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            match message {
+                Message::Submit(Entry::Request { .. }) => None,
+                other => Some(other),
+            }
+        }
+    }
+    fires::<DropsWrites>(&unloaded(), "liveness", "writes fail through some nodes");
+}
+
+#[test]
+fn liveness_catches_a_command_that_is_never_answered() {
+    #[derive(Default)]
+    struct Sulks;
+    impl Sabotage for Sulks {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if bytes.starts_with(b"$9\r\n") || bytes.starts_with(b"$-1\r\n") {
+                bytes.clear();
+            }
+        }
+    }
+    fires::<Sulks>(&unloaded(), "liveness", "read never answered");
+}

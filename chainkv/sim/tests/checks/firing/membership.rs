@@ -1,0 +1,43 @@
+//! Sabotages that `membership` must catch.
+
+use super::{fires, quick_restart};
+use crate::plan;
+use crate::saboteur::{Sabotage, encoded};
+use chainkv_core::Message;
+use reprise_host::{Disk, Host, NodeId};
+use serde_json::json;
+
+#[test]
+fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
+    #[derive(Default)]
+    struct AnswersAnyProbe;
+    impl Sabotage for AnswersAnyProbe {
+        fn receive(
+            &mut self,
+            host: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            let Message::Probe { epoch, round } = message else { return vec![(from, message)] };
+            let wall = host.wall_time();
+            host.send(from, &encoded(&Message::Probed { epoch, round, wall }));
+            vec![]
+        }
+    }
+    let plan = plan(
+        json!([{ "at": "10s", "lasts": "10ms", "target": { "role": "middle" }, "do": "crash" }]),
+    );
+    fires::<AnswersAnyProbe>(&plan, "membership", "answered");
+}
+
+#[test]
+fn membership_catches_a_node_that_ruins_its_own_disk() {
+    #[derive(Default)]
+    struct LosesCheckpoint;
+    impl Sabotage for LosesCheckpoint {
+        fn before_boot(&mut self, _: NodeId, disk: &dyn Disk) {
+            disk.remove("state").ok();
+        }
+    }
+    fires::<LosesCheckpoint>(&quick_restart(), "membership", "intact disk declared damaged");
+}
