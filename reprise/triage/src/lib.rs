@@ -3,13 +3,15 @@
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`examine`] does that, and then works out the failure's [`Cause`].
 //! - [`Groups`] sorts failing seeds into findings, and says which to examine next.
-//! - [`verify`] runs variations of a plan on the builds before and after a fix.
+//! - [`verify`] runs variations of a plan on the builds before and after a fix, and then
+//!   looks further afield.
 //! - [`odds`] finds when a failure became inevitable.
 //! - [`harden`] makes a plan fit to be kept as a regression.
 //!
 //! Nothing here stores anything or knows any particular system. Runs are made by an [`Oracle`],
 //! and no result depends on how many of them it makes at once.
 
+mod afield;
 mod cause;
 mod group;
 mod harden;
@@ -25,6 +27,7 @@ mod vary;
 mod verify;
 mod wording;
 
+pub use afield::{Afield, OtherBug};
 pub use cause::{Cause, Sample, examine};
 pub use group::{Finding, FindingId, Groups};
 pub use harden::{Hardened, harden, try_lucks, with_luck};

@@ -4,12 +4,13 @@ use super::shrink::write_plan;
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
 use crate::profile::ProfileChoice;
-use crate::show::{self, Table, grouped, note, quoted};
+use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_plan::{FailureKind, Plan};
+use reprise_campaign::{Profile, Sighting};
+use reprise_plan::{FailureKind, Plan, Seed};
 use reprise_runner::{Build, Input, Runner};
 use reprise_triage::{Hardened, Oracle, Tally, TriageError, Verdict, Verification, harden, verify};
 use serde_json::{Value, json};
@@ -28,6 +29,9 @@ pub struct Args {
     /// The most variations to run; fewer are run once the answer is plain
     #[arg(long, value_name = "N", default_value_t = 1024)]
     variations: usize,
+    /// The most seeds to try if the variations pass; fewer are run if they are long
+    #[arg(long, value_name = "N", default_value_t = 2048)]
+    seeds: usize,
     /// If it is fixed, keep a hardened plan in this file or directory, as a regression
     #[arg(long, value_name = "PATH")]
     save: Option<PathBuf>,
@@ -39,19 +43,23 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let (subject, build) = (args.subject.clone(), BuildChoice::default());
     let named = SubjectChoice { subject, profile: ProfileChoice::default(), build, tree: false }
         .name(cx)?;
-    let (name, plan, own_build) = match &named {
+    let (name, plan, sighting) = match &named {
         Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(
             "a seed means something else on each build; verify the plan that `{}` writes",
             cx.command(format_args!("shrink {seed}"))
         ),
         Named::Finding(seen) => {
-            (seen.finding.id.to_string(), &seen.finding.plan, Some(seen.build_id.to_string()))
+            (seen.finding.id.to_string(), &seen.finding.plan, Some(Sighting::clone(seen)))
         }
         Named::Plan(path, plan) => {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-            (name, &**plan, build_of(cx, plan)?)
+            let sightings = cx.state()?.latest_sightings()?;
+            (name, &**plan, sightings.into_iter().find(|it| it.finding.plan == **plan))
         }
     };
+    // `shrink` names the build in a plan's note.
+    let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.to_owned());
+    let own_build = sighting.as_ref().map(|seen| seen.build_id.to_string()).or(noted);
     let before = match (&args.before, own_build) {
         (Some(id), _) => {
             let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
@@ -64,8 +72,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
 
     let spinner = show::spinner("Verifying", named.to_string());
-    let progress = |done| spinner.set_message(format!("{named}: {done} variations"));
-    let mut verification = verify(old, &args.jobs.oracle(&after)?, plan, args.variations, progress)
+    let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
+    let seeds = seed_plans(cx, &after, plan, sighting)?.take(args.seeds);
+    let new = args.jobs.oracle(&after)?;
+    let mut verification = verify(old, &new, plan, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     if verification.counterexample.is_none() {
         look_for_leak(&after, plan, &named, &mut verification)?;
@@ -73,27 +83,58 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     spinner.finish_and_clear();
 
     let mut answer = answer(&named, before.as_ref(), &after, &verification);
+    let stem = format!("{name}-on-{}", after.id().short());
     if let Some((plan, _)) = &verification.counterexample {
-        let file = format!("{name}-on-{}.json", after.id().short());
-        let path = cx.state()?.directory().join("verify").join(file);
-        write_plan(&path, plan)?;
-        let explain = format!("explain {} --build {}", quoted(&path), after.id().short());
-        answer.text += &format!("  {}\n", style(cx.command(explain)).cyan());
-        answer.json["failing_plan"] = path.display().to_string().into();
+        answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
     } else if let Some(path) = args.save {
         let is_file = path.extension().is_some_and(|extension| extension == "json");
         let path = if is_file { path } else { path.join(format!("{name}.json")) };
         answer.text += &save(&path, plan, old)?;
         answer.json["saved"] = path.display().to_string().into();
     }
+    let mut others = Vec::new();
+    for ((class, other), number) in verification.others.iter().zip(1..) {
+        answer.text += &show::paragraph(&format!(
+            "Not counted, since it looks like another bug: {class}, in {}.",
+            counted(other.runs as u64, "run")
+        ));
+        let stem = format!("{stem}-other-{number}");
+        let plan = keep(cx, &stem, &other.plan, &after, &mut answer.text)?;
+        others.push(json!({ "class": class, "runs": other.runs, "plan": plan }));
+    }
+    answer.json["other_failures"] = others.into();
     Ok(answer)
 }
 
-/// The build of the finding that has this plan, or the one that `shrink` named in its note.
-fn build_of(cx: &Context, plan: &Plan) -> Result<Option<String>> {
-    let finding = cx.state()?.latest_sightings()?.into_iter().find(|it| it.finding.plan == *plan);
-    let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.into());
-    Ok(finding.map(|sighting| sighting.build_id.to_string()).or(noted))
+/// Writes a failing plan to the state directory, and adds the command that explains it to `text`.
+fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String) -> Result<String> {
+    let path = cx.state()?.directory().join("verify").join(format!("{stem}.json"));
+    write_plan(&path, plan)?;
+    let explain = format!("explain {} --build {}", quoted(&path), build.id().short());
+    *text += &format!("  {}\n", style(cx.command(explain)).cyan());
+    Ok(path.display().to_string())
+}
+
+/// The plans of the finding's failing seeds, taking turns with fresh ones, under its profile.
+fn seed_plans(
+    cx: &Context,
+    build: &Build,
+    plan: &Plan,
+    sighting: Option<Sighting>,
+) -> Result<impl Iterator<Item = Plan> + use<>> {
+    let (failing, profile) = match sighting {
+        Some(seen) => (cx.state()?.seeds_of(seen.campaign, &seen.finding.id)?, seen.profile),
+        None => (Vec::new(), None),
+    };
+    // Far from the seeds that people type, and the same each time.
+    let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
+    let mut failing = failing.into_iter();
+    let seeds = (first..).flat_map(move |fresh| failing.next().into_iter().chain([Seed(fresh)]));
+    let mut runner = Runner::new(build);
+    Ok(seeds.map_while(move |seed| {
+        let plan = runner.expand(seed, Profile::text(&profile));
+        plan.map_err(|error| note(format_args!("note: no more seeds are tried: {error}"))).ok()
+    }))
 }
 
 /// Variations are run once each, which cannot show that two runs differ.
@@ -141,7 +182,8 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
         "build_id": after.id(),
         "fixed": seen.verdict != Verdict::NotFixed,
         "conclusive": seen.verdict != Verdict::Unproven,
-        "runs": seen.after.variations + 1,
+        "runs": seen.after.variations + 1 + seen.afield.stretched + seen.afield.seeds,
+        "afield": { "stretched": seen.afield.stretched, "seeds": seen.afield.seeds },
         "violation": seen.counterexample.as_ref().map(|(_, failure)| failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
     });
@@ -157,24 +199,29 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
             show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
         ]);
     }
-    let mut text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen));
-    for (class, count) in &seen.after.unrelated {
-        text += &show::paragraph(&format!(
-            "Not counted: {count} variations break {class}, as they did before. That looks like \
-             another bug."
-        ));
-    }
+    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen));
     Answer { found: seen.verdict == Verdict::NotFixed, text, json }
 }
 
 fn conclusion(seen: &Verification) -> String {
     let (verdict, reason) = match (&seen.counterexample, &seen.before) {
         (Some((_, failure)), _) => {
-            let reason = format!("{}. {}", show::headline(failure), failure.summary);
+            let mut reason = format!("{}. {}", show::headline(failure), failure.summary);
+            if !seen.after.plan_failed && seen.after.failed == 0 {
+                reason += match seen.afield.seeds {
+                    0 => " The variations pass, but longer faults or a delay bring it back.",
+                    _ => " The variations pass, but a seed still fails in the same way.",
+                };
+            }
             (style("Not fixed.").red(), reason)
         }
         (None, Some(_)) if seen.verdict == Verdict::Fixed => {
-            (style("Fixed.").green(), "The variations that caught the old build all pass.".into())
+            let reason = format!(
+                "The variations that caught the old build all pass. Nor does it show in {} or {}.",
+                counted(seen.afield.stretched as u64, "stretched variation"),
+                counted(seen.afield.seeds as u64, "seed")
+            );
+            (style("Fixed.").green(), reason)
         }
         (None, Some(_)) => (
             style("Passed, but that proves little.").yellow(),
@@ -198,6 +245,6 @@ fn tally_json(build: &Build, tally: &Tally) -> Value {
         "plan_failed": tally.plan_failed,
         "variations": tally.variations,
         "failed": tally.failed,
-        "unrelated": tally.unrelated.values().sum::<usize>(),
+        "unrelated": tally.unrelated,
     })
 }

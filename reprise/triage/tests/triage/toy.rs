@@ -39,6 +39,8 @@ pub enum Bug {
     Fussy,
     /// Duplicates multiply for as long as they are made.
     Storm,
+    /// A read is stale if a disk stalls for longer than the timeout.
+    Impatient,
 }
 
 type Times<T> = Vec<(Span, T)>;
@@ -49,6 +51,9 @@ pub struct Toy {
     pub jobs: usize,
     /// Changes every draw, as an edit to a real system does.
     pub edit: u64,
+    pub timeout: Span,
+    /// Under more background load than this, even a correct toy is late to recover.
+    pub rate_max: u32,
     pub runs_left: AtomicUsize,
     /// How many runs were stopped at the real limit on events.
     pub storms: AtomicUsize,
@@ -73,6 +78,8 @@ impl Toy {
             bugs: bugs.into(),
             jobs: 1,
             edit: 0,
+            rate_max: u32::MAX,
+            timeout: Span::secs(4),
             runs_left: usize::MAX.into(),
             storms: 0.into(),
         }
@@ -136,6 +143,13 @@ impl Toy {
                     probes.push((at, "stalled"));
                     failures.push((plan.calm_at + plan.calm_for, Bug::Stuck));
                 }
+                Action::DiskStall if self.bugs.contains(&Bug::Impatient) => {
+                    let due = at + self.timeout;
+                    if due < (at + fault.lasts).min(plan.calm_at) {
+                        probes.push((due, "stalled"));
+                        failures.push((due, Bug::Impatient));
+                    }
+                }
                 Action::MisdirectedWrite => failures.push((at, Bug::TwoFaced)),
                 Action::PowerLoss => {
                     let steps = |it: &&Fault| it.at < at && it.action.kind() == "clock_break";
@@ -170,7 +184,7 @@ impl Toy {
             }
         }
         failures.retain(|(_, bug)| self.bugs.contains(bug));
-        if plan.calm_for < RECOVERY {
+        if plan.calm_for < RECOVERY || plan.workload.rate > self.rate_max {
             failures.push((plan.calm_at + plan.calm_for, Bug::Stuck));
         }
         (probes, failures)
@@ -206,7 +220,9 @@ impl Toy {
         let end = first.map_or(plan.calm_at + plan.calm_for, |(at, _)| at);
         let violation = first.map(|(at, bug)| {
             let (property, symptom) = match bug {
-                Bug::OldLease | Bug::BadSnapshot | Bug::Twin => ("linearizability", "stale read"),
+                Bug::OldLease | Bug::BadSnapshot | Bug::Twin | Bug::Impatient => {
+                    ("linearizability", "stale read")
+                }
                 Bug::LostAck => ("linearizability", "repeated write"),
                 Bug::TwoFaced if self.draw(plan, at).is_multiple_of(2) => ("durability", "lost"),
                 Bug::TwoFaced => ("agreement", "logs differ"),

@@ -1,5 +1,5 @@
 use crate::toy::{Bug, Toy, fault, loss, plan};
-use reprise_plan::{Action, Plan};
+use reprise_plan::{Action, Fault, Plan, Span};
 use reprise_triage::{Oracle, Verdict, Verification, shrink, verify};
 
 fn one_lost_message(toy: &Toy) -> Plan {
@@ -7,7 +7,51 @@ fn one_lost_message(toy: &Toy) -> Plan {
 }
 
 fn compare(before: Option<&Toy>, after: &Toy, plan: &Plan) -> Verification {
-    verify(before.map(|toy| toy as &dyn Oracle), after, plan, 500, |_| ()).unwrap()
+    compare_with_seeds(before, after, plan, Vec::new())
+}
+
+fn compare_with_seeds(old: Option<&Toy>, new: &Toy, plan: &Plan, seeds: Vec<Plan>) -> Verification {
+    verify(old.map(|toy| toy as &dyn Oracle), new, plan, 500, seeds.into_iter(), |_| ()).unwrap()
+}
+
+fn short_plan(faults: Vec<Fault>) -> Plan {
+    let mut plan = Plan { faults, calm_at: Span::secs(20), ..plan(1, []) };
+    plan.workload.bursts.clear();
+    plan
+}
+
+#[test]
+fn a_longer_timeout_is_not_a_fix() {
+    let (before, mut after) = (Toy::with(&[Bug::Impatient]), Toy::with(&[Bug::Impatient]));
+    after.timeout = Span::secs(45);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let verification = compare(Some(&before), &after, &plan);
+    assert_eq!((verification.verdict, verification.after.failed), (Verdict::NotFixed, 0));
+    let (counterexample, _) = verification.counterexample.unwrap();
+    assert_eq!(after.culprit(&counterexample), Some(Bug::Impatient));
+}
+
+#[test]
+fn a_seed_counts_against_a_fix_only_if_it_fails_in_the_old_way() {
+    let before = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let rollback = Action::Rollback { by: Span::secs(1) };
+    let twin = short_plan(vec![fault(5, 2, rollback), fault(7, 0, Action::Crash)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let long_stall = Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) };
+    let seeds = vec![twin, long_stall];
+
+    let fixed = Toy::with(&[Bug::Twin]);
+    let verification = compare_with_seeds(Some(&before), &fixed, &plan, seeds.clone());
+    assert_eq!((verification.verdict, verification.afield.seeds), (Verdict::Fixed, 2));
+    let (class, other) = verification.others.first_key_value().unwrap();
+    assert_eq!(class.symptom, before.failure(&plan).unwrap().symptom);
+    assert_eq!(fixed.culprit(&other.plan), Some(Bug::Twin));
+
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    patient.timeout = Span::secs(300);
+    let verification = compare_with_seeds(Some(&before), &patient, &plan, seeds);
+    assert_eq!((verification.verdict, verification.afield.seeds), (Verdict::NotFixed, 2));
 }
 
 #[test]
@@ -33,6 +77,15 @@ fn a_fix_passes_the_variations_that_caught_the_old_build() {
 }
 
 #[test]
+fn bred_variations_do_not_swamp_a_correct_system() {
+    let (before, mut after) = (Toy::with(&[Bug::Impatient]), Toy::with(&[]));
+    let mut plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    (plan.workload.rate, after.rate_max) = (1, 4);
+    let verification = compare(Some(&before), &after, &plan);
+    assert!(verification.verdict == Verdict::Fixed && verification.others.is_empty());
+}
+
+#[test]
 fn variations_that_never_caught_the_bug_prove_nothing() {
     let (correct, plan) = (Toy::with(&[]), one_lost_message(&Toy::with(&[Bug::LostAck])));
     assert_eq!(compare(Some(&correct), &correct, &plan).verdict, Verdict::Unproven);
@@ -48,7 +101,9 @@ fn another_old_bug_does_not_spoil_a_fix_but_a_new_one_does() {
 
     let verification = compare(Some(&both), &other, &plan);
     assert_eq!(verification.verdict, Verdict::Fixed);
-    assert_eq!(verification.after.unrelated.len(), 1);
+    assert!(verification.after.unrelated > 0 && verification.others.len() == 1);
+    let kept = &verification.others.values().next().unwrap().plan;
+    assert_eq!(other.culprit(kept), Some(Bug::OldLease));
     let without_other = Toy::with(&[Bug::Panic]);
     assert_eq!(compare(Some(&without_other), &other, &plan).verdict, Verdict::NotFixed);
 }
