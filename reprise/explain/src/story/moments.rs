@@ -41,16 +41,28 @@ pub struct Moment {
 
 pub fn tell(survey: &Survey, plot: &Plot<'_>, excerpt: &Excerpt) -> Vec<Moment> {
     let mut path_told = Vec::new();
-    plot.beats.iter().map(|beat| moment(survey, plot, beat, excerpt, &mut path_told)).collect()
+    let mut moments: Vec<_> =
+        plot.beats.iter().map(|beat| moment(survey, beat, excerpt, &mut path_told)).collect();
+    for (kind, method) in
+        [(EventKind::Connection, "describe_stream"), (EventKind::Message, "describe_message")]
+    {
+        let shows_bytes = |moment: &&mut Moment| {
+            let event = excerpt.events.get(&moment.event).map(|seen| &seen.event);
+            event.is_some_and(|event| event.kind == kind && is_raw(&event.detail))
+                && moment.lines.iter().any(|line| line.contains("\\x"))
+        };
+        if let Some(first) = moments.iter_mut().find(shows_bytes) {
+            first.notes.push(format!("System::{method} can put these bytes in words"));
+        }
+    }
+    moments
 }
 
-fn moment(
-    survey: &Survey,
-    plot: &Plot<'_>,
-    beat: &Beat<'_>,
-    excerpt: &Excerpt,
-    path_told: &mut Vec<u64>,
-) -> Moment {
+fn is_raw(detail: &str) -> bool {
+    detail.contains("\\x00") && !detail.contains(' ')
+}
+
+fn moment(survey: &Survey, beat: &Beat<'_>, excerpt: &Excerpt, path_told: &mut Vec<u64>) -> Moment {
     let texts = |wanted: fn(MarkKind) -> bool| {
         beat.lines.iter().filter(move |line| wanted(line.series.kind)).map(repeated)
     };
@@ -72,7 +84,7 @@ fn moment(
     match event {
         Some(event) if beat.role != Role::Marked => {
             lines.insert(0, words::trigger(event));
-            lines.extend(deeds(event, survey, plot));
+            lines.extend(deeds(event, survey));
             let links = survey.links.chain(beat.event);
             chain = links.iter().map(|link| link.number).collect();
             let fresh = links.iter().take_while(|link| !path_told.contains(&link.number)).count();
@@ -122,17 +134,12 @@ fn repeated(line: &Line<'_>) -> String {
 }
 
 /// What an event did to its disk, and what it sent. If the evidence descends from one of its
-/// messages, the others are left out, and so is that one if its arrival is told.
-fn deeds(event: &TraceEvent, survey: &Survey, plot: &Plot<'_>) -> Vec<String> {
+/// messages, the others are left out.
+fn deeds(event: &TraceEvent, survey: &Survey) -> Vec<String> {
     let chains = survey.evidence.iter().flat_map(|&event| survey.links.chain(event));
     let heirs: Vec<&Link> = chains.filter(|link| link.cause == Some(event.number)).collect();
-    let untold = |heir: &Link| {
-        plot.beats.iter().all(|beat| beat.event != heir.number || beat.role == Role::Marked)
-    };
     let visible = |effect: &&Effect| match effect {
-        Effect::Sent { to, .. } => {
-            heirs.is_empty() || heirs.iter().any(|heir| heir.actor == *to && untold(heir))
-        }
+        Effect::Sent { to, .. } => heirs.is_empty() || heirs.iter().any(|heir| heir.actor == *to),
         other => matches!(other, Effect::Disk(_)),
     };
     let effects: Vec<&Effect> = event.effects.iter().filter(visible).collect();
@@ -161,9 +168,18 @@ fn deed(alike: &[&Effect]) -> String {
     });
     let text = match message(alike[0]) {
         Some(message) => format!("↳ to {}: {message}", join(receivers, ",")),
-        None => format!("↳ disk: {}", words::effect(alike[0]).1),
+        None => format!("↳ disk: {}", without_digest(&words::effect(alike[0]).1)),
     };
     shortened(&text, LINE_LIMIT)
+}
+
+/// A disk call without the `#1a2b3c4d` of its contents, which serves only to compare two runs.
+fn without_digest(call: &str) -> String {
+    let is_digest = |hex: &str| hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+    match call.rsplit_once(" #") {
+        Some((start, rest)) if rest.get(..8).is_some_and(is_digest) => [start, &rest[8..]].concat(),
+        _ => call.into(),
+    }
 }
 
 /// A chain of causes on one line, earliest first, showing any long wait.
@@ -187,4 +203,16 @@ fn path(chain: &[&Link]) -> String {
         previous = Some(link);
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_call_loses_its_digest_and_keeps_its_error() {
+        assert_eq!(without_digest("sync log #3052da8e"), "sync log");
+        assert_eq!(without_digest("write to log #24bb51e0: full"), "write to log: full");
+        assert_eq!(without_digest("begin to sync log #2"), "begin to sync log #2");
+    }
 }

@@ -32,8 +32,8 @@ fn load(workload: &Workload) -> String {
     if clients == 0 || operations.is_empty() || no_arrivals || windows == Some(&[]) {
         return "none".into();
     }
-    let (clients, keys) = (count(clients, "client"), count(workload.keys as usize, "key"));
-    let mut text = format!("{operations} from {clients} on {keys}");
+    // Every plan has a number of keys, but not every system has keys.
+    let mut text = format!("{operations} from {}", count(clients, "client"));
     if !workload.bursts.is_empty() {
         text += &format!(", with {}", count(workload.bursts.len(), "burst"));
     }
