@@ -70,7 +70,8 @@ macro_rules! always {
     };
 }
 
-/// Passes a value to the system's checks. Not evaluated in production.
+/// Passes a value to the system's checks: `announce!(host, Fact::Decided(id))`. They get it in
+/// `System::observe`, and read it with `fact.downcast_ref::<Fact>()`. Not evaluated in production.
 #[macro_export]
 macro_rules! announce {
     ($host:expr, $fact:expr) => {

@@ -89,16 +89,22 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
              out of production."
         ));
     }
+    if dependency.is_absolute() {
+        note(
+            "note: Cargo.toml and the workflow name reprise by its path on this machine. To share \
+             the package, make reprise a submodule and give --checkout a relative path.",
+        );
+    }
     Ok(answer(cx, &name, &package, &checkout))
 }
 
 fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
-    let mut text = format!("Created {name}, a small system that runs as it is. Try:\n\n");
+    let mut text = format!("Created {name}, a small service that hands out IDs. Try:\n\n");
     if std::env::current_dir().is_ok_and(|here| here != package) {
         text += &format!("  cd {}\n", quoted(package));
     }
     text += &format!(
-        "  {}\n  cargo test\n\nThen put your own in src/node.rs, or follow {}\n",
+        "  {}\n  cargo test\n\nThen put your own in src/, and its stories in tests/, or follow {}\n",
         cx.command("hunt --seconds 5"),
         quoted(&checkout.join("docs/tutorial.md"))
     );

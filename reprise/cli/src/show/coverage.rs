@@ -16,7 +16,8 @@ pub fn coverage_text(coverage: &Coverage, full: bool) -> String {
         ("Probes", "fired", &coverage.probes, rarest),
     ];
     let mut text = String::new();
-    for (title, verb, all, briefly) in sections {
+    for (title, verb, all, briefly) in sections.into_iter().filter(|section| !section.2.is_empty())
+    {
         let fired: Vec<_> = all.iter().filter(|firings| firings.seeds > 0).collect();
         let tally = format!("{} of {} {verb}", fired.len(), all.len());
         text += &format!("\n{}  {tally}\n", style(title).bold());

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// How much of a report to show.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Detail {
-    /// Show how often every fault kind, buggify site and probe fired
+    /// Show how often every fault kind, buggify site and probe fired, and the stats that are zero
     #[arg(long)]
     full: bool,
 }
@@ -42,7 +42,7 @@ pub fn profile_name(goal: &Goal) -> &str {
 /// The report, both ways.
 pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> Result<Answer> {
     let status = status(state, &report.campaign);
-    let mut text = cost(state, report) + &work(report);
+    let mut text = cost(state, report) + &work(report, detail);
     if report.totals.seeds_measured > 0 {
         text += &coverage_text(&report.coverage, detail.full);
     }
@@ -98,12 +98,12 @@ fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
     text
 }
 
-fn work(report: &Report) -> String {
+fn work(report: &Report, detail: Detail) -> String {
     if report.stats.is_empty() {
         return String::new();
     }
     let mut table = Table::new(["", ">median", ">total", ">seeds"]);
-    for (name, stat) in &report.stats {
+    for (name, stat) in report.stats.iter().filter(|(_, stat)| detail.full || stat.total > 0) {
         table.row([name.clone(), grouped(stat.median), abridged(stat.total), percent(stat.share)]);
     }
     format!("\n{}\n{}", style("Work done").bold(), table.folded(width()))

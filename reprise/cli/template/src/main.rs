@@ -7,5 +7,5 @@ mod node;
 mod system;
 
 fn main() {
-    reprise_kit::main::<system::Ids>()
+    reprise_kit::main::<system::Service>()
 }

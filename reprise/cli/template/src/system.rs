@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 const TIMEOUT: Span = Span::millis(500);
 
 /// One of these lives for one run.
-pub struct Ids {
+pub struct Service {
     /// Each call is tagged with the node that it went to.
     calls: Calls<NodeId, u64>,
     /// Who handed out each ID, and in which event it arrived.
@@ -19,7 +19,7 @@ pub struct Ids {
     is_stuck: bool,
 }
 
-impl Ids {
+impl Service {
     fn ask(&mut self, clients: &mut dyn Clients, client: u32) {
         // All luck comes from the simulator, so that a run can be repeated.
         let node = NodeId(clients.dice(client).below(NODES.into()) as u8);
@@ -42,7 +42,7 @@ impl Ids {
     }
 }
 
-impl System for Ids {
+impl System for Service {
     type Node = Server;
 
     fn spec() -> Spec {
@@ -59,9 +59,9 @@ impl System for Ids {
         }
     }
 
-    fn new(_: &Setup<'_>) -> Result<Ids, PlanError> {
+    fn new(_: &Setup<'_>) -> Result<Service, PlanError> {
         let calls = Calls::new(TIMEOUT, |bytes| decode(bytes));
-        Ok(Ids {
+        Ok(Service {
             calls,
             given: BTreeMap::new(),
             is_stuck: false,

@@ -19,8 +19,8 @@ pub trait System: Sized {
     /// Prepares a run.
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError>;
 
-    /// Returns what starts a process, each time that a node boots. That answers `None` after
-    /// calling [`Host::exit`].
+    /// Returns what starts a process, each time that a node boots. That returns an
+    /// `Option<Self::Node>`, which is `None` after calling [`Host::exit`].
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
     /// Acts for the clients.
