@@ -26,7 +26,8 @@ the verdict is the same on every machine. A true fix now costs more, in core-sec
 | `restarted-node-votes` | 2.1 | 19.6 | 96 |
 | `read-matched-by-number` | 4.7 | 25.7 | 96 |
 
-With their patches, both zoo bugs are still "not fixed" after 64 variations.
+Three more zoo bugs cost 16 to 19. All five are "Fixed" without their patches, and with them "not
+fixed" after 64 variations.
 
 ## "Another bug", with no way to see it
 
@@ -46,7 +47,7 @@ reports went from 41 to none, and the old build is caught as often (98 of 256, f
 | A setting that the user never declared | The tutorial says that it is the simulator's |
 | Raw bytes, with no hint | The first such line names the method to write |
 | No example for `announce!`; rustdoc drops what `booter`'s closure returns; 37 crates documented | Both comments say it; `--no-deps` |
-| A test's explanation is shorter than `explain`'s | Documented. The missing part takes hundreds of runs |
+| A test's explanation is shorter than `explain`'s | Documented. The missing part takes many more runs |
 | Rows of zeros above a finding; `syncs 0` and `bursts 0` looked wrong | Hidden without `--full`; what the two count is documented |
 | The template's system was called `Ids`; an absolute path in its workflow | It is `Service`; `init` says how to get a relative path |
 | `target/` took 1.7 GB | Left; the tutorial warns of it |
