@@ -4,7 +4,7 @@
 //! another kind. So the new build also meets stretched plans, and whole seeds. Those may wake any
 //! bug, so only a failure that comes the way the old build's did is held against the fix.
 
-use crate::incident::Incident;
+use crate::incident::{Incident, probes};
 use crate::parallel::run_all;
 use crate::vary::{Draws, vary};
 use crate::{Class, Oracle, TriageError, shrink, timeline};
@@ -63,12 +63,6 @@ impl Way {
         let mut needed = catalog.probes.iter().filter(|it| self.probes.contains(&it.name));
         needed.all(|probe| hit.contains(&probe.name))
     }
-}
-
-fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
-    let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
-    let probes = catalog.probes.iter().zip(hits);
-    probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
 }
 
 /// A search on the new build, and what it has seen so far.

@@ -1,6 +1,6 @@
 //! What a failure needs, found by experiment on its shrunk plan.
 
-use crate::incident::Incident;
+use crate::incident::{Incident, probes};
 use crate::parallel::run_all;
 use crate::shrink::is_runaway;
 use crate::variations::Neighbours;
@@ -109,7 +109,7 @@ impl Lab<'_> {
             shrunk.plan.clone(),
             plan.clone(),
         ])?;
-        let ordinary = self.probes(&runs.remove(0));
+        let ordinary = probes(self.oracle.catalog(), &runs.remove(0));
         let catalog = self.oracle.catalog();
         self.marks = Incident::of(&runs[0]).map(|it| Marks::of(catalog, it)).unwrap_or_default();
         // A plan that would not shrink is too costly to vary, and too cluttered to learn from.
@@ -120,7 +120,8 @@ impl Lab<'_> {
             runs.extend(neighbours.runs);
         }
         let alike = runs.iter().filter_map(Incident::of).filter(|it| it.class() == own);
-        let always = alike.map(|it| self.probes(it.run)).reduce(|all, more| &all & &more);
+        let always =
+            alike.map(|it| probes(self.oracle.catalog(), it.run)).reduce(|all, more| &all & &more);
         cause.probes = &always.unwrap_or_default() - &ordinary;
         Ok(())
     }
@@ -129,12 +130,6 @@ impl Lab<'_> {
         let batch = run_all(self.oracle, plans)?;
         self.cpu += batch.cpu;
         Ok(batch.runs.into_iter().flatten().collect())
-    }
-
-    fn probes(&self, run: &Run) -> BTreeSet<String> {
-        let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
-        let probes = self.oracle.catalog().probes.iter().zip(hits);
-        probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
     }
 }
 

@@ -1,8 +1,9 @@
 //! What a failing run says about the circumstances of its failure.
 
-use reprise_plan::{Failure, FailureKind, FaultEffect, Plan, Span};
+use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
 use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 
 /// What went wrong, free of keys, node numbers, times and addresses.
@@ -31,6 +32,13 @@ impl fmt::Display for Class {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} ({})", self.property, self.symptom)
     }
+}
+
+/// The names of the probes that a run hit.
+pub(crate) fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
+    let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
+    let probes = catalog.probes.iter().zip(hits);
+    probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
 }
 
 /// A failing run.
