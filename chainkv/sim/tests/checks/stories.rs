@@ -47,15 +47,27 @@ fn a_tail_that_slept_through_its_lease_serves_nothing_stale() {
 }
 
 /// The last crash strikes only if the node is taken back before the calm, while the load is on.
-/// The disks are fast, since no node can catch up on one that the load alone saturates.
-#[test]
-fn a_node_rejoins_although_each_tick_brings_many_chunks_of_log() {
-    let busy = "workload.rate = 1000\nsettings.chunk_bytes = 512\n\
-        settings.network_latency_us = 100\nsettings.sync_latency_us = 100\n\
+/// The disks are fast, since a node cannot catch up on one that the load nearly saturates.
+fn rejoins_under(load: &str) {
+    let fast = "settings.network_latency_us = 100\nsettings.sync_latency_us = 100\n\
         settings.job_latency_us = 1000";
     let story = Story::new().wait("3s").crash("middle").wait("3s").restart("middle");
     let story = story.when("proposal.to_grow").crash(Target::Prober).wait("6s");
-    for outcome in Simulation::new().profile(busy).check_story(&story, 0..16) {
+    for outcome in Simulation::new().profile(&format!("{load}\n{fast}")).check_story(&story, 0..16)
+    {
         assert!(outcome.faults[1].struck.is_some(), "the node stayed out under load");
     }
+}
+
+#[test]
+fn a_node_rejoins_although_each_tick_brings_many_chunks_of_log() {
+    rejoins_under("workload.rate = 1000\nsettings.chunk_bytes = 512");
+}
+
+/// Late timers shift the nodes' ticks, so a node that trails by one soon draws level by luck.
+#[test]
+fn a_node_rejoins_although_its_ticks_keep_their_distance_from_the_heartbeats() {
+    rejoins_under(
+        "workload.rate = 3000\nsettings.chunk_bytes = 256\nsettings.timer_slack_percent = 0",
+    );
 }
