@@ -61,6 +61,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Dropping is safe, and was wrong three times](store-bugs-and-back-pressure.md)
 - [Skew is confirmed between every two members](pairwise-skew.md)
 - [Page checksums below redb](page-checksums.md)
+- [Rejoining under load](rejoining-under-load.md), and where it fails
 
 ## The store on real machines
 

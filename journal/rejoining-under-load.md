@@ -1,35 +1,37 @@
-# A node that never drew level
+# Rejoining under load
 
-Once transactions had been added to the audit's clients, its short run failed: no chain of five
-within three minutes. It was not run again until the cause was known.
+**Problem.** The story that guards `d17a075` pins `job_latency_us`, because it failed on some seeds even
+with that fix. A pin can hide a bug. Our guess was that the load alone saturated those seeds' disks.
 
-The missing node had installed a snapshot in 56 ms, and then checkpointed as often as the others
-for three minutes, about 150 entries behind. Its checkpoints all fell on multiples of 250 ms, so it
-was copying in a burst at each tick, and resting in between.
+**The guess was half right.** We freed the setting and kept the load on until 40 s. The node restarts at 6 s.
+Each figure is one simulated run, of about 42,000 operations.
 
-It rested because it chose its source by heartbeats, which are up to half a second old. Once it had
-passed the highest rank in any of them nobody seemed to be ahead, though the source's last answer
-had said that there was more. A node counts as level when a chunk reaches the source's end. So if
-more than a chunk was written between the freshest heartbeat and its own tick, it never was. Ticks
-keep their phase, so bad luck lasted as long as the load.
+| Seed | Job latency | Unknown outcomes with no fault | Rejoins at | With the members' slack |
+|---|--:|--:|--:|--:|
+| 12, as drawn | 104 ms | 11,562 | 15 s | 15 s |
+| 12 | 50 ms | 2,251 | 61 s | 60 s |
+| 12 | 25 ms | 0 | 45 s | 27 s |
+| 12 | 12 ms | 0 | 11 s | 8 s |
+| 12, with 64 MiB of log kept | 25 ms | 0 | 65 s | 44 s |
+| 27, as drawn | 300 ms | 0 | 42 s | 42 s |
+| 27, with `log_pin_bytes` at 64 MiB | 300 ms | 0 | 11 s | 10 s |
 
-The audit's chunks were 5 KB. The default is 1 MiB, which a few megabytes a second of writes can
-fill in that time; that is reasoning, and was not measured.
+Seed 12 is saturated as drawn. But at 25 ms the chain serves everything, and the node still stays out
+until the load stops. Seed 27 keeps only 24 KB of log for a copy, and installs eight snapshots in a row.
 
-| Restarts under load that had not rejoined after 12 s | Before | After |
-|---|--:|--:|
-| Chunks of 512 bytes, 2,000 writes a second | 7 of 8 | 0 of 8 |
-| Chunks of 5 KB, 10,000 writes a second | 2 of 4 | 0 of 4 |
+**Options.** A copier stops at one checkpoint's worth of changes, and a member at two. Giving it the same
+slack (the last column) helped only at times, and might bring back the stops that
+[large checkpoints](large-checkpoints.md) were cured of. Slowing clients while a node catches up would
+settle it, and was not built. [The operator's guide](../docs/chainkv-operating.md#when-something-fails)
+states the limit.
 
-Those runs kept their data in memory. A first try on a busy disk did not show it in four restarts,
-perhaps because any pause in the writes lets the node through.
+**The story itself was a weak guard.** Without the fix, so many of its 16 seeds fail:
 
-The fix, `d17a075`, believes the source's last answer as well as heartbeats.
+| Load | Seeds that fail |
+|---|--:|
+| 1,000 a second, in chunks of 512 bytes | 1 |
+| The same, with no slack in timers | 4 |
+| 3,000 a second, in chunks of 256 bytes | 4 |
+| The same, with no slack in timers | 10 |
 
-## Why no seed showed it
-
-A first regression plan passed without the fix, under 16 lucks. Its count of operations told why: the
-workload ends where the calm begins, so `liveness` asks a node to rejoin an idle store. A story in
-`chainkv/sim/tests/checks/stories.rs` now requires it to rejoin before that, and was seen to fail
-without the fix. Hunts still cannot find a bug of this kind. That would take
-load during the calm, and a rule for how much a store with slow disks must keep up with.
+The last was added as a second story.
