@@ -23,6 +23,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 
 - [Sharing cores between searching and shrinking](hunt-scheduling.md)
 - [What a hunt writes down, and when](campaign-record.md)
+- [Finding deep bugs](guided-search.md)
 
 ## From a failure to a fix
 
@@ -43,6 +44,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 ## Other teams' systems
 
 - [What a second system taught](second-system.md)
+- [A first system, from the documents alone](a-newcomers-first-system.md)
 - [Simulations as tests, and other people's log lines](tests-and-logging.md)
 
 ## The farm
