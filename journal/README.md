@@ -13,6 +13,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 
 ## The cost of a seed
 
+- [The baseline](baseline.md): its hash, speed and zoo table
 - [What an event costs](simulator-speed.md)
 - [Where a reference seed's operations come from](reference-load.md)
 - [How builds are compiled, and what they allocate with](build-profile-and-allocator.md)
