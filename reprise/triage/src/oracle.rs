@@ -2,8 +2,7 @@
 
 use reprise_plan::{Catalog, Plan};
 use reprise_runner::{Build, Input, Run, RunError, Runner};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 /// Runs plans on one build.
 pub trait Oracle: Sync {
@@ -48,7 +47,6 @@ pub struct BuildOracle {
     catalog: Catalog,
     jobs: usize,
     idle: Mutex<Vec<Runner>>,
-    stop: Arc<AtomicBool>,
 }
 
 impl BuildOracle {
@@ -60,22 +58,13 @@ impl BuildOracle {
             catalog: runner.catalog()?,
             jobs: jobs.max(1),
             idle: Mutex::new(vec![runner]),
-            stop: Arc::default(),
         })
-    }
-
-    /// Refuses further runs once `stop` is set. A shrink then returns what it has so far.
-    pub fn stopped_by(self, stop: Arc<AtomicBool>) -> BuildOracle {
-        BuildOracle { stop, ..self }
     }
 
     fn on_a_runner(
         &self,
         run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
     ) -> Result<Run, TriageError> {
-        if self.stop.load(Ordering::Relaxed) {
-            return Err(TriageError::Stopped);
-        }
         let idle = || self.idle.lock().expect("nothing panics while holding the list");
         let spare = idle().pop();
         let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
