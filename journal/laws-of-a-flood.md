@@ -60,3 +60,4 @@ rows above did not change. No pair has been tried since that the rules were not 
 **The aim of 1.5 findings a bug is missed where a bug has many symptoms.** `boot-commits-whole-log`
 has seven, and got three or four findings: beside a flood, its variations mostly die of the flood
 before they can show its other symptoms.
+[The rule for merging](symptoms-of-one-bug.md) was replaced after this.
