@@ -50,6 +50,12 @@ pub struct Subject {
 }
 
 impl SubjectChoice {
+    /// A subject with no options.
+    pub fn plain(subject: &str) -> SubjectChoice {
+        let (profile, build) = (ProfileChoice::default(), BuildChoice::default());
+        SubjectChoice { subject: subject.into(), profile, build, tree: false }
+    }
+
     /// Reads what was named, and only then finds or compiles the build, so that a slip is
     /// reported at once. A finding gets its own build unless another is asked for.
     pub fn resolve(&self, cx: &Context) -> Result<Subject> {

@@ -36,6 +36,12 @@ pub struct Args {
     jobs: Jobs,
 }
 
+/// As `reprise explain ID` would.
+pub(super) fn finding(cx: &Context, id: &str, jobs: Jobs) -> Result<Answer> {
+    let (subject, moments) = (SubjectChoice::plain(id), Limits::default().moments);
+    run(cx, Args { subject, html: None, no_shrink: false, no_odds: false, moments, jobs })
+}
+
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut subject = args.subject.resolve(cx)?;
     let mut origin = format!("{} on build {}", subject.named, subject.build.id().short());

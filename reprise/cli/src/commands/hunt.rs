@@ -31,6 +31,9 @@ pub struct Args {
     /// Stop at the first finding, after shrinking it
     #[arg(long)]
     first: bool,
+    /// After the summary, explain the first finding
+    #[arg(long, conflicts_with_all = ["detach", "background"])]
+    explain: bool,
     /// Shrink nothing, as when measuring how often seeds fail
     #[arg(long)]
     no_shrink: bool,
@@ -71,14 +74,26 @@ pub(super) fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let mut answer = hunt(cx, &args)?;
+    let first = answer.json["findings"][0]["id"].as_str();
+    if let Some(id) = first.filter(|_| args.explain && answer.json["status"] != "stopped") {
+        let explained = super::explain::finding(cx, id, args.jobs)
+            .with_context(|| format!("the hunt is on record, but {id} could not be explained"))?;
+        answer.text += &format!("\n{}", explained.text);
+        answer.json["explanation"] = explained.json;
+    }
+    Ok(answer)
+}
+
+fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let state = cx.state()?;
     if let Some(farm) = args.farm.connect()? {
-        return on_farm(cx, &state, &farm, &args);
+        return on_farm(cx, &state, &farm, args);
     }
     let (campaign, build) = match &args.resume {
         Some(name) => resume(cx, &state, name.as_deref())?,
         None => {
-            let (goal, build, catalog) = prepare(cx, &args)?;
+            let (goal, build, catalog) = prepare(cx, args)?;
             (state.create_campaign(build.id(), &catalog, &goal)?, build)
         }
     };

@@ -3,7 +3,6 @@
 use super::shrink::write_plan;
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
-use crate::profile::ProfileChoice;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice};
 use crate::{Answer, Context};
@@ -40,9 +39,7 @@ pub struct Args {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let (subject, build) = (args.subject.clone(), BuildChoice::default());
-    let named = SubjectChoice { subject, profile: ProfileChoice::default(), build, tree: false }
-        .name(cx)?;
+    let named = SubjectChoice::plain(&args.subject).name(cx)?;
     let (name, plan, sighting) = match &named {
         Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(
             "a seed means something else on each build; verify the plan that `{}` writes",

@@ -30,6 +30,16 @@ fn a_seed_is_shrunk_and_explained_and_its_replay_command_repeats_that_very_run()
 }
 
 #[test]
+fn one_command_finds_shrinks_and_explains() {
+    let desk = Desk::new();
+    desk.profile("bug.toml", &["bug_unsynced_directory"]);
+    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first --explain -j2";
+    let hunt = desk.json(1, hunt);
+    let replay = desk.json(1, &format!("replay {}", text(&hunt["findings"][0]["id"])));
+    assert_eq!(hunt["explanation"]["trace_hash"], replay["trace_hash"]);
+}
+
+#[test]
 fn crashes_hangs_and_leaks_end_at_the_handler_to_blame() {
     for (switch, kind) in [
         ("die_by_panic", "CRASH"),
