@@ -166,9 +166,6 @@ class Farm:
 
     def judge(self):
         self.close()
-        return self.judge_so_far()
-
-    def judge_so_far(self):
         wait_for("the local hunt", (self.directory / "../local").exists)
         command = [self.given.audit, "judge", "record", "--lease-life", LEASE_LIFE, "--local=../local"]
         verdict = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
