@@ -80,6 +80,15 @@ fn never_reissued(campaign: &Campaign, verdict: &mut Verdict) {
             require!(verdict, again <= lease, "lease {again} has seed {seed}, done in {lease}");
         }
     }
+    // A database that goes back in time takes its lease numbers with it, so ask the clock as well.
+    let told: HashMap<u64, f64> = (campaign.acknowledged())
+        .flat_map(|report| report.piece.seeds.clone().map(|seed| (seed, report.during.end)))
+        .collect();
+    for (asked, grant) in &campaign.announcements {
+        for (seed, told) in grant.seeds.clone().filter_map(|it| Some((it, told.get(&it)?))) {
+            require!(verdict, asked <= told, "seed {seed}, done at {told:.1}, was issued again");
+        }
+    }
 }
 
 /// Every campaign ends, its counts are those of its lists, and if complete it lacks no seed.

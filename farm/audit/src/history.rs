@@ -24,6 +24,8 @@ pub struct Campaign {
     pub cancelled: Option<f64>,
     /// When each lease was first asked for and given.
     pub grants: Vec<(Range<f64>, Grant)>,
+    /// Every announcement of a lease, first or not, with when it was asked for.
+    pub announcements: Vec<(f64, Grant)>,
     /// Each sending of each piece.
     pub reports: Vec<Report>,
     /// What the farm said once the campaign was finished.
@@ -155,6 +157,7 @@ impl Reader {
     }
 
     fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {
+        self.campaign(&grant.campaign).announcements.push((during.start, grant.clone()));
         if let Entry::Vacant(renewed) = self.renewed.entry(grant.lease) {
             renewed.insert(during.start);
             self.campaign(&grant.campaign).grants.push((during, grant.clone()));
