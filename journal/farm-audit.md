@@ -26,3 +26,10 @@ and a network of its own instead, and the database's stories are those of `deplo
   or be level with the primary. CI's story does not force that timing.
 - My script gave up waiting for that member, and went on to the next two faults with only two members
   sound. Nothing was lost, which was a harder test than I had planned.
+
+**A hole in the judge.** The story that takes every disk back in time failed once, because `never-reissued`
+did not fire. We guessed that it had stopped before any forgotten seed came round, and made it wait
+(`38e3aae`). The raw record showed that to be wrong: 480 seeds had been acknowledged twice. A database that
+goes back in time hands out its old lease numbers again, and the judge had ordered events by those. The
+story is as it was, the judge now asks the clock as well, and that record is a test. The 52 machines'
+record passes the stricter judge.

@@ -47,6 +47,9 @@ once took more than a core. Reading is now rationed. Statuses on PostgreSQL also
 connections whose server processes were themselves waiting for a core, or so we guessed. There are now
 16, and the runs since do not show that it helped.
 
+On the same machine when it was quiet, three runs on PostgreSQL gave statuses a p99 of 133, 169 and 80 ms, with
+a peak of 259 to 263 MiB and 185 to 187 bytes a failure. So the slow statuses were the crowded machine's.
+
 A new build of 6 MiB reached 1,000 stand-ins at once in 17.6, 7.0 and 12.4 s. Each time it cost about 7
 core-seconds, and raised the coordinator's peak memory by 7 MiB or less.
 
