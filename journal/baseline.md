@@ -41,8 +41,8 @@ The geometric mean is 14.9 core-seconds to a shrunk finding. The other seven wer
 | `reads-before-backlog-applied` | 14 | 60,000 |
 | `read-matched-by-number` | 7 | 60,000 |
 | `restarted-node-votes` | 2 | 60,000 |
-| `recovery-with-four` | 2 | 194,713 |
-| `only-members-confirm`, `retry-in-new-session`, `torn-header-not-mended` | 0 | 194,713 |
+| `recovery-with-four` | 4 | 300,000 |
+| `only-members-confirm`, `retry-in-new-session`, `torn-header-not-mended` | 0 | 300,000 |
 
 ## Measuring several rare bugs in one build
 
