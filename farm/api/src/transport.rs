@@ -1,7 +1,7 @@
 //! Gets a request to some coordinator, and its answer back.
 
 use serde::{Deserialize, Serialize};
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,8 +15,8 @@ const CONNECT: Duration = Duration::from_secs(3);
 const ANSWER: Duration = Duration::from_secs(6);
 /// For builds, and for all of a campaign's seeds.
 const BULK: Duration = Duration::from_secs(300);
-/// A long answer is given up much sooner if it stops coming, as when its sender loses power.
-const STALL: Duration = Duration::from_secs(15);
+/// Those are given up much sooner if nothing comes, as when their sender loses power.
+const STALL: Duration = Duration::from_secs(20);
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
@@ -64,6 +64,7 @@ pub(crate) struct Transport {
     /// The coordinator to try first. It starts at random, which spreads clients over them.
     current: Arc<AtomicUsize>,
     token: String,
+    stall: Duration,
     pub patience: Duration,
 }
 
@@ -88,6 +89,7 @@ impl Transport {
             current: Arc::new(fastrand::usize(..urls.len()).into()),
             urls,
             token: format!("Bearer {token}"),
+            stall: STALL,
             patience: Duration::from_secs(60),
         })
     }
@@ -138,16 +140,12 @@ impl Transport {
         let request = (self.agent.configure_request(request))
             .timeout_global(Some(limit))
             .timeout_send_body(Some(ANSWER + sending))
-            .timeout_recv_response(Some(limit.min(4 * ANSWER + sending)));
+            .timeout_per_read(Some(self.stall + sending));
         let response = self.agent.run(request.build()).map_err(unreachable)?;
         let status = response.status();
         let mut body = response.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();
         let mut answer = Vec::new();
-        let read = match load {
-            Load::Light => body.read_to_end(&mut answer).map(drop),
-            Load::Bulk => read_unless_stalled(body, &mut answer, STALL),
-        };
-        read.map_err(|error| Error::Unreachable(error.to_string()))?;
+        body.read_to_end(&mut answer).map_err(|error| Error::Unreachable(error.to_string()))?;
         if status.is_success() {
             return Ok(answer);
         }
@@ -164,27 +162,6 @@ impl Transport {
 #[expect(deprecated, reason = "ring has no post-quantum ciphers, but compiles in seconds")]
 pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
-}
-
-/// The HTTP library can only limit the time for a whole body. The thread ends by that limit.
-fn read_unless_stalled(
-    mut body: impl Read + Send + 'static,
-    into: &mut Vec<u8>,
-    stall: Duration,
-) -> io::Result<()> {
-    let (send, chunks) = std::sync::mpsc::sync_channel(16);
-    std::thread::spawn(move || {
-        let mut buffer = vec![0; 64 << 10];
-        while send.send(body.read(&mut buffer).map(|bytes| buffer[..bytes].to_vec())).is_ok() {}
-    });
-    loop {
-        let chunk =
-            chunks.recv_timeout(stall).map_err(|_| io::Error::other("the answer stalled"))??;
-        if chunk.is_empty() {
-            return Ok(());
-        }
-        into.extend(chunk);
-    }
 }
 
 fn base_url(text: &str) -> Result<String, Error> {
@@ -214,8 +191,18 @@ fn certificates(path: &Path) -> Result<RootCerts, Error> {
 
 #[test]
 fn an_answer_that_stops_coming_is_given_up() {
-    let (silent, _sender) = io::pipe().unwrap();
-    let read =
-        read_unless_stalled(b"half".chain(silent), &mut Vec::new(), Duration::from_millis(50));
-    assert_eq!(read.unwrap_err().to_string(), "the answer stalled");
+    use std::io::{BufRead, BufReader, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let coordinator = std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+        let _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 8\r\n\r\nhalf");
+        stream
+    });
+    let mut transport = Transport::new(&url, "token", None).unwrap();
+    (transport.stall, transport.patience) = (Duration::from_millis(200), Duration::ZERO);
+    let error = transport.send(Method::GET, "/builds/any", &[], Load::Bulk).unwrap_err();
+    assert!(error.to_string().ends_with("timeout: per read"), "{error}");
+    drop(coordinator.join());
 }
