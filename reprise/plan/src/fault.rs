@@ -175,6 +175,20 @@ pub enum Action {
     },
 }
 
+/// One list of the actions that pick, for both kinds of borrow.
+macro_rules! pick_in {
+    ($action:expr) => {
+        match $action {
+            Action::Loss(pick)
+            | Action::Duplicate(pick)
+            | Action::Reorder { pick, .. }
+            | Action::Corrupt(pick)
+            | Action::Clog(pick) => Some(pick),
+            _ => None,
+        }
+    };
+}
+
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
     pub const KINDS: [&str; 23] = [
@@ -229,6 +243,32 @@ impl Action {
             Action::ClockDrift { .. } => "clock_drift",
             Action::ClockBreak { .. } => "clock_break",
             Action::Buggify { .. } => "buggify",
+        }
+    }
+
+    /// Which messages it affects, if it picks among them.
+    pub fn pick(&self) -> Option<&Pick> {
+        pick_in!(self)
+    }
+
+    /// The same, to be changed.
+    pub fn pick_mut(&mut self) -> Option<&mut Pick> {
+        pick_in!(self)
+    }
+
+    /// The far end of the links that it affects, if it names one.
+    pub fn far_side(&self) -> Option<&Target> {
+        match self {
+            Action::Partition { from, .. } => from.as_ref(),
+            _ => self.pick()?.to.as_ref(),
+        }
+    }
+
+    /// The field that names the far end, if it has one.
+    pub fn far_side_mut(&mut self) -> Option<&mut Option<Target>> {
+        match self {
+            Action::Partition { from, .. } => Some(from),
+            _ => self.pick_mut().map(|pick| &mut pick.to),
         }
     }
 }

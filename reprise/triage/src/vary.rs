@@ -164,11 +164,7 @@ fn widen(fault: &mut Fault, draws: &mut Draws) {
 
 /// Whether the action picks among the messages or firings of its window.
 pub(crate) fn is_window(action: &Action) -> bool {
-    use Action::{Buggify, Clog, Corrupt, Duplicate, Loss, Reorder};
-    matches!(
-        action,
-        Loss(_) | Duplicate(_) | Reorder { .. } | Corrupt(_) | Clog(_) | Buggify { .. }
-    )
+    action.pick().is_some() || matches!(action, Action::Buggify { .. })
 }
 
 /// Renumbers the nodes that a fault names, since other luck may deal the roles differently.
@@ -182,27 +178,7 @@ pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
         }
     }
     within(&mut fault.target, new);
-    if let Some(other_side) = other_side(&mut fault.action).and_then(Option::as_mut) {
-        within(other_side, new);
-    }
-}
-
-/// The field that names the far end of the links that an action affects.
-pub(crate) fn other_side(action: &mut Action) -> Option<&mut Option<Target>> {
-    match action {
-        Action::Partition { from, .. } => Some(from),
-        _ => pick(action).map(|pick| &mut pick.to),
-    }
-}
-
-/// Which messages an action affects.
-pub(crate) fn pick(action: &mut Action) -> Option<&mut reprise_plan::Pick> {
-    match action {
-        Action::Loss(pick)
-        | Action::Duplicate(pick)
-        | Action::Reorder { pick, .. }
-        | Action::Corrupt(pick)
-        | Action::Clog(pick) => Some(pick),
-        _ => None,
+    if let Some(Some(far_side)) = fault.action.far_side_mut() {
+        within(far_side, new);
     }
 }

@@ -1,6 +1,6 @@
 //! Faults striking and lifting.
 
-use super::targets::{Aim, far_side, mentions_role, pick_of};
+use super::targets::{Aim, mentions_role};
 use super::{Due, NodeSet, Power, World};
 use crate::Dice;
 use crate::catalog::site_number;
@@ -41,7 +41,7 @@ impl<'a> FaultState<'a> {
             action => (action.kind().into(), None),
         };
         let family = if kills_in_place(&fault.action) { "crash" } else { &kind };
-        let message_kind = pick_of(&fault.action).and_then(|pick| {
+        let message_kind = fault.action.pick().and_then(|pick| {
             catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
         });
         FaultState {
@@ -167,7 +167,7 @@ impl World<'_> {
             role: &|role| holders(role).iter().max_by_key(preference),
         };
         let nodes = aim.resolve(&fault.target);
-        let far_side = far_side(&fault.action).map_or(aim.everyone, |side| aim.resolve(side));
+        let far_side = fault.action.far_side().map_or(aim.everyone, |side| aim.resolve(side));
         if nodes == NodeSet::default() {
             return;
         }
@@ -290,7 +290,7 @@ impl World<'_> {
 
 /// Whether an action holds from its strike until a [`Due::Lift`].
 fn lasts_a_while(action: &Action) -> bool {
-    pick_of(action).is_some()
+    action.pick().is_some()
         || matches!(
             action,
             Action::Partition { .. }

@@ -1,6 +1,5 @@
 //! Messages between nodes: datagrams, in order unless a fault or a setting says otherwise.
 
-use super::targets::pick_of;
 use super::{Due, Input, NodeSet, World};
 use crate::Dice;
 use crate::digest::hash_bytes;
@@ -58,7 +57,7 @@ impl World<'_> {
             }
             Action::Partition { one_way, .. } => (far_side, !one_way),
             Action::Swizzle => (far_side, true),
-            _ if pick_of(action).is_some() => (far_side, false),
+            _ if action.pick().is_some() => (far_side, false),
             _ => return,
         };
         let joins = |from, to| nodes.contains(from) && far_side.contains(to);
@@ -120,7 +119,7 @@ impl World<'_> {
             let index = self.link(from, to).faults[place];
             let state = &self.faults[index];
             let (fault, mut dice) = (state.fault, state.dice_for(bits));
-            let picked = pick_of(&fault.action).is_none_or(|pick| {
+            let picked = fault.action.pick().is_none_or(|pick| {
                 state.message_kind.is_none_or(|kind| kind == letter.kind)
                     && dice.per_million(pick.per_million.0)
             });

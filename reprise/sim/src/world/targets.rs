@@ -1,7 +1,7 @@
 //! Which nodes a fault strikes.
 
 use reprise_host::NodeId;
-use reprise_plan::{Action, Fault, Pick, Target};
+use reprise_plan::{Fault, Target};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct NodeSet(u16);
@@ -60,25 +60,6 @@ impl Aim<'_> {
     }
 }
 
-pub(super) fn pick_of(action: &Action) -> Option<&Pick> {
-    match action {
-        Action::Loss(pick)
-        | Action::Duplicate(pick)
-        | Action::Reorder { pick, .. }
-        | Action::Corrupt(pick)
-        | Action::Clog(pick) => Some(pick),
-        _ => None,
-    }
-}
-
-/// The far end of the links that a network fault concerns, if it names one.
-pub(super) fn far_side(action: &Action) -> Option<&Target> {
-    match action {
-        Action::Partition { from, .. } => from.as_ref(),
-        _ => pick_of(action)?.to.as_ref(),
-    }
-}
-
 /// Roles can only be asked for between handlers, when no process is in the middle of a change.
 pub(super) fn mentions_role(fault: &Fault) -> bool {
     fn mentions(target: &Target) -> bool {
@@ -89,5 +70,5 @@ pub(super) fn mentions_role(fault: &Fault) -> bool {
             Target::All | Target::Nodes(_) | Target::Prober => false,
         }
     }
-    mentions(&fault.target) || far_side(&fault.action).is_some_and(mentions)
+    mentions(&fault.target) || fault.action.far_side().is_some_and(mentions)
 }

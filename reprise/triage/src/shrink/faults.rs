@@ -3,7 +3,7 @@
 use super::likeness::Rigour;
 use super::search::{Luck, Search, retry};
 use crate::TriageError;
-use crate::vary::{Draws, other_side, reroll, vary};
+use crate::vary::{Draws, reroll, vary};
 use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target};
 use std::ops::Range;
 
@@ -73,7 +73,7 @@ pub(super) fn as_it_struck(search: &Search<'_>, index: usize, aim: Aim) -> Fault
         _ => Target::Nodes(effect.nodes.clone()),
     };
     // Without its trigger, a fault has no prober to send to.
-    if let Some(side) = other_side(&mut fault.action) {
+    if let Some(side) = fault.action.far_side_mut() {
         side.take_if(|side| names_prober(side));
     }
     fault

@@ -3,7 +3,7 @@
 use super::search::{Luck, Search, round_numbers, round_spans};
 use crate::TriageError;
 use crate::timeline::TICK;
-use crate::vary::{is_window, other_side, pick};
+use crate::vary::is_window;
 use reprise_plan::{Action, Chance, Fault, NodeId, Plan, Span, Target};
 
 /// Returns settings to their defaults.
@@ -152,14 +152,14 @@ fn fewer_links(struck: &Struck<'_>) -> Vec<Fault> {
         }));
     }
     let everyone = (0..struck.search.catalog().nodes).map(NodeId);
-    let far_ends = match other_side(&mut struck.fault.action.clone()) {
+    let far_ends = match struck.fault.action.clone().far_side_mut() {
         Some(Some(Target::Nodes(nodes))) => smaller_sets(nodes),
         Some(None) => everyone.map(|node| vec![node]).collect(),
         _ => Vec::new(),
     };
     versions.extend(far_ends.into_iter().map(|nodes| {
         struck.with(|fault| {
-            *other_side(&mut fault.action).expect("it has far ends") = Some(Target::Nodes(nodes));
+            *fault.action.far_side_mut().expect("it has far ends") = Some(Target::Nodes(nodes));
         })
     }));
     versions
@@ -192,11 +192,11 @@ fn narrower_windows(struck: &Struck<'_>) -> Vec<Fault> {
 }
 
 fn single_kinds(struck: &Struck<'_>) -> Vec<Fault> {
-    if pick(&mut struck.fault.action.clone()).is_none_or(|pick| pick.kind.is_some()) {
+    if struck.fault.action.pick().is_none_or(|pick| pick.kind.is_some()) {
         return Vec::new();
     }
     let only = |kind: &String| {
-        struck.with(|fault| pick(&mut fault.action).expect("it picks").kind = Some(kind.clone()))
+        struck.with(|fault| fault.action.pick_mut().expect("it picks").kind = Some(kind.clone()))
     };
     struck.search.catalog().message_kinds.iter().map(only).collect()
 }
@@ -205,7 +205,7 @@ fn single_kinds(struck: &Struck<'_>) -> Vec<Fault> {
 fn certain(struck: &Struck<'_>) -> Vec<Fault> {
     let version = struck.with(|fault| match &mut fault.action {
         Action::Buggify { per_million, .. } => *per_million = Chance::CERTAIN,
-        action => pick(action).into_iter().for_each(|pick| pick.per_million = Chance::CERTAIN),
+        action => action.pick_mut().into_iter().for_each(|pick| pick.per_million = Chance::CERTAIN),
     });
     if struck.count <= 2 { vec![version] } else { Vec::new() }
 }
