@@ -7,8 +7,14 @@ use std::collections::BTreeMap;
 
 const FLAWS: [&str; 4] = ["none", "ignores_some_writes", "applies_refused_writes", "never_reads"];
 
+/// A protocol of the store's own, in which every byte of a frame is inverted.
+fn inverted(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().map(|byte| !byte).collect()
+}
+
 struct Store {
     flaw: &'static str,
+    dialect: fn(&[u8]) -> Vec<u8>,
     inbox: Inbox,
     registers: BTreeMap<u32, Value>,
 }
@@ -16,7 +22,7 @@ struct Store {
 impl Node for Store {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         let Event::Received { conn, bytes } = event else { return };
-        for Request { id, op } in self.inbox.feed(conn, bytes).unwrap() {
+        for Request { id, op } in self.inbox.feed(conn, &(self.dialect)(bytes)).unwrap() {
             let register = self.registers.entry(op.key()).or_default();
             let reply = match (self.flaw, op, id % 8) {
                 ("ignores_some_writes", Op::Write { .. }, 0) => Reply::Done(0),
@@ -27,14 +33,14 @@ impl Node for Store {
                 ("never_reads", Op::Read { .. }, _) => continue,
                 _ => Reply::Done(op.apply(register)),
             };
-            host.write(conn, &encode(&reply));
+            host.write(conn, &(self.dialect)(&encode(&reply)));
         }
     }
 }
 
-struct Lone(&'static str, RegisterClients);
+struct Lone<const INVERTS: bool>(&'static str, RegisterClients);
 
-impl System for Lone {
+impl<const INVERTS: bool> System for Lone<INVERTS> {
     type Node = Store;
 
     fn spec() -> Spec {
@@ -51,13 +57,21 @@ impl System for Lone {
         }
     }
 
-    fn new(setup: &Setup<'_>) -> Result<Lone, PlanError> {
-        Ok(Lone(FLAWS[setup.settings["flaw"] as usize], RegisterClients::new(setup, 1)))
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
+        let mut clients = RegisterClients::new(setup, 1);
+        if INVERTS {
+            clients = clients
+                .speaking(|request| inverted(&encode(request)), |bytes| decode(&inverted(bytes)));
+        }
+        Ok(Lone(FLAWS[setup.settings["flaw"] as usize], clients))
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Store> + 'static {
         let flaw = self.0;
-        move |_, _| Some(Store { flaw, inbox: Inbox::default(), registers: BTreeMap::new() })
+        let dialect = if INVERTS { inverted } else { <[u8]>::to_vec };
+        move |_, _| {
+            Some(Store { flaw, dialect, inbox: Inbox::default(), registers: BTreeMap::new() })
+        }
     }
 
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
@@ -74,19 +88,21 @@ impl System for Lone {
     }
 }
 
-fn run(flaw: &str) -> impl Iterator<Item = Outcome> {
+fn run<const INVERTS: bool>(flaw: &str) -> impl Iterator<Item = Outcome> {
     let flaw = FLAWS.iter().position(|&known| known == flaw).unwrap();
     (0..8).map(move |seed| {
-        let mut plan =
-            reprise_sim::expand::<Lone>(&reprise_sim::Profile::reference::<Lone>(), Seed(seed));
+        let mut plan = reprise_sim::expand::<Lone<INVERTS>>(
+            &reprise_sim::Profile::reference::<Lone<INVERTS>>(),
+            Seed(seed),
+        );
         plan.settings.insert("flaw".into(), flaw as u64);
-        reprise_sim::run::<Lone>(&plan, &mut ()).unwrap()
+        reprise_sim::run::<Lone<INVERTS>>(&plan, &mut ()).unwrap()
     })
 }
 
 #[test]
 fn a_sound_store_passes_with_no_hints_although_requests_time_out() {
-    let outcomes: Vec<Outcome> = run("none").collect();
+    let outcomes: Vec<Outcome> = run::<false>("none").collect();
     assert!(outcomes.iter().any(|outcome| outcome.stats["ops_unanswered"] > 0));
     for outcome in outcomes {
         assert_eq!(outcome.violation, None);
@@ -101,12 +117,20 @@ fn each_flaw_breaks_its_property() {
         ("applies_refused_writes", "linearizability"),
         ("never_reads", "liveness"),
     ] {
-        for outcome in run(flaw) {
+        for outcome in run::<false>(flaw) {
             assert_eq!(
                 outcome.violation.map(|it| it.property).as_deref(),
                 Some(property),
                 "{flaw}"
             );
         }
+    }
+}
+
+#[test]
+fn the_clients_can_speak_a_stores_own_protocol() {
+    for outcome in run::<true>("none") {
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.stats["writes_acked"] > 20);
     }
 }

@@ -22,7 +22,8 @@ pub trait Model {
 
     /// Visits, once each, the keys that an operation may use, saying what follows for them from
     /// its output, which is `None` if unknown. Proofs rest on this, so it must agree with
-    /// [`Model::apply`]. [`Access::opaque`] is always true; saying more makes proofs cheaper.
+    /// [`Model::apply`]. To find nothing and leave [`Leaves::Anything`] is always true; saying
+    /// more makes proofs cheaper.
     fn accesses(
         &self,
         input: &Self::Input,
@@ -54,11 +55,6 @@ pub enum Leaves<V> {
 }
 
 impl<V> Access<V> {
-    /// An access about which nothing is known.
-    pub fn opaque(key: Key) -> Access<V> {
-        Access { key, finds: None, leaves: Leaves::Anything }
-    }
-
     /// What the key holds just after an operation whose output is known.
     pub(crate) fn after(&self) -> Option<&V> {
         match &self.leaves {
