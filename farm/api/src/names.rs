@@ -5,8 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// A campaign's name on a farm, such as `farm-12`. Later ones are greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FarmId(pub u32);
 
 /// Text that is not a [`FarmId`].
@@ -30,19 +29,7 @@ impl fmt::Display for FarmId {
     }
 }
 
-impl TryFrom<String> for FarmId {
-    type Error = ParseFarmIdError;
-
-    fn try_from(text: String) -> Result<FarmId, ParseFarmIdError> {
-        text.parse()
-    }
-}
-
-impl From<FarmId> for String {
-    fn from(id: FarmId) -> String {
-        id.to_string()
-    }
-}
+reprise_plan::serde_as_text!(FarmId);
 
 /// A lease's number. Work that is issued again gets a new one, which fences off the old holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,14 +1,12 @@
 //! Ranges of seeds.
 
 use reprise_plan::{ParseSeedError, Seed};
-use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
 /// A half-open range of seeds that is not empty, written `A..B`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SeedRange {
     start: u64,
     end: u64,
@@ -62,19 +60,7 @@ impl fmt::Display for SeedRange {
     }
 }
 
-impl TryFrom<String> for SeedRange {
-    type Error = RangeError;
-
-    fn try_from(text: String) -> Result<SeedRange, RangeError> {
-        text.parse()
-    }
-}
-
-impl From<SeedRange> for String {
-    fn from(range: SeedRange) -> String {
-        range.to_string()
-    }
-}
+reprise_plan::serde_as_text!(SeedRange);
 
 /// Writes a set of seeds as a list of [`SeedRange`]s.
 pub(crate) mod as_list {

@@ -13,6 +13,7 @@ mod plan;
 pub mod protocol;
 pub mod recorder;
 mod seed;
+mod text;
 mod trace;
 mod workload;
 

@@ -29,8 +29,7 @@ pub struct Outcome {
 }
 
 /// A hash of a trace, or of its beginning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TraceHash(pub u64);
 
 impl fmt::Display for TraceHash {
@@ -39,19 +38,15 @@ impl fmt::Display for TraceHash {
     }
 }
 
-impl TryFrom<String> for TraceHash {
-    type Error = std::num::ParseIntError;
+impl std::str::FromStr for TraceHash {
+    type Err = std::num::ParseIntError;
 
-    fn try_from(text: String) -> Result<TraceHash, Self::Error> {
-        u64::from_str_radix(&text, 16).map(TraceHash)
+    fn from_str(text: &str) -> Result<TraceHash, Self::Err> {
+        u64::from_str_radix(text, 16).map(TraceHash)
     }
 }
 
-impl From<TraceHash> for String {
-    fn from(hash: TraceHash) -> String {
-        hash.to_string()
-    }
-}
+crate::serde_as_text!(TraceHash);
 
 /// A broken property.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,12 +1,10 @@
 //! Seeds.
 
-use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
 /// A 64-bit seed. It is a string in JSON, where numbers that large lose digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seed(pub u64);
 
 /// Text that is not a [`Seed`].
@@ -29,16 +27,4 @@ impl fmt::Display for Seed {
     }
 }
 
-impl TryFrom<String> for Seed {
-    type Error = ParseSeedError;
-
-    fn try_from(text: String) -> Result<Seed, ParseSeedError> {
-        text.parse()
-    }
-}
-
-impl From<Seed> for String {
-    fn from(seed: Seed) -> String {
-        seed.to_string()
-    }
-}
+crate::serde_as_text!(Seed);

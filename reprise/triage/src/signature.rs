@@ -31,8 +31,7 @@ pub struct Signature {
 }
 
 /// Sorted hashes of names. As text they take at most 800 hex digits.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Marks(pub(crate) Vec<Mark>);
 
 /// One thing that is true of a failing run: a [`Sort`] in two bits, and then the hash of a name.
@@ -152,16 +151,4 @@ impl FromStr for Marks {
     }
 }
 
-impl TryFrom<String> for Marks {
-    type Error = ParseMarksError;
-
-    fn try_from(text: String) -> Result<Marks, ParseMarksError> {
-        text.parse()
-    }
-}
-
-impl From<Marks> for String {
-    fn from(marks: Marks) -> String {
-        marks.to_string()
-    }
-}
+reprise_plan::serde_as_text!(Marks);

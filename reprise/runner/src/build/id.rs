@@ -1,7 +1,6 @@
 //! Build IDs.
 
 use crate::BuildError;
-use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
@@ -11,8 +10,7 @@ const DIGITS: usize = 32;
 ///
 /// The executable is static, so nothing outside it can change a trace, and the ID needs no list
 /// of things that might.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BuildId(String);
 
 impl BuildId {
@@ -56,10 +54,4 @@ impl FromStr for BuildId {
     }
 }
 
-impl TryFrom<String> for BuildId {
-    type Error = BuildError;
-
-    fn try_from(text: String) -> Result<BuildId, BuildError> {
-        text.parse()
-    }
-}
+reprise_plan::serde_as_text!(BuildId);
