@@ -10,7 +10,7 @@ use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -114,10 +114,12 @@ pub struct Status {
     pub proposing: bool,
     /// It is outside the chain, but keeps up with the log.
     pub level: bool,
+    /// It takes no entries until its checkpoint gets further.
+    pub congested: bool,
 }
 
 layout!(struct Status {
-    boot, promised, rank, voter, blank, route, hears, content, proposing, level,
+    boot, promised, rank, voter, blank, route, hears, content, proposing, level, congested,
 });
 
 /// Names one read request, across retries.

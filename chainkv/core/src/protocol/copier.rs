@@ -127,10 +127,10 @@ impl Protocol {
         Ok(())
     }
 
-    /// A node that is catching up leaves its slack for when it has joined, unless it is awaited.
+    /// No chain serves while a node is awaited, so it does not wait for its checkpoint if it can help it.
     fn is_too_full_to_copy(&self) -> bool {
         let is_awaited = self.duty.is_some() || self.proposal.is_some();
-        if is_awaited { self.store.is_congested() } else { self.store.is_checkpoint_due() }
+        self.store.is_congested() && !(is_awaited && self.store.can_hold_unapplied())
     }
 
     fn best_source(&self, now: Instant) -> Option<NodeId> {

@@ -16,12 +16,12 @@ pub(super) fn member(&(node, status): &Report) -> Member {
     Member { node, boot: status.boot }
 }
 
-/// This node as head, then every node that has reached index `enough` and is linked to the others.
+/// This node as head, then every node that `is_ready` and is linked to the others.
 /// With `take_all`, or to reach the shortest length, nodes are taken regardless.
 pub(super) fn line_up(
     io: &mut Io<'_>,
     quorum: &[Report],
-    enough: u64,
+    is_ready: impl Fn(&Status) -> bool,
     take_all: bool,
 ) -> Vec<Member> {
     let take_all = take_all || buggify!(io.host, "chain.take_laggards");
@@ -32,10 +32,9 @@ pub(super) fn line_up(
 
     let mut spare = Vec::new();
     for (node, status) in candidates {
-        let is_caught_up = status.level || status.rank.index >= enough;
         let is_linked =
             picked.iter().all(|(other, its)| are_linked((node, &status), (*other, its)));
-        let fits = picked.len() < longest && (take_all || (is_caught_up && is_linked));
+        let fits = picked.len() < longest && (take_all || (is_ready(&status) && is_linked));
         if fits { &mut picked } else { &mut spare }.push((node, status));
     }
     let lacking = MAJORITY.saturating_sub(picked.len());

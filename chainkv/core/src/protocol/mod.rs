@@ -7,6 +7,7 @@
 
 mod acceptor;
 mod backlog;
+mod congestion;
 mod copier;
 mod lease;
 mod lender;
@@ -233,6 +234,7 @@ impl Protocol {
             content: self.membership.is_some() && self.complaint(now).is_none(),
             proposing: self.proposal.as_ref().is_some_and(Proposal::is_public),
             level: self.membership.is_none() && self.is_level(now) && !self.is_disk_stuck(now),
+            congested: self.store.is_congested(),
         }
     }
 

@@ -20,6 +20,7 @@ const PATIENCE: Span = Span::secs(2);
 
 pub(super) struct Proposal {
     epoch: Epoch,
+    reason: Reason,
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
     reports: Vec<Report>,
     phase: Phase,
@@ -96,7 +97,8 @@ impl Protocol {
         info!(io.host, "proposing {epoch:?} because {reason}");
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
-        self.proposal = Some(Proposal { epoch, reports: Vec::new(), phase, progress_at: now });
+        self.proposal =
+            Some(Proposal { epoch, reason, reports: Vec::new(), phase, progress_at: now });
         io.send(io.me, Message::Seal { epoch });
     }
 
@@ -191,7 +193,11 @@ impl Protocol {
             return;
         }
         let enough = log.index.saturating_sub(self.settings.join_lag_entries);
-        let mut members = line_up(io, &proposal.reports, enough, self.force.is_some());
+        // Any node may be congested for a moment, so that counts only if it stalled the last chain.
+        let needs_room = matches!(proposal.reason, Reason::Straggling(_));
+        let is_ready =
+            |it: &Status| (it.level || it.rank.index >= enough) && !(needs_room && it.congested);
+        let mut members = line_up(io, &proposal.reports, is_ready, self.force.is_some());
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }

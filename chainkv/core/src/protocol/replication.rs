@@ -3,6 +3,7 @@
 
 use super::Protocol;
 use super::backlog::{EarlyEntries, Submissions};
+use super::congestion::Congestion;
 use super::lease::Lease;
 use super::reads::WaitingReads;
 use crate::engine::StorageError;
@@ -23,7 +24,7 @@ pub(super) struct Membership {
     /// The last index sent downstream.
     sent: u64,
     pub(super) since: Instant,
-    /// When the chain was last seen to commit, or to have nothing to commit.
+    /// When the chain was last seen to commit, or to have a good reason not to.
     pub(super) progress_at: Instant,
     /// The committed and the sent index at the last tick.
     at_last_tick: (u64, u64),
@@ -102,10 +103,13 @@ impl Protocol {
         }
     }
 
-    /// Appends waiting entries for as long as there is room.
+    /// Appends waiting entries for as long as there is room. There always is for the START.
     pub(super) fn admit(&mut self, io: &mut Io<'_>) {
-        while let Some(member) = self.membership.as_mut().filter(|_| !self.store.is_congested()) {
+        while let Some(member) = &mut self.membership {
             let last = self.store.log.last();
+            if self.store.is_congested() && member.has_started_by(last.index) {
+                return;
+            }
             let entry = if member.upstream.is_some() {
                 let Some((after, entry)) = member.early.take_after(last.index) else { return };
                 always!(io.host, after == last, "members_hold_one_log");
@@ -224,14 +228,23 @@ impl Protocol {
     }
 
     pub(super) fn tick_replication(&mut self, io: &mut Io<'_>, now: Instant) {
+        let congestion = self.congestion(now);
         let Some(member) = &mut self.membership else { return };
         let (committed, last) = (self.store.committed(), self.store.log.last().index);
         let (was_committed, was_sent) = member.at_last_tick;
         let epoch = member.chain.epoch;
-        let is_idle = committed == last && member.has_started_by(committed);
+        // A congested head keeps requests out of the log, so its chain only looks idle.
+        let is_idle =
+            committed == last && member.has_started_by(committed) && congestion == Congestion::None;
+        let is_overloaded = congestion == Congestion::Overload;
+        sometimes!(
+            io.host,
+            is_overloaded && committed == was_committed,
+            "chain.waits_out_overload"
+        );
         let is_forming = self.proposal.is_some()
             || self.peers.heard(now).any(|(_, peer)| peer.proposing && peer.promised == epoch);
-        if is_idle || is_forming || committed > was_committed {
+        if is_idle || is_forming || is_overloaded || committed > was_committed {
             member.progress_at = now;
         }
         let acknowledged = committed.max(member.start - 1);

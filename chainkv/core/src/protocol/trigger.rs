@@ -1,6 +1,7 @@
 //! When to propose a new chain. Any answer is safe; a good one keeps the chain serving.
 
 use super::Protocol;
+use super::congestion::Congestion;
 use super::peers::are_linked;
 use super::proposer::is_quorum;
 use crate::chain::MAJORITY;
@@ -32,6 +33,8 @@ pub(super) enum Reason {
     Left(NodeId),
     #[error("the chain has stopped committing")]
     Stalled,
+    #[error("{0} has fallen behind with its checkpoints")]
+    Straggling(NodeId),
     #[error("{0} has caught up")]
     Joining(NodeId),
     #[error("no chain is serving")]
@@ -105,6 +108,11 @@ impl Protocol {
             && let Some(reason) = self.reason_to_propose(io.host.now())
         {
             sometimes!(io.host, matches!(reason, Reason::Stalled), "proposal.after_stall");
+            sometimes!(
+                io.host,
+                matches!(reason, Reason::Straggling(_)),
+                "proposal.to_drop_straggler"
+            );
             sometimes!(io.host, matches!(reason, Reason::Joining(_)), "proposal.to_grow");
             self.propose(io, reason);
         }
@@ -121,7 +129,10 @@ impl Protocol {
             Reason::NoChain
         };
         let has_rival = self.peers.heard(now).any(|(_, peer)| peer.proposing);
-        let is_fit = !self.is_disk_stuck(now) && (self.membership.is_some() || self.is_close(now));
+        let is_straggler = matches!(reason, Reason::Straggling(_)) && self.store.is_congested();
+        let is_fit = !self.is_disk_stuck(now)
+            && !is_straggler
+            && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.force.is_some() || self.sees_quorum(now))).then_some(reason)
     }
 
@@ -139,8 +150,14 @@ impl Protocol {
                 return Some(Reason::Left(other.node));
             }
         }
-        let stall = Span::millis(self.settings.stall_ms);
-        (now.since(member.progress_at) >= stall).then_some(Reason::Stalled)
+        if now.since(member.progress_at) < Span::millis(self.settings.stall_ms) {
+            return None;
+        }
+        match self.congestion(now) {
+            Congestion::None => Some(Reason::Stalled),
+            Congestion::Straggler(node) => Some(Reason::Straggling(node)),
+            Congestion::Overload => None,
+        }
     }
 
     /// A node that the head should add to the chain.
@@ -153,7 +170,7 @@ impl Protocol {
         let members = || self.peers.heard(now).filter(|&(node, _)| is_member(node));
         self.peers
             .reachable(now)
-            .filter(|&(node, status)| !is_member(node) && status.level)
+            .filter(|&(node, status)| !is_member(node) && status.level && !status.congested)
             .find(|&outsider| members().all(|member| are_linked(member, outsider)))
             .map(|(node, _)| node)
     }

@@ -49,6 +49,8 @@ pub(crate) struct Store {
     next_checkpoint: Position,
     /// The weight of the entries applied since the latest checkpoint began.
     unsaved_bytes: u64,
+    /// How much of the checkpoint under way has been handed to the engine.
+    staged_percent: u64,
     /// Jobs that hold a view of the engine.
     viewers: usize,
     /// When a lookup last held up the event loop.
@@ -96,6 +98,7 @@ impl Store {
             checkpoint,
             next_checkpoint: checkpoint,
             unsaved_bytes: 0,
+            staged_percent: 100,
             viewers: 0,
             slow_lookup_at: None,
         })
@@ -125,19 +128,27 @@ impl Store {
 
     /// Whether enough has changed for a checkpoint.
     pub(crate) fn is_checkpoint_due(&self) -> bool {
-        self.holds_checkpoints(1)
+        self.holds_percent_of_a_checkpoint(100)
     }
 
-    /// Whether memory is full until a checkpoint ends. No entries should be taken meanwhile. The
-    /// slack rides out a slow checkpoint, and makes the next larger, which costs less for each key.
+    /// Whether memory is full until the checkpoint gets further. No entries should be taken meanwhile.
+    ///
+    /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a slow
+    /// checkpoint slows writes down, where it would otherwise stop them until its end.
     pub(crate) fn is_congested(&self) -> bool {
-        self.holds_checkpoints(2)
+        self.holds_percent_of_a_checkpoint(100 + self.staged_percent)
     }
 
-    fn holds_checkpoints(&self, count: u64) -> bool {
+    fn holds_percent_of_a_checkpoint(&self, percent: u64) -> bool {
         let settings = &self.config.settings;
-        self.unsaved_bytes >= count * settings.checkpoint_bytes
-            || self.table.changed_keys() >= count * settings.checkpoint_keys
+        100 * self.unsaved_bytes >= percent * settings.checkpoint_bytes
+            || 100 * self.table.changed_keys() >= percent * settings.checkpoint_keys
+    }
+
+    /// Whether the log in memory has room for more entries, though they cannot be applied yet.
+    pub(crate) fn can_hold_unapplied(&self) -> bool {
+        let unapplied = self.log.unapplied_after(self.applied().index);
+        unapplied.map(Entry::weight).sum::<u64>() < self.config.settings.checkpoint_bytes
     }
 
     pub(crate) fn can_apply(&self) -> bool {
@@ -213,11 +224,9 @@ impl Store {
         if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
             return;
         }
-        self.table.begin_checkpoint(
-            host,
-            self.summary.encode(Owner::of(&self.config)),
-            self.is_large(),
-        );
+        let in_slices = self.is_large();
+        self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)), in_slices);
+        self.staged_percent = if in_slices { 0 } else { 100 };
         self.next_checkpoint = self.summary.applied;
         self.unsaved_bytes = 0;
     }

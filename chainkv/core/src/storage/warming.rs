@@ -82,6 +82,7 @@ impl Store {
         let slice =
             (self.config.settings.cache_bytes / CACHE_BYTES_PER_KEY).max(SCOUTS as u64) as usize;
         let [end, horizon] = [1, 2].map(|slices| changes.len().min(staged + slices * slice));
+        self.staged_percent = (100 * end).checked_div(changes.len()).unwrap_or(100) as u64;
         let unscouted = if staged == 0 { 0 } else { end };
         for first in (unscouted..horizon).take(SCOUTS.min(JOBS_MAX.saturating_sub(self.viewers))) {
             let (changes, view) = (changes.clone(), self.table.view().clone());
