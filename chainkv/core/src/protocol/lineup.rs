@@ -21,7 +21,7 @@ pub(super) fn member(&(node, status): &Report) -> Member {
 pub(super) fn line_up(
     io: &mut Io<'_>,
     quorum: &[Report],
-    is_ready: impl Fn(&Status) -> bool,
+    is_ready: impl Fn(&Report) -> bool,
     take_all: bool,
 ) -> Vec<Member> {
     let take_all = take_all || buggify!(io.host, "chain.take_laggards");
@@ -34,7 +34,7 @@ pub(super) fn line_up(
     for (node, status) in candidates {
         let is_linked =
             picked.iter().all(|(other, its)| are_linked((node, &status), (*other, its)));
-        let fits = picked.len() < longest && (take_all || (is_ready(&status) && is_linked));
+        let fits = picked.len() < longest && (take_all || (is_ready(&(node, status)) && is_linked));
         if fits { &mut picked } else { &mut spare }.push((node, status));
     }
     let lacking = MAJORITY.saturating_sub(picked.len());

@@ -195,8 +195,12 @@ impl Protocol {
         let enough = log.index.saturating_sub(self.settings.join_lag_entries);
         // Any node may be congested for a moment, so that counts only if it stalled the last chain.
         let needs_room = matches!(proposal.reason, Reason::Straggling(_));
-        let is_ready =
-            |it: &Status| (it.level || it.rank.index >= enough) && !(needs_room && it.congested);
+        let last_members = self.store.last_chain().map_or(&[][..], |chain| &chain.members);
+        let is_ready = |report @ (_, status): &Report| {
+            // A member of the last chain lacks no more than was on its way down.
+            let is_near = status.level || status.rank.index >= enough;
+            (is_near || last_members.contains(&member(report))) && !(needs_room && status.congested)
+        };
         let mut members = line_up(io, &proposal.reports, is_ready, self.force.is_some());
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
