@@ -235,13 +235,13 @@ impl Gateway {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
-                self.time_out(io, protocol, &flight.origins, failure);
+                self.fail(io, protocol, &flight.origins, failure);
             }
             while let Some(run) =
                 self.paths[path.index()].queue.pop_front_if(|run| run.deadline <= now)
             {
                 sometimes!(io.host, "gateway.never_sent");
-                self.time_out(io, protocol, &[run.origin], Failure::Unavailable);
+                self.fail(io, protocol, &[run.origin], Failure::Unavailable);
             }
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
@@ -350,19 +350,6 @@ impl Gateway {
             // If the client has left, its replies still have to be passed over.
             own.for_each(drop);
         }
-    }
-
-    fn time_out(
-        &mut self,
-        io: &mut Io<'_>,
-        protocol: &mut Protocol,
-        origins: &[Origin],
-        why: Failure,
-    ) {
-        for origin in origins {
-            self.connections.get_mut(&origin.conn).into_iter().for_each(Connection::time_out);
-        }
-        self.fail(io, protocol, origins, why);
     }
 
     fn fail(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, origins: &[Origin], why: Failure) {

@@ -2,11 +2,10 @@
 
 mod local;
 
-use super::Failure;
 use super::access::{Denied, Secrets};
 use super::crowd::Eviction;
 use super::lanes::{Path, Run};
-use super::metrics::{Metrics, Outcome};
+use super::metrics::Metrics;
 use super::request::{Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
 use super::scrape;
@@ -41,9 +40,6 @@ pub(super) struct Connection {
     input: Vec<u8>,
     /// How much of `input` has been dealt with.
     consumed: usize,
-    /// How much of the rest has waited for longer than a command may. It is refused unsent, or a
-    /// long pipeline would time out run by run, and keep the chain busy long after its client gave up.
-    overdue: usize,
     commands_taken: u64,
     /// It has yet to give the password.
     pub(super) is_stranger: bool,
@@ -66,8 +62,6 @@ pub(super) struct Connection {
 #[derive(Clone, Copy)]
 pub(super) struct Waiting {
     bytes: usize,
-    /// The input that was already waiting when the run began.
-    behind: usize,
     pub(super) unanswered: u32,
     pub(super) deadline: Instant,
     /// If so, its replies go out as one array, and a failure as one error.
@@ -80,7 +74,6 @@ impl Connection {
             id,
             input: Vec::new(),
             consumed: 0,
-            overdue: 0,
             commands_taken: 0,
             is_stranger: secrets.password.is_some(),
             read_mode: ReadMode::Auto,
@@ -133,11 +126,6 @@ impl Connection {
         let owes = self.is_stranger || (!self.is_held_up() && self.backlog() > 0);
         self.dawdling_since = owes.then(|| self.dawdling_since.unwrap_or(now));
         self.dawdling_since.map_or(Span::ZERO, |since| now.since(since))
-    }
-
-    /// The run in flight has run out of time, and so has all that arrived with it.
-    pub(super) fn time_out(&mut self) {
-        self.overdue = self.waiting.map_or(0, |run| run.behind);
     }
 
     pub(super) fn evict(&mut self, why: Eviction) {
@@ -197,8 +185,6 @@ impl Connection {
                 self.finished = response.map(|response| output.extend(response)).is_some();
                 break;
             }
-            let is_overdue = self.overdue >= size;
-            self.overdue = self.overdue.saturating_sub(size);
             let Some((name, arguments)) = words.split_first() else {
                 self.consumed += size;
                 continue;
@@ -209,18 +195,11 @@ impl Connection {
                 {
                     writer.error(Denied::Anonymous)
                 }
-                Ok(Request::Local(Local::Exec)) if is_overdue && self.transaction.is_some() => {
-                    self.transaction = None;
-                    refuse_overdue(io, context.metrics, &mut writer);
-                }
                 Ok(Request::Local(Local::Exec)) if run.is_none() => {
                     run = self.execute(io, settings, &mut writer);
                     is_transaction = run.is_some();
                 }
                 Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
-                Ok(Request::Data(_)) if is_overdue => {
-                    refuse_overdue(io, context.metrics, &mut writer)
-                }
                 Ok(Request::Data(command)) => {
                     let path =
                         if command.is_read() { Path::Read(self.read_mode) } else { Path::Write };
@@ -255,7 +234,6 @@ impl Connection {
         }
         self.waiting = run.as_ref().map(|&Run { ref load, deadline, origin, .. }| Waiting {
             bytes: load.commands.capacity(),
-            behind: self.backlog(),
             unanswered: origin.count,
             deadline,
             is_transaction,
@@ -304,10 +282,4 @@ impl Connection {
         }
         None
     }
-}
-
-fn refuse_overdue(io: &mut Io<'_>, metrics: &mut Metrics, writer: &mut Writer<'_>) {
-    sometimes!(io.host, "client.overdue_command");
-    metrics.commands[Outcome::Unavailable as usize] += 1;
-    writer.error(Failure::Unavailable);
 }
