@@ -133,6 +133,8 @@ pub enum Action {
 
     /// The target's disk completes no sync, and no job runs.
     DiskStall,
+    /// None of the target's jobs starts, though its disk works: its background threads are starved.
+    JobStall,
     /// The target's next sync fails, and its dirty pages are marked clean without being written.
     SyncFailure,
     /// Calls that would grow the target's disk fail.
@@ -191,7 +193,7 @@ macro_rules! pick_in {
 
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 23] = [
+    pub const KINDS: [&str; 24] = [
         "crash",
         "power_loss",
         "pause",
@@ -205,6 +207,7 @@ impl Action {
         "swizzle",
         "break_connections",
         "disk_stall",
+        "job_stall",
         "sync_failure",
         "disk_full",
         "bit_rot",
@@ -233,6 +236,7 @@ impl Action {
             Action::Swizzle => "swizzle",
             Action::BreakConnections => "break_connections",
             Action::DiskStall => "disk_stall",
+            Action::JobStall => "job_stall",
             Action::SyncFailure => "sync_failure",
             Action::DiskFull => "disk_full",
             Action::BitRot => "bit_rot",

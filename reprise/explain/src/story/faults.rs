@@ -120,6 +120,7 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
         Action::Swizzle => format!("links of {who} clogged and freed in turn over {lasts}"),
         Action::BreakConnections => format!("connections of {who} broken"),
         Action::DiskStall => format!("disk of {who} stalled {during}"),
+        Action::JobStall => format!("jobs of {who} stalled {during}"),
         Action::SyncFailure => format!("next sync of {who} fails and drops its dirty pages"),
         Action::DiskFull => format!("disk of {who} full {during}"),
         Action::BitRot => format!("a bit flips in the synced data of {who}"),

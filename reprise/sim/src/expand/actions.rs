@@ -34,6 +34,7 @@ impl Expansion<'_> {
             "suspend" => (2, Action::Suspend),
             "break_connections" => (20, Action::BreakConnections),
             "disk_stall" => (5, Action::DiskStall),
+            "job_stall" => (15, Action::JobStall),
             "sync_failure" => (5, Action::SyncFailure),
             "disk_full" => (10, Action::DiskFull),
             "bit_rot" => (2, Action::BitRot),

@@ -167,7 +167,9 @@ impl Simulation<'_, '_> {
 
     fn start_job(&mut self, node: NodeId, job: u32, parcel: &Parcel) {
         let now = self.world.now;
-        let stall = self.world.machine(node).mount.drive().stall(now);
+        let machine = self.world.machine(node);
+        let starved = machine.job_stall.filter(|&(_, until)| now < until);
+        let stall = machine.mount.drive().stall(now).or(starved);
         if let Some((fault, until)) = stall {
             self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
             self.world.took_effect(fault, || "a job stalled".into());

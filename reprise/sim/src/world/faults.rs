@@ -218,6 +218,10 @@ impl World<'_> {
                     drive.condition.stall = Some((index, until));
                 }
             }
+            Action::JobStall => {
+                let stall = &mut self.machine(node).job_stall;
+                *stall = Some(stall.filter(|it| it.1 > until).unwrap_or((index, until)));
+            }
             Action::DiskFull => mount.drive().fill(index, until),
             Action::SyncFailure => mount.drive().condition.failing_sync = Some(index),
             Action::MisdirectedWrite => mount.drive().condition.misdirecting = Some(index),
@@ -296,6 +300,7 @@ fn lasts_a_while(action: &Action) -> bool {
             Action::Partition { .. }
                 | Action::Swizzle
                 | Action::DiskStall
+                | Action::JobStall
                 | Action::DiskFull
                 | Action::ClockOffset { .. }
                 | Action::ClockDrift { .. }

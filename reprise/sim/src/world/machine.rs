@@ -71,6 +71,8 @@ pub(crate) struct Machine {
     pub random_draws: Draws,
     pub sync_draws: Draws,
     pub job_draws: Draws,
+    /// The fault that last stalled its jobs, and when that ends.
+    pub job_stall: Option<(usize, u64)>,
 }
 
 pub(crate) struct PendingJob {
@@ -110,6 +112,7 @@ impl Machine {
             random_draws: Draws::default(),
             sync_draws: Draws::default(),
             job_draws: Draws::default(),
+            job_stall: None,
         }
     }
 

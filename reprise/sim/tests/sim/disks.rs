@@ -34,6 +34,15 @@ fn a_stalled_disk_finishes_no_sync_and_no_job_while_the_node_runs_on() {
 }
 
 #[test]
+fn stalled_jobs_wait_while_syncs_go_on() {
+    let story = tell::<Ticker>(&one_fault(json!("job_stall")));
+    assert_eq!(story.count(0, "job done", 1100, 2000), 0);
+    assert!(
+        story.count(0, "synced", 1000, 2000) > 40 && story.count(0, "job done", 2000, 3000) > 0
+    );
+}
+
+#[test]
 fn a_crash_keeps_unsynced_writes() {
     let story = tell::<Ticker>(&stalled_and_then("crash", 0));
     assert!(last(&story, "booted") > 7000);
