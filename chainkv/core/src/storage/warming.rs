@@ -18,6 +18,8 @@ const WARM_FOR: Span = Span::secs(5);
 const SCOUTS: usize = 8;
 /// A slice of a checkpoint has one key for each eight pages of the engine's cache.
 const CACHE_BYTES_PER_KEY: u64 = 32 << 10;
+/// With fewer, starting a slice's nine jobs would take longer than their work.
+const SLICE_KEYS_MIN: u64 = 64;
 /// Each job is a thread, and a stuck disk must not gather them without end.
 const JOBS_MAX: usize = 64;
 
@@ -80,7 +82,7 @@ impl Store {
     pub(crate) fn stage(&mut self, host: &mut dyn Host, staging: Staging) {
         let Staging { mut engine, changes, staged, summary } = staging;
         let slice =
-            (self.config.settings.cache_bytes / CACHE_BYTES_PER_KEY).max(SCOUTS as u64) as usize;
+            (self.config.settings.cache_bytes / CACHE_BYTES_PER_KEY).max(SLICE_KEYS_MIN) as usize;
         let [end, horizon] = [1, 2].map(|slices| changes.len().min(staged + slices * slice));
         self.staged_percent = (100 * end).checked_div(changes.len()).unwrap_or(100) as u64;
         let unscouted = if staged == 0 { 0 } else { end };

@@ -2,6 +2,7 @@
 
 mod firing;
 mod hints;
+mod overload;
 mod porcupine;
 mod reference;
 mod regressions;

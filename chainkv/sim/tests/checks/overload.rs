@@ -1,0 +1,67 @@
+//! What clients see when checkpoints cannot keep up, on one node or on all.
+
+use reprise_test::{Action, Outcome, Simulation, Story, Target};
+
+/// Machines that are quick at all but their jobs, and clients of the usual patience.
+const QUICK: &str = "
+    workload.mix = { get = 1, set = 1 }
+    workload.key_skew = 1
+    settings.network_latency_us = 100
+    settings.network_tail_us = 2000
+    settings.sync_latency_us = 100
+    settings.sync_tail_us = 5000
+    settings.request_timeout_ms = 4250
+    settings.stall_ms = 2000
+    settings.retry_ms = 500
+";
+
+/// Without its jobs, a node's memory is full within three seconds.
+const SOON_FULL: &str = "
+    workload.keys = 2000
+    workload.rate = 200
+    settings.checkpoint_keys = 128
+    settings.job_latency_us = 1000
+";
+
+/// Checkpoints take ten seconds, and keep up with half of the writes.
+const TOO_SLOW: &str = "
+    workload.keys = 20000
+    workload.rate = 800
+    workload.value_bytes_max = 16
+    settings.checkpoint_keys = 1024
+    settings.checkpoint_bytes = 1000000
+    settings.job_latency_us = 300000
+    settings.background_bytes = 0
+    settings.cache_bytes = 65536
+    settings.request_keys = 8
+    settings.lanes = 1
+";
+
+fn play(story: &Story, load: &str) -> Vec<Outcome> {
+    Simulation::new().profile(&format!("{QUICK}{load}")).check_story(story, 0..8)
+}
+
+#[test]
+fn writes_go_on_without_a_member_whose_checkpoints_have_stopped() {
+    for role in ["head", "middle", "tail"] {
+        let story = Story::new().wait("3s").inject(role, Action::JobStall).wait("20s");
+        for outcome in play(&story.reaches("proposal.to_drop_straggler"), SOON_FULL) {
+            assert_eq!(outcome.stats["ops_unknown"], 0, "writes timed out behind the {role}");
+        }
+    }
+}
+
+#[test]
+fn a_chain_that_is_congested_throughout_is_left_as_it_is() {
+    let story = Story::new().wait("3s").inject(Target::All, Action::JobStall).wait("12s");
+    for outcome in play(&story.reaches("chain.waits_out_overload"), SOON_FULL) {
+        assert_eq!(outcome.stats["chain_changes"], 0);
+    }
+}
+
+#[test]
+fn a_slow_checkpoint_slows_writes_down_and_does_not_stop_them() {
+    for outcome in play(&Story::new().wait("20s").reaches("checkpoint.held_up_writes"), TOO_SLOW) {
+        assert_eq!((outcome.stats["ops_unknown"], outcome.stats["chain_changes"]), (0, 0));
+    }
+}
