@@ -23,14 +23,15 @@ const SOON_FULL: &str = "
     settings.job_latency_us = 1000
 ";
 
-/// Checkpoints take ten seconds, and keep up with half of the writes.
+/// Checkpoints take up to ten seconds, and cannot keep up. The slowest job takes eight times the usual,
+/// which is less than the stall for which a member is rightly dropped.
 const TOO_SLOW: &str = "
     workload.keys = 20000
     workload.rate = 800
     workload.value_bytes_max = 16
-    settings.checkpoint_keys = 1024
+    settings.checkpoint_keys = 1536
     settings.checkpoint_bytes = 1000000
-    settings.job_latency_us = 300000
+    settings.job_latency_us = 200000
     settings.background_bytes = 0
     settings.cache_bytes = 65536
     settings.request_keys = 8
