@@ -1,7 +1,7 @@
 //! Builds, compressed, in chunks that are small enough to pass through memory.
 
 use crate::sql::values;
-use crate::{Error, Record};
+use crate::{Error, Record, quota};
 use reprise_farm_api::EXECUTABLE_BYTES_MAX;
 use reprise_runner::BuildId;
 use std::io::{Read, Seek, Write};
@@ -15,16 +15,25 @@ fn scratch(error: std::io::Error) -> Error {
 }
 
 impl Record {
-    /// Keeps a compressed executable, if it is the one that `id` names.
-    pub fn store_build(&self, id: &BuildId, mut packed: impl Read + Seek) -> Result<(), Error> {
+    /// Keeps a compressed executable, if it is the one that `id` names and its owner has room.
+    pub fn store_build(
+        &self,
+        owner: &str,
+        id: &BuildId,
+        mut packed: impl Read + Seek,
+    ) -> Result<(), Error> {
         packed.rewind().map_err(scratch)?;
         verify(id, &mut packed).map_err(|why| Error::Invalid(format!("build {id}: {why}")))?;
         let bytes = packed.stream_position().map_err(scratch)?;
         packed.rewind().map_err(scratch)?;
         self.turn(|turn| {
             let insert =
-                "INSERT INTO builds VALUES ($1, $2, $3) ON CONFLICT DO NOTHING RETURNING bytes";
-            let new: Option<u64> = turn.sql.maybe(insert, values![id.as_str(), bytes, turn.now])?;
+                "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING RETURNING bytes";
+            let new: Option<u64> =
+                turn.sql.maybe(insert, values![id.as_str(), bytes, turn.now, owner])?;
+            if new.is_some() {
+                quota::make_room(turn.sql, owner, turn.now, &self.settings)?;
+            }
             for number in 0..new.unwrap_or(0).div_ceil(CHUNK_BYTES) {
                 let mut data = Vec::new();
                 (&mut packed).take(CHUNK_BYTES).read_to_end(&mut data).map_err(scratch)?;

@@ -10,6 +10,7 @@
 mod builds;
 mod error;
 mod grouper;
+mod quota;
 mod read;
 mod settings;
 mod sql;
@@ -28,7 +29,7 @@ use state::Farm;
 use std::sync::Arc;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: i64 = 3;
+const LAYOUT: i64 = 4;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]

@@ -20,7 +20,8 @@ CREATE TABLE tokens (
 CREATE TABLE builds (
     id    TEXT PRIMARY KEY,
     bytes BIGINT NOT NULL,
-    used  BIGINT NOT NULL
+    used  BIGINT NOT NULL,
+    owner TEXT NOT NULL
 );
 
 CREATE TABLE chunks (

@@ -9,6 +9,8 @@ pub struct Settings {
     pub lease_life: Duration,
     /// How long a build is kept after its last use, unless a finding needs it.
     pub keep_builds: Duration,
+    /// The compressed bytes of lately used builds that one user may have.
+    pub build_quota: u64,
     /// The time between canaries, if there are to be any.
     pub canary_every: Option<Duration>,
 }
@@ -19,6 +21,7 @@ impl Default for Settings {
             // Long enough to give up on one silent coordinator and reach another, twice over.
             lease_life: Duration::from_secs(20),
             keep_builds: Duration::from_secs(7 * 24 * 3600),
+            build_quota: 1 << 30,
             canary_every: Some(Duration::from_secs(600)),
         }
     }

@@ -1,8 +1,7 @@
 //! Keeps the tables small. None of it changes what they say.
 
 use crate::sql::{Packed, Sql, values};
-use crate::state::millis;
-use crate::{Error, Record, read};
+use crate::{Error, Record, quota, read};
 use reprise_farm_api::FarmId;
 
 const EVERY: i64 = 5_000;
@@ -25,7 +24,7 @@ impl Record {
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
             sql.change("DELETE FROM lapsed WHERE since < $1", values![now - KEEP_LAPSED]);
-            collect_builds(sql, now - millis(self.settings.keep_builds))?;
+            quota::collect_expired(sql, now, &self.settings)?;
             Ok(Some(turn.campaigns.keys().copied().collect::<Vec<_>>()))
         })?;
         let Some(open) = open else { return Ok(()) };
@@ -35,24 +34,6 @@ impl Record {
         }
         self.database.vacuum()
     }
-}
-
-/// Deletes a few builds that were last used before this time, and that nothing needs.
-fn collect_builds(sql: &mut Sql, before: i64) -> Result<(), Error> {
-    let unneeded: Vec<String> = sql.rows(
-        "SELECT id FROM builds WHERE used < $1 AND NOT EXISTS (
-             SELECT 1 FROM campaigns JOIN progress ON progress.campaign = campaigns.id
-             WHERE build = builds.id AND (open = 1 OR EXISTS (
-                 SELECT 1 FROM findings WHERE campaign = campaigns.id AND system <> '')))
-         LIMIT 4",
-        values![before],
-    )?;
-    for build in unneeded {
-        tracing::info!(build, "build collected");
-        sql.change("DELETE FROM chunks WHERE build = $1", values![&*build]);
-        sql.change("DELETE FROM builds WHERE id = $1", values![&*build]);
-    }
-    Ok(())
 }
 
 /// Joins a campaign's ranges, and adds up its tallies if it has `tallies_min` or more.

@@ -30,8 +30,8 @@ pub(super) async fn upload(
     let mut file = tempfile::tempfile().map_err(scratch_trouble)?;
     let keep = |chunk: Bytes| Ok(file.write_all(&chunk).map_err(scratch_trouble)?);
     receive(body, BUILD_BYTES_MAX, keep).await?;
-    let build = id.to_string();
-    app.ask(Lane::Bulk, move |record| record.store_build(&id, file)).await?;
+    let (build, owner) = (id.to_string(), user.name.clone());
+    app.ask(Lane::Bulk, move |record| record.store_build(&owner, &id, file)).await?;
     tracing::info!(build, by = user.name, "build uploaded");
     Ok(Json(()))
 }

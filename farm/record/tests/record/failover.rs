@@ -11,7 +11,7 @@ const WAITING: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
 fn with_one_result_in_hand(record: &Record) -> StandIn {
     let (id, packed) = pretend::build("old");
-    record.store_build(&id, Cursor::new(packed)).unwrap();
+    record.store_build("ann", &id, Cursor::new(packed)).unwrap();
     record.submit("ann", &pretend::submission("old", "0..1")).unwrap();
     let mut worker = StandIn::new("worker", sevenths);
     worker.obey(record.exchange(&[(1, &worker.exchange())]).unwrap().remove(0));
@@ -109,7 +109,7 @@ fn a_coordinator_that_freezes_in_its_turn_loses_it() {
     let build = Freezing { packed: Cursor::new(packed), rewinds: 0, barrier: Some(&barrier) };
 
     std::thread::scope(|scope| {
-        let storing = scope.spawn(|| frozen.store_build(&id, build));
+        let storing = scope.spawn(|| frozen.store_build("ann", &id, build));
         barrier.wait();
         let got_through = (0..10).any(|_| is_acknowledged(&other, &worker));
         barrier.wait();

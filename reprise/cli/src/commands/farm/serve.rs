@@ -38,6 +38,9 @@ pub struct Args {
     /// Keep a build this long after its last use, or for as long as a finding needs it
     #[arg(long, value_name = "DAYS", default_value_t = (Settings::default().keep_builds.as_secs() / DAY) as u16)]
     keep_builds: u16,
+    /// The room for each user's builds; their oldest unneeded ones go first, and then uploads are refused
+    #[arg(long, value_name = "MIB", default_value_t = (Settings::default().build_quota >> 20) as u32)]
+    build_quota: u32,
     /// Run a campaign that must fail this often; 0 is never
     #[arg(
         long,
@@ -98,6 +101,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let settings = Settings {
         lease_life: Duration::from_secs(args.lease_life),
         keep_builds: Duration::from_secs(u64::from(args.keep_builds) * DAY),
+        build_quota: u64::from(args.build_quota) << 20,
         canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
     };
     let coordinator = Coordinator::start(Config { database, listen: args.listen, tls, settings })?;
