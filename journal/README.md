@@ -65,6 +65,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Skew is confirmed between every two members](pairwise-skew.md)
 - [Page checksums below redb](page-checksums.md)
 - [Rejoining under load](rejoining-under-load.md), and where it fails
+- [When checkpoints cannot keep up](overload.md): slow down, drop a straggler, or wait
 
 ## The store on real machines
 

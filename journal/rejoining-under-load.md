@@ -35,3 +35,13 @@ states the limit.
 | The same, with no slack in timers | 10 |
 
 The last was added as a second story.
+
+**Later.** Once [congestion was paced](overload.md), the copier got the members' slack, and slices grew to at least
+64 keys. The same story, run on both builds:
+
+| Seed | Job latency | Rejoined at | Now |
+|---|--:|--:|--:|
+| 12 | 104 ms | 15 s, with 10,555 unknown outcomes and 14 more changes of chain | 10 s, with one and none |
+| 12 | 50 ms | 62 s | 8 s |
+| 12 | 25 ms | 43 s | 7 s |
+| 27 | 300 ms | 45 s | 45 s: it still keeps too little log for a copy |
