@@ -22,8 +22,9 @@ pub enum StorageError {
 }
 
 /// Opens the engine in a file, with a cache of so many bytes. An empty file becomes an empty
-/// engine, which need not survive a crash until its first checkpoint has returned.
-pub type OpenEngine = fn(Arc<dyn File>, usize) -> Result<Box<dyn Engine>, StorageError>;
+/// engine, which need not survive a crash until its first checkpoint has returned. The last number
+/// is the size from which the file counts as large.
+pub type OpenEngine = fn(Arc<dyn File>, usize, u64) -> Result<Box<dyn Engine>, StorageError>;
 
 /// A key with its new value, or `None` if it was deleted.
 pub type Change = (Bytes, Option<Bytes>);
@@ -32,11 +33,21 @@ pub type Change = (Bytes, Option<Bytes>);
 pub trait Engine: Send {
     /// Makes `changes`, which are sorted by key, and a new `summary` durable, all or none.
     /// Of several changes to one key, the last counts.
-    fn checkpoint(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError>;
+    fn checkpoint(&mut self, changes: Vec<Change>, summary: &[u8]) -> Result<(), StorageError> {
+        let due = self.begin(changes)?;
+        self.finish(&due, summary)
+    }
 
-    /// Takes some of the next checkpoint's changes early. A crash undoes them, and no view
-    /// may be asked for until that checkpoint.
+    /// Begins a checkpoint that is made in steps. A large engine puts some changes by, and takes up
+    /// earlier ones in their place. Those that it gives back must all be passed on, in order, to
+    /// `stage` or `finish`. Until then a crash undoes it all, and no view may be asked for.
+    fn begin(&mut self, changes: Vec<Change>) -> Result<Vec<Change>, StorageError>;
+
+    /// Writes some of those changes.
     fn stage(&mut self, changes: &[Change]) -> Result<(), StorageError>;
+
+    /// Writes the rest, and makes the checkpoint durable.
+    fn finish(&mut self, changes: &[Change], summary: &[u8]) -> Result<(), StorageError>;
 
     /// The latest checkpoint.
     fn view(&self) -> Result<Arc<dyn View>, StorageError>;
@@ -53,6 +64,9 @@ pub trait View: Send + Sync {
 
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// Fetches into a cache what [`Engine::stage`] would have to read for this key.
+    fn prepare(&self, key: &[u8]) -> Result<(), StorageError>;
 
     /// Visits keys and values in key order, from `first` on, until `visit` answers false.
     fn scan(

@@ -31,12 +31,12 @@ fn main() -> Result<(), StorageError> {
     let keys: Vec<Bytes> = (0..KEYS).map(|key| format!("key{key:04}").into()).collect();
     let values = [16, 24, 32, 40].map(|length| Bytes::from(vec![7; length]));
     let device = device::Device::new();
-    let mut engine = chainkv_engine::open(device.clone(), CACHE_BYTES)?;
+    let mut engine = chainkv_engine::open(device.clone(), CACHE_BYTES, u64::MAX)?;
     for step in [1, 2, 10] {
         time(&format!("checkpoint of {} keys", keys.len() / step), 1_000, || {
             let change = |key: &Bytes| (key.clone(), Some(values[dice.below(4) as usize].clone()));
             let changes: Vec<Change> = keys.iter().step_by(step).map(change).collect();
-            engine.checkpoint(&changes, &[1; 200])
+            engine.checkpoint(changes, &[1; 200])
         })?;
     }
     let view = engine.view()?;
@@ -47,7 +47,7 @@ fn main() -> Result<(), StorageError> {
         Ok(reprise_host::File::drop_cache(&*device)?)
     })?;
     time("open, read the summary and drop", 1_000, || {
-        let engine = chainkv_engine::open(device.clone(), CACHE_BYTES)?;
+        let engine = chainkv_engine::open(device.clone(), CACHE_BYTES, u64::MAX)?;
         engine.view()?.summary().map(drop)
     })?;
     println!("the file has {} KiB", size / 1024);

@@ -14,7 +14,7 @@ pub const REDB_HEADER_BYTES: usize = 320;
 
 /// Every version keeps the magic, the version, the length and the final checksum where they are.
 const MAGIC: [u8; 8] = *b"chainkvE";
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 const ENCODED_BYTES: usize = 512;
 const REDB_HEADER_AT: usize = 64;
 const CHECKSUM_AT: usize = ENCODED_BYTES - 8;

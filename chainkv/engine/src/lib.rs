@@ -4,7 +4,9 @@
 //! therefore handed a virtual file, whose pages are checked against a tree of checksums:
 //!
 //! ```text
-//! database    Engine and View, on redb
+//! database    Engine, on redb
+//! view        View, on redb
+//! runs        a large state's newer changes, kept beside its tree; with `filter` and `merge`
 //! pages       the file that redb sees; turns redb's commits into ours
 //! checksums   a copy-on-write tree with a checksum for every page
 //! header      the root of that tree and redb's own header, in two copies
@@ -16,8 +18,12 @@
 
 mod checksums;
 mod database;
+mod filter;
 mod header;
 mod layout;
+mod merge;
 mod pages;
+mod runs;
+mod view;
 
 pub use database::open;

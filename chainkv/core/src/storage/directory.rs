@@ -6,6 +6,8 @@ use crate::Config;
 use crate::engine::{Engine, StorageError};
 use alloc::boxed::Box;
 use alloc::format;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 
 /// The engine's file.
@@ -43,14 +45,14 @@ pub(super) fn open_engine(
     if exists(STATE) {
         let file = disk.open(STATE)?;
         trust(&*file)?;
-        return (config.open_engine)(file, config.settings.cache_bytes as usize);
+        return engine_in(file, config);
     }
     if names.iter().any(|name| segment_number(name).is_some()) {
         return Err(StorageError::Damaged("there is a log but no checkpoint".into()));
     }
     sometimes!(instruments, "recovery.empty_disk");
     let mut engine = create_incoming(disk, config)?;
-    engine.checkpoint(&[], &Summary::default().encode(Owner::of(config)))?;
+    engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
     adopt_incoming(disk)?;
     Ok(engine)
 }
@@ -60,7 +62,12 @@ pub(super) fn create_incoming(
     disk: &dyn Disk,
     config: &Config,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    (config.open_engine)(disk.create(INCOMING)?, config.settings.cache_bytes as usize)
+    engine_in(disk.create(INCOMING)?, config)
+}
+
+fn engine_in(file: Arc<dyn File>, config: &Config) -> Result<Box<dyn Engine>, StorageError> {
+    let settings = &config.settings;
+    (config.open_engine)(file, settings.cache_bytes as usize, settings.background_bytes)
 }
 
 /// Puts that engine, which must have checkpointed, in the present one's place.

@@ -79,7 +79,7 @@ impl Incoming {
         let summary: Option<Summary> =
             chunk.last.map(|bytes| codec::decode(&bytes).expect("a peer encoded this summary"));
         let stamp = summary.as_ref().map(|summary| summary.encode(Owner::of(config)));
-        engine.checkpoint(&changes, &stamp.unwrap_or_default())?;
+        engine.checkpoint(changes, &stamp.unwrap_or_default())?;
         Ok(Incoming { engine: Some(engine), summary })
     }
 }

@@ -74,7 +74,7 @@ impl Table {
     }
 
     /// Hands the recent changes and the engine to a job, which answers with [`Checkpointed`].
-    /// With `in_slices` it only sorts them, and answers with [`Staging`].
+    /// With `in_slices` it only begins, and answers with [`Staging`].
     pub(super) fn begin_checkpoint(
         &mut self,
         host: &mut dyn Host,
@@ -89,10 +89,13 @@ impl Table {
         host.spawn(Box::new(move |host| {
             sometimes!(host, "checkpoint.writing");
             let changes = sorted(&frozen);
-            if in_slices {
-                return Box::new(Staging { engine, changes: changes.into(), staged: 0, summary });
+            if !in_slices {
+                return Box::new(Checkpointed(engine.checkpoint(changes, &summary).map(|()| engine)));
             }
-            Box::new(Checkpointed(engine.checkpoint(&changes, &summary).map(|()| engine)))
+            match engine.begin(changes) {
+                Ok(due) => Box::new(Staging { engine, changes: due.into(), staged: 0, summary }),
+                Err(error) => Box::new(Checkpointed(Err(error))),
+            }
         }));
     }
 

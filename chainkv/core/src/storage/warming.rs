@@ -1,11 +1,10 @@
 //! Fetching the engine's pages before they are needed. A key that is in no cache costs a wait for
 //! the disk. Jobs can wait side by side, which neither the event loop nor a checkpoint can.
 //!
-//! Warming decides nothing: whoever needs a key still looks it up afterwards.
+//! Warming decides nothing: whoever needs a key still looks it up afterwards, and meets any error.
 
 use super::{Checkpointed, Staging, Store};
 use crate::Command;
-use crate::engine::View;
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::any::Any;
@@ -74,7 +73,7 @@ impl Store {
         let keys: Vec<_> =
             keys.filter(|key| !self.table.remembers(key)).map(|key| key.to_vec()).collect();
         let view = self.table.view().clone();
-        (!keys.is_empty()).then_some(move || touch(&*view, &keys))
+        (!keys.is_empty()).then_some(move || _ = keys.iter().try_for_each(|key| view.get(key).map(drop)))
     }
 
     /// Writes a checkpoint's next slice in a job, while others fetch the pages for the one after.
@@ -86,16 +85,19 @@ impl Store {
         let [end, horizon] = [1, 2].map(|slices| changes.len().min(staged + slices * slice));
         self.staged_percent = (100 * end).checked_div(changes.len()).unwrap_or(100) as u64;
         let unscouted = if staged == 0 { 0 } else { end };
-        for first in (unscouted..horizon).take(SCOUTS.min(JOBS_MAX.saturating_sub(self.viewers))) {
+        // Neighbours share pages, so each scout takes one stretch.
+        let stretch = (horizon - unscouted).div_ceil(SCOUTS).max(1);
+        for first in (unscouted..horizon).step_by(stretch).take(JOBS_MAX.saturating_sub(self.viewers)) {
             let (changes, view) = (changes.clone(), self.table.view().clone());
             self.spawn_viewer(host, move || {
-                touch(&*view, changes[first..horizon].iter().step_by(SCOUTS).map(|(key, _)| key));
+                let mut share = changes[first..horizon].iter().take(stretch);
+                _ = share.try_for_each(|(key, _)| view.prepare(key));
             });
         }
         host.spawn(Box::new(move |host| {
             if end == changes.len() {
                 return Box::new(Checkpointed(
-                    engine.checkpoint(&changes[staged..], &summary).map(|()| engine),
+                    engine.finish(&changes[staged..], &summary).map(|()| engine),
                 ));
             }
             sometimes!(host, "checkpoint.staging");
@@ -105,9 +107,4 @@ impl Store {
             }
         }));
     }
-}
-
-/// An error is left for the real lookup to find.
-fn touch(view: &dyn View, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-    let _ = keys.into_iter().try_for_each(|key| view.get(key.as_ref()).map(drop));
 }

@@ -1,9 +1,8 @@
 //! Crashes, power losses and refusals are not damage, and leave the last checkpoint or the next.
 
 use crate::device::Mishap;
-use crate::model::{Contents, SMALL_CACHE, used_device};
+use super::model::{Contents, SMALL_CACHE, open, used_device};
 use chainkv_core::engine::StorageError;
-use chainkv_engine::open;
 use reprise_sim::Dice;
 
 #[test]
@@ -91,7 +90,8 @@ fn staged_changes_go_with_an_engine_that_is_dropped() {
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
     let view = engine.view().unwrap();
     let deletions: Vec<_> = contents.values.keys().map(|key| (key.clone(), None)).collect();
-    engine.stage(&deletions[1..]).unwrap();
+    let due = engine.begin(deletions).unwrap();
+    engine.stage(&due[1..]).unwrap();
     assert!(Contents::of(&*view).unwrap() == contents);
     drop((view, engine));
     assert!(Contents::on(&device).unwrap() == contents);

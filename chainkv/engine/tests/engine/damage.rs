@@ -1,9 +1,8 @@
 //! Harm to synced bytes is either harmless or reported. It never gives a wrong answer.
 
 use crate::device::{Device, Mishap};
-use crate::model::{Contents, SMALL_CACHE, used_device};
+use super::model::{Contents, SMALL_CACHE, open, used_device};
 use chainkv_core::engine::StorageError;
-use chainkv_engine::open;
 use reprise_sim::Dice;
 use std::sync::Arc;
 

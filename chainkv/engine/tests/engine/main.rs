@@ -1,7 +1,28 @@
 //! The engine's promises: in ordinary use, through crashes, and on a damaged disk.
 
-mod crashes;
-mod damage;
+#![allow(clippy::duplicate_mod, reason = "a small and a large engine promise the same")]
+
 mod device;
-mod model;
-mod ordinary;
+
+macro_rules! promises {
+    (large from $bytes:expr) => {
+        const LARGE_BYTES: u64 = $bytes;
+
+        mod crashes;
+        mod damage;
+        mod model;
+        mod ordinary;
+    };
+}
+
+#[path = "."]
+mod small {
+    promises!(large from u64::MAX);
+}
+
+#[path = "."]
+mod large {
+    promises!(large from 0);
+
+    mod runs;
+}

@@ -10,6 +10,10 @@ use std::sync::Arc;
 /// Small enough that redb evicts pages in the middle of a checkpoint.
 pub const SMALL_CACHE: usize = 16 << 10;
 
+pub fn open(device: Arc<Device>, cache_bytes: usize) -> Result<Box<dyn Engine>, StorageError> {
+    chainkv_engine::open(device, cache_bytes, super::LARGE_BYTES)
+}
+
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Contents {
     pub summary: Vec<u8>,
@@ -26,7 +30,7 @@ impl Contents {
     }
 
     pub fn on(device: &Arc<Device>) -> Result<Contents, StorageError> {
-        let engine = chainkv_engine::open(device.clone(), SMALL_CACHE)?;
+        let engine = open(device.clone(), SMALL_CACHE)?;
         Contents::of(&*engine.view()?)
     }
 
@@ -51,10 +55,11 @@ impl Contents {
         self.summary = dice.roll().to_le_bytes().to_vec();
         // Half of all checkpoints come in slices.
         let staged = if dice.below(2) == 0 { dice.below(changes.len() as u64 + 1) } else { 0 };
-        let (staged, rest) = changes.split_at(staged as usize);
         self.note(&changes);
+        let due = engine.begin(changes)?;
+        let (staged, rest) = due.split_at(due.len().min(staged as usize));
         staged.chunks(25).try_for_each(|slice| engine.stage(slice))?;
-        engine.checkpoint(rest, &self.summary)
+        engine.finish(rest, &self.summary)
     }
 
     pub fn apply(
@@ -63,7 +68,7 @@ impl Contents {
         changes: &[Change],
     ) -> Result<(), StorageError> {
         self.note(changes);
-        engine.checkpoint(changes, &self.summary)
+        engine.checkpoint(changes.to_vec(), &self.summary)
     }
 
     fn note(&mut self, changes: &[Change]) {
@@ -79,7 +84,7 @@ impl Contents {
 /// A device that has seen a few checkpoints, and what it holds.
 pub fn used_device(dice: &mut Dice) -> (Arc<Device>, Contents) {
     let (device, mut contents) = (Device::new(), Contents::default());
-    let mut engine = chainkv_engine::open(device.clone(), SMALL_CACHE).unwrap();
+    let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
     for _ in 0..5 {
         contents.checkpoint(&mut *engine, dice).unwrap();
     }

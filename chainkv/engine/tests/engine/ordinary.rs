@@ -3,10 +3,9 @@
 #![allow(clippy::disallowed_methods, reason = "this does not run in a simulation")]
 
 use crate::device::Device;
-use crate::model::{Contents, SMALL_CACHE, used_device};
+use super::model::{Contents, SMALL_CACHE, open, used_device};
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
-use chainkv_engine::open;
 use reprise_sim::Dice;
 
 fn kilobyte_values(keys: std::ops::Range<u32>) -> Vec<Change> {
@@ -23,7 +22,7 @@ fn an_empty_file_is_an_empty_engine() {
 fn keys_are_read_singly_or_in_order_from_any_key() {
     let mut engine = open(Device::new(), 0).unwrap();
     let pairs = [("", "empty key"), ("a", ""), ("b", "2"), ("c", "3")];
-    engine.checkpoint(&pairs.map(|(key, value)| (key.into(), Some(value.into()))), b"").unwrap();
+    engine.checkpoint(pairs.map(|(key, value)| (key.into(), Some(value.into()))).into(), b"").unwrap();
     let view = engine.view().unwrap();
     for (key, value) in pairs {
         assert_eq!(view.get(key.as_bytes()), Ok(Some(value.into())));
@@ -90,7 +89,7 @@ fn rewriting_the_same_keys_does_not_grow_the_file() {
     let mut size_after = |checkpoints| {
         for _ in 0..checkpoints {
             let _view_in_use = engine.view().unwrap();
-            engine.checkpoint(&kilobyte_values(0..100), b"").unwrap();
+            engine.checkpoint(kilobyte_values(0..100), b"").unwrap();
         }
         device.state().durable.len()
     };

@@ -1,0 +1,63 @@
+//! A Bloom filter, which spares a lookup nearly all the runs that lack its key.
+//!
+//! All of a key's bits lie in one block, so asking costs one cache miss. Filters are saved, so the
+//! hash is part of the file's format.
+
+use xxhash_rust::xxh3::xxh3_128;
+
+const BLOCK_BYTES: usize = 32;
+/// Two bytes a key, for which fewer than one stranger in 400 gets through.
+const KEYS_PER_BLOCK: usize = 16;
+
+/// A key, hashed once for all filters: 64 bits choose a block, and each further byte a bit in it.
+#[derive(Clone, Copy)]
+pub struct Fingerprint {
+    block: u64,
+    bits: [u8; 8],
+}
+
+impl Fingerprint {
+    pub fn of(key: &[u8]) -> Fingerprint {
+        let hash = xxh3_128(key);
+        Fingerprint { block: hash as u64, bits: ((hash >> 64) as u64).to_le_bytes() }
+    }
+
+    /// Its bits in a filter of this size, each as the index of a byte and a mask.
+    fn places(self, filter_bytes: usize) -> [(usize, u8); 8] {
+        let block = (self.block % (filter_bytes / BLOCK_BYTES) as u64) as usize;
+        self.bits.map(|bit| (block * BLOCK_BYTES + usize::from(bit / 8), 1 << (bit % 8)))
+    }
+}
+
+pub struct Filter(pub Box<[u8]>);
+
+impl Filter {
+    pub fn of<'a>(keys: impl ExactSizeIterator<Item = &'a [u8]>) -> Filter {
+        let mut bytes = vec![0; (keys.len() / KEYS_PER_BLOCK + 1) * BLOCK_BYTES];
+        for key in keys {
+            for (byte, mask) in Fingerprint::of(key).places(bytes.len()) {
+                bytes[byte] |= mask;
+            }
+        }
+        Filter(bytes.into())
+    }
+
+    pub fn may_hold(&self, key: Fingerprint) -> bool {
+        key.places(self.0.len()).iter().all(|&(byte, mask)| self.0[byte] & mask != 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_holds_its_keys_and_few_others() {
+        let keys: Vec<_> = (0..200_000u32).map(u32::to_le_bytes).collect();
+        let (ours, others) = keys.split_at(100_000);
+        let filter = Filter::of(ours.iter().map(|key| &key[..]));
+        let may_hold = |key: &&[u8; 4]| filter.may_hold(Fingerprint::of(*key));
+        assert_eq!(ours.iter().filter(may_hold).count(), ours.len());
+        assert!(others.iter().filter(may_hold).count() < others.len() / 400);
+    }
+}

@@ -1,0 +1,114 @@
+//! The store's [`View`], on redb.
+
+use crate::database::{SUMMARY, VALUES};
+use crate::pages::Pages;
+use crate::runs::{FrozenRuns, Runs};
+use bytes::Bytes;
+use chainkv_core::engine::{StorageError, View};
+use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError};
+use std::sync::Arc;
+
+/// The checkpoint that `transaction` shows.
+pub fn of(
+    transaction: ReadTransaction,
+    runs: &Runs,
+    pages: Arc<Pages>,
+) -> Result<Arc<dyn View>, redb::Error> {
+    let values = match transaction.open_table(VALUES) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(Arc::new(EmptyView)),
+        values => values?,
+    };
+    let (runs, file_bytes) = (runs.freeze(&transaction)?, pages.virtual_size());
+    Ok(Arc::new(RedbView { values, runs, transaction, file_bytes, pages }))
+}
+
+/// While a view lives, no page freed since its checkpoint is reused, and the file grows instead.
+struct RedbView {
+    values: ReadOnlyTable<&'static [u8], &'static [u8]>,
+    runs: FrozenRuns,
+    transaction: ReadTransaction,
+    file_bytes: u64,
+    pages: Arc<Pages>,
+}
+
+impl View for RedbView {
+    fn summary(&self) -> Result<Vec<u8>, StorageError> {
+        let table = self.transaction.open_table(SUMMARY);
+        let table = table.map_err(|error| self.pages.explain(error))?;
+        let summary = table.get(()).map_err(|error| self.pages.explain(error))?;
+        Ok(summary.expect("every checkpoint saves a summary").value().to_vec())
+    }
+
+    fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        if let Some(waiting) = self.runs.get(key).map_err(|error| self.pages.explain(error))? {
+            return Ok(waiting);
+        }
+        let value = self.values.get(key).map_err(|error| self.pages.explain(error))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(value.value())))
+    }
+
+    fn prepare(&self, key: &[u8]) -> Result<(), StorageError> {
+        self.values.get(key).map(drop).map_err(|error| self.pages.explain(error))
+    }
+
+    fn scan(
+        &self,
+        first: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StorageError> {
+        self.scan_merged(first, visit).map_err(|error| self.pages.explain(error))
+    }
+}
+
+impl RedbView {
+    fn scan_merged(
+        &self,
+        first: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), redb::Error> {
+        let (mut tree, mut runs) = (self.values.range(first..)?, self.runs.merge(first)?);
+        loop {
+            let entry = tree.next().transpose()?;
+            let mut saved = entry.as_ref().map(|(key, value)| (key.value(), value.value()));
+            let limit = saved.map(|(key, _)| key);
+            while let Some((key, value)) = runs.pop_if(|key| limit.is_none_or(|it| key <= it))? {
+                saved = saved.filter(|&(saved, _)| saved != key);
+                if value.is_some_and(|value| !visit(&key, &value)) {
+                    return Ok(());
+                }
+            }
+            if entry.is_none() || saved.is_some_and(|(key, value)| !visit(key, value)) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// The view before the first checkpoint.
+struct EmptyView;
+
+impl View for EmptyView {
+    fn summary(&self) -> Result<Vec<u8>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    fn file_bytes(&self) -> u64 {
+        0
+    }
+
+    fn get(&self, _key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        Ok(None)
+    }
+
+    fn prepare(&self, _key: &[u8]) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    fn scan(&self, _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), StorageError> {
+        Ok(())
+    }
+}
