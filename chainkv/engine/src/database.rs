@@ -6,8 +6,7 @@ use crate::view;
 use bytes::Bytes;
 use chainkv_core::engine::{Change, Engine, StorageError, View};
 use redb::{
-    Database, Durability, ReadableDatabase, ReadableTable,
-    TableDefinition, WriteTransaction,
+    Database, Durability, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
 };
 use reprise_host::File;
 use std::sync::Arc;
@@ -22,7 +21,11 @@ const SLICE_KEYS: usize = 4096;
 ///
 /// After any error the engine and its views may keep answering with that error. Open the file
 /// again to carry on.
-pub fn open(file: Arc<dyn File>, cache_bytes: usize, large_bytes: u64) -> Result<Box<dyn Engine>, StorageError> {
+pub fn open(
+    file: Arc<dyn File>,
+    cache_bytes: usize,
+    large_bytes: u64,
+) -> Result<Box<dyn Engine>, StorageError> {
     // A byte of checksums covers 512 of data, so this share covers 32 times what redb caches.
     let checksum_cache_bytes = cache_bytes / 16;
     // Two MiB with the default cache. It is scaled so that small tests meet such syncs too.

@@ -90,7 +90,9 @@ impl Table {
             sometimes!(host, "checkpoint.writing");
             let changes = sorted(&frozen);
             if !in_slices {
-                return Box::new(Checkpointed(engine.checkpoint(changes, &summary).map(|()| engine)));
+                return Box::new(Checkpointed(
+                    engine.checkpoint(changes, &summary).map(|()| engine),
+                ));
             }
             match engine.begin(changes) {
                 Ok(due) => Box::new(Staging { engine, changes: due.into(), staged: 0, summary }),

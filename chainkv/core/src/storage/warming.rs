@@ -73,7 +73,8 @@ impl Store {
         let keys: Vec<_> =
             keys.filter(|key| !self.table.remembers(key)).map(|key| key.to_vec()).collect();
         let view = self.table.view().clone();
-        (!keys.is_empty()).then_some(move || _ = keys.iter().try_for_each(|key| view.get(key).map(drop)))
+        (!keys.is_empty())
+            .then_some(move || _ = keys.iter().try_for_each(|key| view.get(key).map(drop)))
     }
 
     /// Writes a checkpoint's next slice in a job, while others fetch the pages for the one after.
@@ -87,7 +88,9 @@ impl Store {
         let unscouted = if staged == 0 { 0 } else { end };
         // Neighbours share pages, so each scout takes one stretch.
         let stretch = (horizon - unscouted).div_ceil(SCOUTS).max(1);
-        for first in (unscouted..horizon).step_by(stretch).take(JOBS_MAX.saturating_sub(self.viewers)) {
+        for first in
+            (unscouted..horizon).step_by(stretch).take(JOBS_MAX.saturating_sub(self.viewers))
+        {
             let (changes, view) = (changes.clone(), self.table.view().clone());
             self.spawn_viewer(host, move || {
                 let mut share = changes[first..horizon].iter().take(stretch);

@@ -47,7 +47,8 @@ fn scattered_changes_cost_far_fewer_pages_and_no_more_room() {
 #[test]
 fn every_lookup_and_scan_shows_the_newest_change() {
     for seed in 0..10 {
-        let (device, mut contents, mut dice) = (Device::new(), Contents::default(), Dice::new(seed));
+        let (device, mut contents, mut dice) =
+            (Device::new(), Contents::default(), Dice::new(seed));
         let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
         contents.apply(&mut *engine, &changes(0..1_000, &mut dice)).unwrap();
         for round in 0..80 {

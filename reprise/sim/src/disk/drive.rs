@@ -4,11 +4,13 @@
 //! runs, and collects a [`Report`] afterwards.
 
 use super::filesystem::Ino;
+use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
 use crate::LogSource;
-use crate::luck::{Draws, Latency};
+use crate::luck::{Draws, Latency, mix};
 use reprise_host::DiskError;
 use reprise_plan::Effect;
+use std::ops::Range;
 
 /// No file may be longer, so that a wild offset is an error and not an allocation.
 const MAX_FILE_BYTES: u64 = 16 << 30;
@@ -30,6 +32,9 @@ pub(crate) struct Condition {
     pub luck: u64,
     pub latency: Latency,
     pub draws: Draws,
+    pub read_latency: Latency,
+    pub read_draws: Draws,
+    pub page_cache: PageCache,
     /// The fault, and when it ends.
     pub stall: Option<(usize, u64)>,
     pub full: Option<Full>,
@@ -135,15 +140,31 @@ impl Drive {
         self.condition.stall.filter(|&(_, until)| now < until)
     }
 
-    /// Waits for the device, and returns the time afterwards.
+    /// Waits for a sync, and returns the time afterwards.
     pub(super) fn block(&mut self, now: u64) -> u64 {
         if self.is_cut() {
             return now;
         }
-        let stall = self.stall(now);
-        self.report.effects.extend(stall.map(|(fault, _)| (fault, "a sync stalled")));
         let Condition { luck, latency, draws, .. } = &mut self.condition;
-        let done = stall.map_or(now, |(_, until)| until) + latency.draw(draws.next(*luck, now));
+        let takes = latency.draw(draws.next(*luck, now));
+        self.wait(now, takes, "a sync stalled")
+    }
+
+    /// Waits for any of these bytes that are not in memory, and returns the time afterwards.
+    #[inline]
+    pub(super) fn fetch(&mut self, ino: Ino, bytes: Range<u64>, now: u64) -> u64 {
+        if self.is_cut() || self.condition.page_cache.touch(ino, bytes) {
+            return now;
+        }
+        let Condition { luck, read_latency, read_draws, .. } = &mut self.condition;
+        let takes = read_latency.draw(read_draws.next(mix(*luck, 1), now));
+        self.wait(now, takes, "a read stalled")
+    }
+
+    fn wait(&mut self, now: u64, takes: u64, if_stalled: &'static str) -> u64 {
+        let stall = self.stall(now);
+        self.report.effects.extend(stall.map(|(fault, _)| (fault, if_stalled)));
+        let done = stall.map_or(now, |(_, until)| until) + takes;
         if self.orders.killed_at.is_some_and(|killed_at| killed_at <= done) {
             self.cut();
             return now;
@@ -229,8 +250,18 @@ impl Drive {
             self.report.stray_write =
                 Some((fault, StrayWrite { ino, offset, old, new: bytes.into() }));
         }
+        if !self.is_cut() {
+            self.condition.page_cache.touch(ino, offset as u64..(offset + bytes.len()) as u64);
+        }
         self.view().inode(ino).write(offset, bytes);
         Ok(())
+    }
+
+    pub(super) fn drop_cache(&mut self, ino: Ino) {
+        if !self.is_cut() {
+            self.condition.page_cache.forget_file(ino);
+        }
+        self.view().inode(ino).drop_cache();
     }
 }
 

@@ -9,6 +9,7 @@ mod image;
 mod inode;
 mod mount;
 mod names;
+mod page_cache;
 mod power_loss;
 #[cfg(test)]
 mod tests;

@@ -252,6 +252,7 @@ impl File for Handle {
                 return Err(DiskError::PastEnd);
             }
             cache.read(offset as usize, buffer);
+            self.mount.set_now(drive.fetch(self.ino, offset..offset + len, self.mount.now()));
             // The bytes were hashed when they were written, and every fault since is hashed too.
             content.add(len);
             Ok(())
@@ -300,7 +301,7 @@ impl File for Handle {
         let describe = || format!("drop the cache of {}", self.name);
         self.mount.call(Gravity::Read, describe, |drive, content| {
             content.add(!self.key);
-            drive.view().inode(self.ino).drop_cache();
+            drive.drop_cache(self.ino);
             Ok(())
         })
     }

@@ -197,9 +197,11 @@ impl<'a> World<'a> {
     pub fn set_luck(&mut self, luck: u64) {
         self.luck = mix(luck, 0);
         for node in self.nodes() {
-            let (luck, latency) = (self.key(Purpose::Sync, node.0.into()), self.physics.sync);
+            let luck = self.key(Purpose::Sync, node.0.into());
+            let Physics { sync, read, page_cache_bytes, .. } = self.physics;
             let condition = &mut self.machine(node).mount.drive().condition;
-            (condition.luck, condition.latency) = (luck, latency);
+            (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
+            condition.page_cache.resize(page_cache_bytes);
         }
     }
 

@@ -8,4 +8,5 @@ mod inputs;
 mod lab;
 mod network;
 mod processes;
+mod reads;
 mod ticker;
