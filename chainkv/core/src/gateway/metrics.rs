@@ -13,7 +13,7 @@ const BUCKETS_MICROS: [u64; 12] = [
 
 /// The fields of a node's status that are numbers.
 const GAUGES: [(&str, &str); 9] = [
-    ("serving", "Whether the node knows of a chain, which may since have broken."),
+    ("serving", "Whether the node is in a chain that is in order, or hears from one."),
     ("voter", "Whether this process has been in a chain."),
     ("blank", "Whether its disk is new or was found damaged."),
     ("lease", "Whether it is the tail and holds the lease."),

@@ -63,6 +63,7 @@ pub(crate) struct Protocol {
     copier: Copier,
     lender: Lender,
     ticks: u64,
+    ticked_at: Instant,
     /// The size of the long answers to reads since the last tick.
     long_bytes: usize,
     /// The log batch that was syncing at the last tick, and since when.
@@ -96,6 +97,7 @@ impl Protocol {
             copier: Copier::default(),
             lender: Lender::default(),
             ticks: 0,
+            ticked_at: Instant(Span::ZERO),
             long_bytes: 0,
             slow_sync: None,
         }
@@ -147,7 +149,7 @@ impl Protocol {
 
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
-        self.ticks += 1;
+        (self.ticks, self.ticked_at) = (self.ticks + 1, now);
         self.long_bytes = 0;
         self.slow_sync = self.store.log.syncing().map(|batch| match self.slow_sync {
             Some(slow) if slow.0 == batch => slow,

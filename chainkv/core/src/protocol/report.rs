@@ -60,7 +60,7 @@ impl Protocol {
             ("node", self.me.node.0.to_string()),
             ("cluster", format!("{:016x}", store.config.cluster)),
             ("boot_id", format!("{:016x}", self.me.boot.0)),
-            ("serving", flag(self.route.is_some())),
+            ("serving", flag(self.knows_serving_chain(self.ticked_at))),
             ("role", role.map_or("", |(_, name)| name).into()),
             ("chain", chain.unwrap_or_else(|| "none".into())),
             ("voter", flag(self.voter)),

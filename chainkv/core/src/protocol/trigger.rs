@@ -66,13 +66,11 @@ impl Protocol {
         let now = io.host.now();
         boots.sort_unstable();
         boots.dedup();
-        let mine = self.status(now);
-        let is_serving = |status: &Status| status.content && status.route.is_some();
         if !(MAJORITY..=NODES).contains(&boots.len()) {
             return Err(ForceError::Count);
         } else if !boots.contains(&self.me.boot) {
             return Err(ForceError::NotNamed);
-        } else if is_serving(&mine) || self.peers.heard(now).any(|(_, peer)| is_serving(peer)) {
+        } else if self.knows_serving_chain(now) {
             return Err(ForceError::Serving);
         }
         warning!(io.host, "an operator forces recovery with {boots:?}");
@@ -81,6 +79,12 @@ impl Protocol {
             self.propose(io, Reason::Forced);
         }
         Ok(())
+    }
+
+    /// Whether this node, or one that it hears, is in a chain that it finds no fault with.
+    pub(super) fn knows_serving_chain(&self, now: Instant) -> bool {
+        let is_serving = |status: &Status| status.content && status.route.is_some();
+        is_serving(&self.status(now)) || self.peers.heard(now).any(|(_, peer)| is_serving(peer))
     }
 
     pub(super) fn consider_proposing(&mut self, io: &mut Io<'_>, now: Instant) {

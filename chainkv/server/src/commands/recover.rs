@@ -84,7 +84,7 @@ fn warning(present: &[Status]) -> String {
 /// Repeats the request, but only ever for the processes that the operator saw.
 fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
     let addresses: Vec<_> = confirmed.iter().map(|node| node.address.clone()).collect();
-    let (began, mut started) = (Instant::now(), false);
+    let began = Instant::now();
     while began.elapsed() < wait {
         std::thread::sleep(POLL_GAP);
         let statuses = Status::of_each(&addresses);
@@ -93,8 +93,7 @@ fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
                 now.as_ref().is_ok_and(|now| now.field("boot_id") != then.field("boot_id"));
             ensure!(!restarted, "{} restarted meanwhile; look at `chainkv status`", then.address);
         }
-        started |= statuses.iter().flatten().any(|node| node.is("serving"));
-        if !started {
+        if !statuses.iter().flatten().any(|node| node.is("serving")) {
             // A refusal means that a chain has begun, which the next round will see.
             let _ = admin::force_recovery(confirmed);
         } else if addresses.iter().all(admin::can_read) {

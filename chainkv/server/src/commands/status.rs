@@ -22,7 +22,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let addresses = arguments.nodes.addresses()?;
     let statuses = Status::of_each(&addresses);
     let answered: Vec<&Status> = statuses.iter().flatten().collect();
-    // A node goes on calling itself serving after its chain has broken.
+    // A node takes a second or two to notice that its chain has broken.
     let has_chain = answered.iter().any(|status| is_whole(status.field("chain"), &answered));
     let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
     if arguments.json {

@@ -62,6 +62,29 @@ fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
 }
 
 #[test]
+fn survivors_stop_saying_that_they_serve_and_can_be_recovered_without_a_restart() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
+    let mut nodes = Vec::from([0, 1, 2, 3, 4].map(start));
+    await_answers(port..port + 5);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    eventually("the survivor holds the write", || {
+        redis(port, "SET order 1") == "OK" && field(port, "role") != "outsider"
+    });
+
+    nodes.truncate(1);
+    eventually("the survivor admits it", || field(port, "serving") == "0");
+    for node in 1..5 {
+        std::fs::remove_dir_all(folder.path().join(format!("data/{node}"))).unwrap();
+        nodes.push(start(node));
+    }
+    await_answers(port..port + 5);
+    assert!((port..port + 5).all(|port| field(port, "serving") == "0"));
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert_eq!(read(port + 4, "GET order"), "1");
+}
+
+#[test]
 fn two_lost_disks_are_rebuilt_unasked_but_four_wait_for_an_operator() {
     let mut cluster = Cluster::serving();
     assert_eq!(redis(cluster.port, "SET precious data"), "OK");
