@@ -89,18 +89,36 @@ pub(super) struct Flight {
 /// One path's traffic.
 pub(super) struct Lanes {
     pub(super) queue: VecDeque<Run>,
+    /// Reads that are likely to have long answers. They take turns at joining the queue.
+    pub(super) long_reads: VecDeque<Run>,
+    pub(super) is_turn_of_long_reads: bool,
     pub(super) flights: Vec<Option<Flight>>,
 }
 
 impl Lanes {
     pub(super) fn new(count: u64) -> Lanes {
-        Lanes { queue: VecDeque::new(), flights: (0..count).map(|_| None).collect() }
+        Lanes {
+            queue: VecDeque::new(),
+            long_reads: VecDeque::new(),
+            is_turn_of_long_reads: false,
+            flights: (0..count).map(|_| None).collect(),
+        }
+    }
+
+    pub(super) fn has_queued(&self) -> bool {
+        !self.queue.is_empty() || !self.long_reads.is_empty()
+    }
+
+    /// Takes out a queued run whose time is up.
+    pub(super) fn pop_late(&mut self, now: Instant) -> Option<Run> {
+        self.queue.pop_front_if(|run| run.deadline <= now).or_else(|| {
+            self.long_reads.remove(self.long_reads.iter().position(|run| run.deadline <= now)?)
+        })
     }
 
     /// A free lane, if there is one and something is queued for it.
     pub(super) fn ready_lane(&self) -> Option<usize> {
-        self.queue.front()?;
-        self.flights.iter().position(Option::is_none)
+        self.has_queued().then(|| self.flights.iter().position(Option::is_none))?
     }
 
     /// Takes as many queued runs as fit in one request, or with `alone` just one. Gives their

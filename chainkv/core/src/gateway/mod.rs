@@ -17,6 +17,7 @@ mod transaction;
 
 pub use access::Secrets;
 
+use crate::command::LONG_BYTES;
 use crate::io::Io;
 use crate::protocol::Protocol;
 use crate::{
@@ -107,6 +108,7 @@ impl Gateway {
             sometimes!(io.host, "client.left_while_waiting");
             for lanes in &mut self.paths {
                 lanes.queue.retain(|run| run.origin.conn != conn);
+                lanes.long_reads.retain(|run| run.origin.conn != conn);
             }
         }
     }
@@ -138,7 +140,9 @@ impl Gateway {
             && let Some(run) = connection.next_run(io, context, output)
         {
             sometimes!(io.host, run.origin.count > 1, "client.pipelined");
-            self.paths[run.path.index()].queue.push_back(run);
+            let Lanes { queue, long_reads, .. } = &mut self.paths[run.path.index()];
+            let is_long = connection.heard_long_answer && run.path != Path::Write;
+            if is_long { long_reads } else { queue }.push_back(run);
         }
         if !output.is_empty() {
             io.host.write(conn, output);
@@ -159,7 +163,7 @@ impl Gateway {
             self.metrics.chains += 1;
             self.resend(io, Span::ZERO);
         }
-        if self.paths.iter().all(|lanes| lanes.queue.is_empty()) {
+        if !self.paths.iter().any(Lanes::has_queued) {
             return;
         }
         for path in Path::ALL {
@@ -167,7 +171,7 @@ impl Gateway {
                 if path == Path::Write && self.session.is_none() {
                     break;
                 }
-                if path != Path::Write && !self.pace.allows(&self.paths[path.index()]) {
+                if path != Path::Write && !self.pace.line_up(&mut self.paths[path.index()]) {
                     break;
                 }
                 self.launch(io, route, path, lane);
@@ -237,9 +241,7 @@ impl Gateway {
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
                 self.fail(io, protocol, &flight.origins, failure);
             }
-            while let Some(run) =
-                self.paths[path.index()].queue.pop_front_if(|run| run.deadline <= now)
-            {
+            while let Some(run) = self.paths[path.index()].pop_late(now) {
                 sometimes!(io.host, "gateway.never_sent");
                 self.fail(io, protocol, &[run.origin], Failure::Unavailable);
             }
@@ -395,6 +397,7 @@ impl Gateway {
             write(&mut Writer { output, dialect: connection.dialect }, run.is_transaction);
             run.unanswered -= origin.count;
             connection.waiting.take_if(|run| run.unanswered == 0);
+            connection.heard_long_answer = output.len() >= LONG_BYTES;
         });
     }
 }

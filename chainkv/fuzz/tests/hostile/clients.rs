@@ -141,6 +141,23 @@ fn long_values_come_in_order_and_no_faster_than_they_are_read() {
 }
 
 #[test]
+fn long_reads_do_not_starve_a_short_one() {
+    for greed in ["GET a\n".repeat(500), format!("MGET{}\n", " a".repeat(15)).repeat(30)] {
+        let mut rig = usual();
+        let (modest, greedy) = (rig.log_in(), [(); 30].map(|()| rig.log_in()));
+        rig.ask(modest, &(set("a", 60_000) + &set("b", 1)));
+        greedy.iter().for_each(|&conn| _ = rig.send(conn, greed.as_bytes()));
+        rig.wait(Span::millis(500));
+        for _ in 0..4 {
+            assert_eq!(rig.ask(modest, "GET b\n"), "$1\r\nv\r\n");
+            rig.wait(Span::millis(500));
+            // Nor does one long read starve another.
+            assert!(greedy.iter().all(|&conn| rig.hear(conn).len() > 60_000));
+        }
+    }
+}
+
+#[test]
 fn metrics_need_a_secret_and_count_what_happened() {
     let mut rig = usual();
     let stranger = rig.connect();

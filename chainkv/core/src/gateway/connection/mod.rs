@@ -50,6 +50,8 @@ pub(super) struct Connection {
     reading: bool,
     /// Its next commands wait until it has read more of its replies.
     pub(super) is_clogged: bool,
+    /// Whether the last that it was told was long.
+    pub(super) heard_long_answer: bool,
     transaction: Option<Transaction>,
     /// The tick since which it has owed a login, or the rest of a request.
     dawdling_since: Option<Instant>,
@@ -81,6 +83,7 @@ impl Connection {
             waiting: None,
             reading: true,
             is_clogged: false,
+            heard_long_answer: false,
             transaction: None,
             dawdling_since: None,
             eviction: None,
