@@ -135,14 +135,18 @@ impl Protocol {
 
     fn best_source(&self, now: Instant) -> Option<NodeId> {
         let last = self.store.log.last();
-        if let Some(Duty::Join { chain, log }) = &self.duty {
-            return (last < *log).then(|| chain.route().head);
-        }
-        if let Some(proposal) = &self.proposal {
-            return proposal.source().filter(|&source| source != self.me.node);
-        }
         // Changing source would restart a snapshot, so the present one is kept while it will do.
         let present = self.copier.source.as_ref().map(|source| source.node);
+        // A snapshot holds only what is committed, so anybody's leads towards the log that is needed.
+        let is_ahead = |node| self.peers.reachable(now).any(|it| it.0 == node && it.1.rank > last);
+        let lender = present.filter(|&node| self.copier.snapshot.is_some() && is_ahead(node));
+        if let Some(Duty::Join { chain, log }) = &self.duty {
+            return (last < *log).then(|| lender.unwrap_or(chain.route().head));
+        }
+        if let Some(proposal) = &self.proposal {
+            let source = proposal.source().filter(|&source| source != self.me.node);
+            return source.map(|source| lender.unwrap_or(source));
+        }
         // A copy that ended at the last heartbeat's rank would never draw level under load.
         let has_more = self.copier.source.as_ref().is_some_and(|source| source.rank > Some(last));
         let peers = self.peers.reachable(now);

@@ -1,5 +1,6 @@
 //! A check that cannot fail is worthless, so each is shown a store that breaks its promise.
 
+mod copies;
 mod firing;
 mod hints;
 mod overload;
