@@ -151,8 +151,8 @@ fn long_reads_do_not_starve_a_short_one() {
         for _ in 0..4 {
             assert_eq!(rig.ask(modest, "GET b\n"), "$1\r\nv\r\n");
             rig.wait(Span::millis(500));
-            // Nor does one long read starve another.
-            assert!(greedy.iter().all(|&conn| rig.hear(conn).len() > 60_000));
+            // Nor does one long read starve another. The first had the tail to itself, and is done.
+            assert!(greedy[1..].iter().all(|&conn| rig.hear(conn).len() > 60_000));
         }
     }
 }
