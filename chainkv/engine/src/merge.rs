@@ -1,5 +1,6 @@
 //! Several runs read as one.
 
+use crate::runs::{Key, Value};
 use bytes::Bytes;
 use chainkv_core::engine::Change;
 use redb::{Range, ReadableTable, StorageError};
@@ -8,7 +9,7 @@ use std::collections::BinaryHeap;
 
 /// Each key's newest change, in key order.
 pub struct Merge<'a> {
-    runs: Vec<Range<'a, &'static [u8], Option<&'static [u8]>>>,
+    runs: Vec<Range<'a, Key, Value>>,
     /// The next change of each run. Among those to one key, the run's age decides.
     heads: BinaryHeap<Reverse<(Bytes, usize, Option<Bytes>)>>,
 }
@@ -16,7 +17,7 @@ pub struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// Reads `runs`, of which the newest comes first, from the key `first` on.
     pub fn new(
-        runs: &'a [impl ReadableTable<&'static [u8], Option<&'static [u8]>>],
+        runs: &'a [impl ReadableTable<Key, Value>],
         first: &[u8],
     ) -> Result<Merge<'a>, StorageError> {
         let runs = runs.iter().map(|run| run.range(first..)).collect::<Result<_, _>>()?;

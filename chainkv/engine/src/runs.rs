@@ -31,7 +31,10 @@ const ROUND_MAX: u64 = 32;
 /// What a change weighs beyond its bytes, so that a weight bounds memory too.
 const CHANGE_WEIGHT: u64 = 16;
 
-type Definition<'a> = TableDefinition<'a, &'static [u8], Option<&'static [u8]>>;
+pub type Key = &'static [u8];
+/// `None` stands for a deletion.
+pub type Value = Option<&'static [u8]>;
+type Definition<'a> = TableDefinition<'a, Key, Value>;
 
 /// What is kept in memory of one run. Neither its weight nor its filter shrinks as it is swept.
 struct Run {
@@ -156,7 +159,7 @@ impl Runs {
     fn open<'a>(
         &self,
         transaction: &'a WriteTransaction,
-    ) -> Result<Vec<Table<'a, &'static [u8], Option<&'static [u8]>>>, TableError> {
+    ) -> Result<Vec<Table<'a, Key, Value>>, TableError> {
         self.runs.iter().map(|run| transaction.open_table(run.table())).collect()
     }
 
@@ -174,7 +177,7 @@ fn weight((key, value): &Change) -> u64 {
 /// A view's side of the runs.
 pub struct FrozenRuns {
     runs: Vec<Arc<Run>>,
-    tables: Vec<ReadOnlyTable<&'static [u8], Option<&'static [u8]>>>,
+    tables: Vec<ReadOnlyTable<Key, Value>>,
 }
 
 impl FrozenRuns {
