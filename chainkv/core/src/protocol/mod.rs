@@ -27,7 +27,7 @@ use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::storage::{Checkpointed, Chunk, ChunkWritten, Staging, Store, Viewed};
-use crate::{Epoch, Member, Message, ReadMode, Route, Settings, Status};
+use crate::{Epoch, Member, Message, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
 use copier::Copier;
@@ -36,7 +36,7 @@ use lender::Lender;
 use loan::ChunkRead;
 use peers::Peers;
 use proposer::Proposal;
-use reads::Read;
+use reads::{Read, Warmed};
 use replication::Membership;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 use trigger::Force;
@@ -196,9 +196,8 @@ impl Protocol {
             unbox::<ChunkWritten>(output).0.map(|incoming| self.chunk_written(incoming))
         } else if output.is::<ChunkRead>() {
             self.lender.chunk_read(unbox(output))
-        } else if output.is::<(Read, ReadMode)>() {
-            let (read, mode) = unbox(output);
-            self.on_read(io, read, mode)
+        } else if output.is::<Warmed>() {
+            self.on_warmed(io, unbox(output))
         } else {
             unbox::<()>(output);
             Ok(())

@@ -11,7 +11,7 @@ use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
 use alloc::vec::Vec;
 
 use core::mem;
-use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, WallTime, announce, buggify, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
 const WAITING_MAX: usize = 1_024;
@@ -24,6 +24,13 @@ pub(super) struct Read {
     pub(super) from: NodeId,
     pub(super) id: ReadId,
     pub(super) commands: Vec<u8>,
+}
+
+/// The output of a job that fetched a read's pages.
+pub(super) struct Warmed {
+    read: Read,
+    mode: ReadMode,
+    began: Instant,
 }
 
 #[derive(Default)]
@@ -62,19 +69,24 @@ impl Protocol {
             return self.on_read(io, read, mode);
         };
         sometimes!(io.host, "read.warmed");
+        let began = io.host.now();
         self.store.spawn_viewer(io.host, move || {
             warm();
-            (read, mode)
+            Warmed { read, mode, began }
         });
         Ok(())
     }
 
-    pub(super) fn on_read(
+    pub(super) fn on_warmed(
         &mut self,
         io: &mut Io<'_>,
-        read: Read,
-        mode: ReadMode,
+        warmed: Warmed,
     ) -> Result<(), StorageError> {
+        self.store.note_warming(io.host.now().since(warmed.began));
+        self.on_read(io, warmed.read, warmed.mode)
+    }
+
+    fn on_read(&mut self, io: &mut Io<'_>, read: Read, mode: ReadMode) -> Result<(), StorageError> {
         if self.serving_tail().is_none() {
             sometimes!(io.host, "read.sent_to_wrong_node");
             return Ok(());

@@ -32,9 +32,10 @@ use bytes::Bytes;
 use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
-use reprise_host::{Disk, Host, Instant, Instruments, announce, buggify, sometimes};
+use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
+use warming::ColdSpell;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) struct Store {
@@ -53,8 +54,7 @@ pub(crate) struct Store {
     staged_percent: u64,
     /// Jobs that hold a view of the engine.
     viewers: usize,
-    /// When a lookup last held up the event loop.
-    slow_lookup_at: Option<Instant>,
+    cold_spell: Option<ColdSpell>,
 }
 
 /// What the gateway that submitted an entry should be told.
@@ -100,7 +100,7 @@ impl Store {
             unsaved_bytes: 0,
             staged_percent: 100,
             viewers: 0,
-            slow_lookup_at: None,
+            cold_spell: None,
         })
     }
 

@@ -13,6 +13,8 @@ use reprise_host::{Host, Instant, Span, buggify, sometimes};
 /// A job has a delay of its own, so reads are warmed only for a while after one was this slow.
 const SLOW_LOOKUP: Span = Span::micros(500);
 const WARM_FOR: Span = Span::secs(5);
+/// Nor are they warmed if even the quickest job takes this many times as long as the slowest lookup.
+const JOB_DELAY_FACTOR: u64 = 4;
 /// Jobs that run ahead of a checkpoint.
 const SCOUTS: usize = 8;
 /// A slice of a checkpoint has one key for each eight pages of the engine's cache.
@@ -24,6 +26,20 @@ const JOBS_MAX: usize = 64;
 
 /// The output of a job that only read from a view, wrapped round whatever else it has to say.
 pub(crate) struct Viewed(pub(crate) Box<dyn Any + Send>);
+
+/// A time in which lookups have held up the event loop.
+pub(super) struct ColdSpell {
+    until: Instant,
+    slowest_lookup: Span,
+    quickest_job: Option<Span>,
+}
+
+impl ColdSpell {
+    fn is_worth_jobs(&self, now: Instant) -> bool {
+        let limit = self.slowest_lookup * JOB_DELAY_FACTOR;
+        now < self.until && self.quickest_job.is_none_or(|job| job <= limit)
+    }
+}
 
 impl Store {
     /// Whether the state is large enough for jobs to be worth their cost.
@@ -47,8 +63,20 @@ impl Store {
     }
 
     pub(super) fn note_lookup(&mut self, began: Instant, ended: Instant) {
-        if ended.since(began) >= SLOW_LOOKUP {
-            self.slow_lookup_at = Some(ended);
+        let took = ended.since(began);
+        if took >= SLOW_LOOKUP {
+            self.cold_spell.take_if(|spell| spell.until <= ended);
+            let new =
+                ColdSpell { until: ended + WARM_FOR, slowest_lookup: took, quickest_job: None };
+            let spell = self.cold_spell.get_or_insert(new);
+            spell.slowest_lookup = spell.slowest_lookup.max(took);
+        }
+    }
+
+    /// A job that warmed a read has come back after so long.
+    pub(crate) fn note_warming(&mut self, took: Span) {
+        if let Some(spell) = &mut self.cold_spell {
+            spell.quickest_job = Some(spell.quickest_job.map_or(took, |job| job.min(took)));
         }
     }
 
@@ -61,7 +89,7 @@ impl Store {
         if !self.is_large() || self.viewers >= JOBS_MAX {
             return None;
         }
-        let is_cold = self.slow_lookup_at.is_some_and(|at| host.now().since(at) < WARM_FOR);
+        let is_cold = self.cold_spell.as_ref().is_some_and(|spell| spell.is_worth_jobs(host.now()));
         if !is_cold && !buggify!(host, "read.warm_anyway") {
             return None;
         }
