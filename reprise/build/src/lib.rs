@@ -38,14 +38,15 @@ runs the seeds from which `reprise tune` takes its counts.";
 
 /// Runs system `S` as the command line asks.
 pub fn main<S: System + 'static>() -> ! {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+    // Paths need not be text.
+    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    let words: Vec<&str> = arguments.iter().map(|it| it.to_str().unwrap_or_default()).collect();
     logging::install();
-    let result = match arguments[..] {
+    let result = match words[..] {
         ["serve", variant] => serve::serve::<S>(variant),
         ["train"] => serve::train::<S>(),
-        ["run", plan] => standalone::run::<S>(plan, None),
-        ["run", plan, event] => standalone::run::<S>(plan, Some(event)),
+        ["run", _] => standalone::run::<S>(arguments[1].as_ref(), None),
+        ["run", _, event] => standalone::run::<S>(arguments[1].as_ref(), Some(event)),
         _ => Err(USAGE.into()),
     };
     exit(result.unwrap_or_else(|error| {

@@ -5,10 +5,12 @@ use crate::{Status, stand_in, sys, system_calls};
 use reprise_host::Node;
 use reprise_plan::Plan;
 use reprise_sim::{Handler, Reaches, StandIn, System, Watcher};
+use std::path::Path;
 
-pub fn run<S: System + 'static>(path: &str, stop_at: Option<&str>) -> Status {
+pub fn run<S: System + 'static>(path: &Path, stop_at: Option<&str>) -> Status {
     let stop_at = stop_at.map(str::parse).transpose().map_err(|_| "EVENT must be a number")?;
-    let text = std::fs::read_to_string(path).map_err(|error| format!("{path}: {error}"))?;
+    let text =
+        std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()))?;
     let mut stop =
         StopAt { event: stop_at, node_handle: <S::Node as Node>::handle as *const () as usize };
     let plan = Plan::from_json(&text)?;

@@ -32,6 +32,10 @@ pub fn catch_signals(stack_bytes: usize) {
     assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
     catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, BLOATED]);
     catch_system_calls();
+    // A mask is inherited from whatever started the driver, and would change how a run dies.
+    // SAFETY: all zeros is the empty set.
+    let unmasked = unsafe { libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), null_mut()) };
+    assert_eq!(unmasked, 0);
 }
 
 /// Handles the signal with which a filter stops a system call.

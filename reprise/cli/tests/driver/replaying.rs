@@ -1,7 +1,10 @@
 //! Repeating a run, here or elsewhere, and with the right build.
 
-use crate::desk::{Desk, text};
+use crate::desk::{Desk, Running, text};
+use nix::sys::signal::{SigSet, SigmaskHow};
 use reprise_plan::TraceEvent;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 #[test]
@@ -67,4 +70,32 @@ fn a_finding_keeps_to_its_own_build_unless_asked() {
     *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(&own, bytes).unwrap();
     assert!(text(&desk.json(2, &replay)["error"]).contains("damaged"));
+}
+
+#[test]
+fn a_death_is_the_same_whatever_signals_the_caller_has_blocked() {
+    let desk = Desk::new();
+    for mishap in ["die_by_stack_overflow", "die_by_deadlock", "leak_wall_clock"] {
+        desk.profile("mishap.toml", &[mishap]);
+        let hunt = desk.json(1, "hunt --build CLEAN --profile mishap.toml --first --no-shrink -j1");
+        let seed = text(&hunt["findings"][0]["example_seed"]);
+        let replay = format!("replay {seed} --build CLEAN --profile mishap.toml");
+        let plain = desk.json(1, &replay);
+
+        // Children inherit the mask of the thread that starts them.
+        let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK).unwrap();
+        let masked = desk.json(1, &replay);
+        before.thread_set_mask().unwrap();
+        for field in ["trace_hash", "violation"] {
+            assert_eq!(masked[field], plain[field], "{mishap}");
+        }
+    }
+}
+
+#[test]
+fn the_state_directory_need_not_be_named_in_text() {
+    let desk = Desk::new();
+    let mut command = desk.command("replay 42 --build CLEAN --json --state");
+    let odd = Running::start(command.arg(OsStr::from_bytes(b"caf\xe9"))).finish().json(0);
+    assert_eq!(odd["trace_hash"], desk.json(0, "replay 42 --build CLEAN")["trace_hash"]);
 }
