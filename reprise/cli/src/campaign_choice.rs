@@ -43,7 +43,7 @@ pub fn find_local(cx: &Context, state: &State, name: &str) -> Result<Campaign> {
     if !name.starts_with("farm-") {
         return Ok(state.campaign(name.parse()?)?);
     }
-    let is_copy = |it: &Campaign| state.origin(it.id).is_some_and(|origin| origin.name == name);
+    let is_copy = |it: &Campaign| crate::show::campaign_name(state, it.id) == name;
     state.campaigns()?.into_iter().find(is_copy).with_context(|| {
         let copy = cx.command(format_args!("report {name} --farm URL"));
         format!("{name} is a farm's campaign, of which there is no copy here; `{copy}` makes one")

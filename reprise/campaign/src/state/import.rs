@@ -42,6 +42,9 @@ pub struct Origin {
     pub url: String,
     /// How it stood when it was copied: running, stopped or finished.
     pub status: String,
+    /// Whether another farm's campaign of that name has been copied since, and so has taken it.
+    #[serde(default)]
+    pub displaced: bool,
 }
 
 impl State {
@@ -72,6 +75,13 @@ impl State {
             Some(copy) => copy.id,
             None => self.create_campaign(&build_id, &catalog, &goal)?.id,
         };
+        for other in self.campaigns()?.iter().filter(|other| other.id != id) {
+            let namesake =
+                self.origin(other.id).filter(|it| it.name == origin.name && !it.displaced);
+            if let Some(namesake) = namesake {
+                self.set_origin(other.id, &Origin { displaced: true, ..namesake })?;
+            }
+        }
         // A copy is never resumed here. One that is cut short says so, until it is made again.
         self.finish(id)?;
         self.set_origin(id, &Origin { status: "stopped".into(), ..origin.clone() })?;

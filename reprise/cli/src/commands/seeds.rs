@@ -3,7 +3,7 @@
 use crate::campaign_choice::CampaignChoice;
 use crate::show::{campaign_name, note, quoted};
 use crate::{Answer, Context};
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use reprise_triage::FindingId;
 use serde_json::json;
 
@@ -24,7 +24,9 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         None => match args.campaign.farm.connect()? {
             // While it runs, the latest failures belong to no finding yet, and are not in a copy.
             Some(farm) => {
-                farm.ask(|client| client.failing_seeds(name.parse().expect("it is a farm's")))?
+                let origin = state.origin(campaign.id).context("the copy has gone")?;
+                let id = origin.name.parse()?;
+                farm.ask(|client| client.failing_seeds(id))?
             }
             None => state.failing_seeds(campaign.id)?,
         },

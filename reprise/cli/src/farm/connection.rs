@@ -118,6 +118,7 @@ impl Farm {
             submitted: status.submitted,
             url: self.url.clone(),
             status: standing(status).into(),
+            displaced: false,
         };
         Ok(state.import(import, &origin)?)
     }

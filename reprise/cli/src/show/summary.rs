@@ -31,7 +31,8 @@ pub fn status(state: &State, campaign: &Campaign) -> String {
 
 /// What a campaign is called: by its farm's name for it, if it ran on one.
 pub fn campaign_name(state: &State, campaign: CampaignId) -> String {
-    state.origin(campaign).map_or_else(|| campaign.to_string(), |origin| origin.name)
+    let origin = state.origin(campaign).filter(|origin| !origin.displaced);
+    origin.map_or_else(|| campaign.to_string(), |origin| origin.name)
 }
 
 /// The name of a campaign's profile.

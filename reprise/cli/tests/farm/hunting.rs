@@ -129,3 +129,26 @@ fn a_guided_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
         "{cut_short}"
     );
 }
+
+#[test]
+fn two_farms_campaigns_of_one_name_can_both_be_named_here() {
+    let (first, second) = (Rig::on_sqlite(), Rig::on_sqlite());
+    let _workers = [first.work("east"), second.work("west")];
+    let state = format!("--state {}", first.desk.path("shared").display());
+    for (rig, seeds) in [(&first, "0..3"), (&second, "0..5")] {
+        let summary = rig.json(0, &format!("hunt --build CLEAN --seeds {seeds} {state}"));
+        assert_eq!(summary["campaign"], "farm-1");
+    }
+    let seeds_by_name = || {
+        let listed = first.desk.json(0, &format!("campaigns {state}"));
+        let report = |campaign: &serde_json::Value| {
+            let name = text(&campaign["campaign"]);
+            let report = first.desk.json(0, &format!("report {name} {state}"));
+            format!("{name}: {}", report["seeds_checked"])
+        };
+        Vec::from_iter(list(&listed["campaigns"]).iter().map(report))
+    };
+    assert_eq!(seeds_by_name(), ["hunt-1: 3", "farm-1: 5"]);
+    assert_eq!(first.json(0, &format!("seeds farm-1 {state}"))["campaign"], "farm-1");
+    assert_eq!(seeds_by_name(), ["farm-1: 3", "hunt-2: 5"]);
+}
