@@ -1,5 +1,6 @@
 //! The store's [`Engine`], on redb.
 
+use crate::layout::PAGE_BYTES;
 use crate::pages::{Backend, Leaves, Pages};
 use crate::runs::Runs;
 use crate::view;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 pub const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 
-/// The most changes from runs that one transaction makes, for the reason that `stage` gives.
+/// The most changes that one transaction of a large engine makes, for the reason that `stage` gives.
 const SLICE_KEYS: usize = 4096;
 
 /// Opens the engine in a file, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes.
@@ -29,7 +30,7 @@ pub fn open(
     // A byte of checksums covers 512 of data, so this share covers 32 times what redb caches.
     let checksum_cache_bytes = cache_bytes / 16;
     // Two MiB with the default cache. It is scaled so that small tests meet such syncs too.
-    let unsynced_max = (cache_bytes / 64).clamp(256 << 10, 2 << 20);
+    let unsynced_max = (cache_bytes / 64).clamp(256 << 10, 2 << 20) / PAGE_BYTES * PAGE_BYTES;
     let pages = Arc::new(Pages::open(file, checksum_cache_bytes, unsynced_max)?);
     let database = Database::builder()
         .set_cache_size(cache_bytes - checksum_cache_bytes)
@@ -80,6 +81,7 @@ impl Engine for RedbEngine {
             return Ok(changes);
         }
         let RedbEngine { database, pages, runs, .. } = self;
+        pages.gather();
         pages.writing(Leaves::Staged, || {
             let mut transaction = database.begin_write()?;
             let values = transaction.open_table(VALUES)?;
@@ -94,7 +96,7 @@ impl Engine for RedbEngine {
     }
 
     fn finish(&mut self, mut changes: &[Change], summary: &[u8]) -> Result<(), StorageError> {
-        while changes.len() > SLICE_KEYS && !self.runs.is_empty() {
+        while changes.len() > SLICE_KEYS && self.uses_runs() {
             self.stage(&changes[..SLICE_KEYS])?;
             changes = &changes[SLICE_KEYS..];
         }

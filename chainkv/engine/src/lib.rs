@@ -8,6 +8,7 @@
 //! view        View, on redb
 //! runs        a large state's newer changes, kept beside its tree; with `filter` and `merge`
 //! pages       the file that redb sees; turns redb's commits into ours
+//! unwritten   a large checkpoint's pages, gathered to be written in order
 //! checksums   a copy-on-write tree with a checksum for every page
 //! header      the root of that tree and redb's own header, in two copies
 //! layout      where all of these lie in the real file
@@ -24,6 +25,7 @@ mod layout;
 mod merge;
 mod pages;
 mod runs;
+mod unwritten;
 mod view;
 
 pub use database::open;

@@ -1,7 +1,7 @@
 //! The file as redb sees it.
 //!
-//! Data pages go straight to the real file. redb's header and its idea of the length stay in
-//! memory, and its syncs do nothing, except the one that makes a new transaction the primary: that
+//! Data pages go to the real file, at once or gathered. redb's header and its idea of the length
+//! stay in memory, and its syncs do nothing, except the one that makes a new transaction the primary: that
 //! one commits. After a crash redb thus finds itself exactly as it was at the end of a commit.
 //!
 //! The real file never shrinks. redb reuses the space that it frees.
@@ -9,12 +9,16 @@
 use crate::checksums::{Checksum, Checksums};
 use crate::header::{Header, REDB_HEADER_BYTES};
 use crate::layout::{PAGE_BYTES, page_offset};
+use crate::unwritten::Unwritten;
 use chainkv_core::engine::StorageError;
 use redb::{BackendError, StorageBackend};
 use reprise_host::File;
 use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+/// Gathered pages wait until they make so many syncs' worth. The more there are, the more adjoin.
+const BATCHES_GATHERED: usize = 16;
 
 /// The verified pages of one file, shared by an engine and its views. No lock is held across a
 /// sync, so a checkpoint does not stall readers.
@@ -28,6 +32,9 @@ pub struct Pages {
     /// megabytes at its end would keep the log's syncs waiting, and so every client that writes.
     unsynced: AtomicUsize,
     unsynced_max: usize,
+    /// Whether writes wait in `unwritten`. For a small file that is not worth a copy.
+    gathers: AtomicBool,
+    unwritten: Unwritten,
     /// The first failure, after which nothing more is written. redb swallows some failures, and
     /// after others stops its IO without saying why.
     failure: OnceLock<StorageError>,
@@ -63,6 +70,8 @@ impl Pages {
             writable: AtomicBool::new(false),
             unsynced: AtomicUsize::new(0),
             unsynced_max,
+            gathers: AtomicBool::new(false),
+            unwritten: Unwritten::default(),
             failure: OnceLock::new(),
         })
     }
@@ -78,12 +87,22 @@ impl Pages {
         let expected = generation() + u64::from(leaves == Leaves::Committed);
         self.writable.store(true, Ordering::SeqCst);
         let result = transaction();
+
+        if result.is_ok() && self.unwritten.bytes() >= BATCHES_GATHERED * self.unsynced_max {
+            // The failure is kept, and returned below.
+            _ = self.remember_failure(self.write_gathered());
+        }
         if result.is_err() || leaves == Leaves::Committed {
             self.stop_writing();
         }
         result.map_err(|error| self.explain(error))?;
         assert_eq!(generation(), expected, "redb's commit was not recognised");
         self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Gathers writes from now on.
+    pub fn gather(&self) {
+        self.gathers.store(true, Ordering::SeqCst);
     }
 
     /// Refuses redb's writes from now on, until the next transaction.
@@ -104,6 +123,10 @@ impl Pages {
 
     fn read(&self, first: u64, buffer: &mut [u8]) -> Result<(), StorageError> {
         for (page, bytes) in (first..).zip(buffer.chunks_mut(PAGE_BYTES)) {
+            if let Some(unwritten) = self.unwritten.get(page) {
+                bytes.copy_from_slice(&unwritten);
+                continue;
+            }
             let checksum = lock(&self.checksums).of_page(page)?;
             checksum.read(&*self.file, page_offset(page), bytes)?;
         }
@@ -111,12 +134,27 @@ impl Pages {
     }
 
     fn write(&self, first: u64, data: &[u8]) -> Result<(), StorageError> {
+        let gathers = self.gathers.load(Ordering::SeqCst);
         for (page, bytes) in (first..).zip(data.chunks(PAGE_BYTES)) {
-            self.file.write(page_offset(page), bytes)?;
+            if gathers {
+                self.unwritten.put(page, bytes);
+            } else {
+                self.file.write(page_offset(page), bytes)?;
+            }
             let checksum = Checksum::of(bytes);
             lock(&self.checksums).set_page(page, checksum)?;
         }
-        if self.unsynced.fetch_add(data.len(), Ordering::Relaxed) >= self.unsynced_max {
+        if !gathers && self.unsynced.fetch_add(data.len(), Ordering::Relaxed) >= self.unsynced_max {
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    /// What readers add meanwhile is left for the next time. A commit has emptied redb's buffer,
+    /// so then they add nothing.
+    fn write_gathered(&self) -> Result<(), StorageError> {
+        for _ in 0..self.unwritten.bytes().div_ceil(self.unsynced_max) {
+            self.unwritten.write_some(&*self.file, self.unsynced_max)?;
             self.sync()?;
         }
         Ok(())
@@ -135,6 +173,8 @@ impl Pages {
             }
             Header { generation: headers.durable.generation + 1, ..headers.working }
         };
+        self.write_gathered()?;
+        assert_eq!(self.unwritten.bytes(), 0, "a page was written during a commit");
         header.root = loop {
             if let Some(root) = lock(&self.checksums).write_next()? {
                 break root;
@@ -164,7 +204,7 @@ fn primary_slot(header: &Header) -> u8 {
     header.redb[9] & 1
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 

@@ -1,0 +1,47 @@
+//! Pages that redb has written and the file has yet to get.
+//!
+//! redb gives up its pages in no useful order, under locks that readers need, and on any thread,
+//! the event loop's too. Gathered here, they go out later in order, as a few long writes.
+
+use crate::layout::{PAGE_BYTES, page_offset};
+use crate::pages::lock;
+use reprise_host::{DiskError, File};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+#[derive(Default)]
+pub struct Unwritten(Mutex<BTreeMap<u64, Arc<[u8]>>>);
+
+impl Unwritten {
+    pub fn bytes(&self) -> usize {
+        lock(&self.0).len() * PAGE_BYTES
+    }
+
+    pub fn get(&self, page: u64) -> Option<Arc<[u8]>> {
+        lock(&self.0).get(&page).cloned()
+    }
+
+    pub fn put(&self, page: u64, bytes: &[u8]) {
+        lock(&self.0).insert(page, bytes.into());
+    }
+
+    /// Writes the first pages, up to so many bytes. They stay readable here until the file has them.
+    pub fn write_some(&self, file: &dyn File, limit: usize) -> Result<(), DiskError> {
+        let first = |all: &BTreeMap<u64, Arc<[u8]>>| -> Vec<_> {
+            all.iter().take(limit / PAGE_BYTES).map(|(&page, it)| (page, it.clone())).collect()
+        };
+        let pages = first(&lock(&self.0));
+        let adjoin = |a, b| page_offset(a) + PAGE_BYTES as u64 == page_offset(b);
+        for stretch in pages.chunk_by(|a, b| adjoin(a.0, b.0)) {
+            let parts: Vec<&[u8]> = stretch.iter().map(|(_, bytes)| &bytes[..]).collect();
+            file.write(page_offset(stretch[0].0), &parts.concat())?;
+        }
+        let mut all = lock(&self.0);
+        for (page, written) in &pages {
+            if Arc::ptr_eq(&all[page], written) {
+                all.remove(page);
+            }
+        }
+        Ok(())
+    }
+}
