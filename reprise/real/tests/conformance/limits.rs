@@ -1,7 +1,7 @@
 //! What only the real host meets: strangers, rivals, and others that do not read.
 
 use crate::real::{CLUSTER, Cluster};
-use crate::tls;
+use crate::{framing, tls};
 use std::io::{BufRead, BufReader, Read, Write};
 
 pub const TESTS: &[(&str, fn())] = &[
@@ -10,23 +10,24 @@ pub const TESTS: &[(&str, fn())] = &[
     ("a_peer_must_show_its_own_certificate", a_peer_must_show_its_own_certificate),
     ("a_peer_that_does_not_read_costs_bounded_memory", a_peer_that_does_not_read),
     ("a_client_that_does_not_read_is_cut_off", a_client_that_does_not_read_is_cut_off),
+    ("mangled_streams_from_peers", framing::only_whole_messages_are_delivered),
 ];
 
-struct Client(BufReader<Box<dyn tls::Channel>>);
+pub struct Client(BufReader<Box<dyn tls::Channel>>);
 
 impl Client {
-    fn listening_to(cluster: &Cluster, node: u8) -> Client {
+    pub fn listening_to(cluster: &Cluster, node: u8) -> Client {
         let mut client = Client(BufReader::new(cluster.channel(node, false)));
         client.tell("listen");
         client
     }
 
-    fn tell(&mut self, line: &str) {
+    pub fn tell(&mut self, line: &str) {
         self.0.get_mut().write_all(format!("{line}\n").as_bytes()).unwrap();
         assert_eq!(self.hear(), "ok");
     }
 
-    fn hear(&mut self) -> String {
+    pub fn hear(&mut self) -> String {
         self.0.by_ref().lines().next().unwrap().unwrap()
     }
 }
@@ -38,7 +39,7 @@ fn a_directory_in_use_is_refused() {
     assert!(String::from_utf8_lossy(&rival.stderr).contains("is in use by another process"));
 }
 
-fn greeting(version: u16, cluster: u64, nodes: [u8; 2], length: u32) -> Vec<u8> {
+pub fn greeting(version: u16, cluster: u64, nodes: [u8; 2], length: u32) -> Vec<u8> {
     let (version, cluster) = (version.to_le_bytes(), cluster.to_le_bytes());
     [&b"reprise\0"[..], &version, &cluster, &nodes, &length.to_le_bytes()].concat()
 }

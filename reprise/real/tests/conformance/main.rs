@@ -1,6 +1,7 @@
 //! One node and one set of stories, played on the real host, with and without TLS, and
 //! on the simulated one.
 
+mod framing;
 mod limits;
 mod node;
 mod real;

@@ -39,8 +39,8 @@ impl Node for Puppet {
                 self.tell(host, format!("closed after `{}`", rest.escape_ascii()));
             }
             Event::Message { from, bytes } => {
-                assert!(bytes == pattern(bytes.len()));
-                self.tell(host, format!("{} bytes from {from}", bytes.len()));
+                let kind = if bytes == pattern(bytes.len()) { "bytes" } else { "strange bytes" };
+                self.tell(host, format!("{} {kind} from {from}", bytes.len()));
             }
             Event::Timer(TimerId(timer)) => {
                 assert!(host.now() >= self.timers_due.remove(&timer).expect("a timer that is set"));
