@@ -51,6 +51,11 @@ pub(super) enum Local<'a> {
 pub(super) enum BadRequest {
     #[error("ERR unknown command '{0}', or the wrong number of arguments for it")]
     Unknown(String),
+    /// The first command of redis-benchmark's that chainkv lacks.
+    #[error(
+        "ERR unknown command 'LPUSH'; chainkv has no lists. Give redis-benchmark -t ping,set,get,incr,mset"
+    )]
+    List,
     #[error("ERR syntax error; write {0}")]
     Syntax(&'static str),
     #[error("{NOT_AN_INTEGER}")]
@@ -79,6 +84,9 @@ pub(super) fn interpret<'a>(
             return Err(BadRequest::TooManyKeys);
         }
         return Ok(Request::Data(command));
+    }
+    if name.eq_ignore_ascii_case(b"LPUSH") {
+        return Err(BadRequest::List);
     }
     let unknown = || BadRequest::Unknown(name[..name.len().min(32)].escape_ascii().to_string());
     local_command(keyword, arguments)?.map(Request::Local).ok_or_else(unknown)

@@ -34,6 +34,11 @@ fn the_redis_tools_work_with_their_defaults() {
     let benchmark = feed(Command::new("redis-benchmark").args(arguments.split(' ')), "");
     assert!(benchmark.status.success() && benchmark.stderr.is_empty(), "{}", text(&benchmark));
     assert_eq!(redis(port, "GET counter:__rand_int__"), "2000");
+
+    // Left to itself it goes on to lists, and is told what to run instead.
+    let arguments = format!("-p {port} -q -n 100");
+    let everything = text(&feed(Command::new("redis-benchmark").args(arguments.split(' ')), ""));
+    assert!(everything.contains("INCR: ") && everything.contains("-t ping,set"), "{everything}");
 }
 
 #[test]
