@@ -8,7 +8,7 @@ use crate::protocol::Protocol;
 use crate::storage::{self, Store};
 use crate::{BootId, Config, Fact, Member, Message, Role};
 use alloc::string::String;
-use reprise_host::{Event, Host, Node, NodeId, announce, buggify, sometimes};
+use reprise_host::{DiskError, Event, Host, Node, NodeId, announce, buggify, sometimes};
 
 /// A chainkv node.
 pub struct Replica {
@@ -62,7 +62,9 @@ impl Replica {
                 );
             }
         }
-        host.exit(format_args!("{error}"));
+        let is_full = *error == StorageError::Disk(DiskError::Full);
+        let advice = if is_full { "; make room, and the node will rejoin by itself" } else { "" };
+        host.exit(format_args!("{error}{advice}"));
     }
 
     fn try_handle(&mut self, host: &mut dyn Host, event: Event<'_>) -> Result<(), StorageError> {

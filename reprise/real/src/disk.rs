@@ -49,7 +49,9 @@ fn disk_error(error: io::Error) -> DiskError {
     match error.kind() {
         ErrorKind::NotFound => DiskError::NotFound,
         ErrorKind::UnexpectedEof => DiskError::PastEnd,
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+            DiskError::Full
+        }
         _ => DiskError::Io(error.to_string()),
     }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use tempfile::TempDir;
 
-fn on_ports(subcommand: &str, port: u16, input: &str) -> Output {
+pub fn on_ports(subcommand: &str, port: u16, input: &str) -> Output {
     feed(chainkv().args([subcommand, "--port", &port.to_string()]), input)
 }
 
@@ -16,7 +16,7 @@ fn assert_unable(output: &Output, reason: &str) {
     assert!(output.status.code() == Some(2) && text(output).contains(reason), "{}", text(output));
 }
 
-fn serve(folder: &Path, cluster: &str, node: u16, port: u16) -> Command {
+pub fn serve(folder: &Path, cluster: &str, node: u16, port: u16) -> Command {
     let peers = [0, 1, 2, 3, 4].map(|node| format!("127.0.0.2:{}", port + node));
     let file = folder.join(format!("{node}.toml"));
     let config = format!(
@@ -30,7 +30,7 @@ fn serve(folder: &Path, cluster: &str, node: u16, port: u16) -> Command {
     command
 }
 
-fn await_answers(ports: impl IntoIterator<Item = u16>) {
+pub fn await_answers(ports: impl IntoIterator<Item = u16>) {
     for port in ports {
         eventually("the node answers", || redis(port, "PING") == "PONG");
     }
