@@ -60,6 +60,10 @@ pub(crate) async fn scrape(
         Ok(_) => {
             own.register("requests", "Requests answered", app.requests.answered.clone());
             own.register("request_seconds", "Time taken to answer", app.requests.seconds.clone());
+            let turns = app.record.turns_taken();
+            own.register("turns", "Transactions that wrote", ConstCounter::new(turns.count));
+            let held = ConstCounter::new(turns.held.as_secs_f64());
+            own.register("lock_seconds", "Time for which they kept other writers out", held);
             if let Ok(farm) = app.overview().await {
                 describe(registry.sub_registry_with_prefix("farm"), &farm);
             }

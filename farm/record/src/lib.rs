@@ -23,10 +23,11 @@ pub use error::Error;
 pub use grouper::Grouper;
 pub use settings::Settings;
 pub use tokens::Tokens;
+pub use turn::TurnsTaken;
 
 use sql::{Database, Json, values};
 use state::Farm;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
 const LAYOUT: i64 = 4;
@@ -36,6 +37,7 @@ const LAYOUT: i64 = 4;
 pub struct Record {
     database: Arc<Database>,
     settings: Settings,
+    turns_taken: Arc<Mutex<TurnsTaken>>,
 }
 
 impl Record {
@@ -54,7 +56,8 @@ impl Record {
             let why = format!("it has layout {layout}, from another version of reprise");
             return Err(Error::Setup(why));
         }
-        Ok(Record { database: Arc::new(database), settings: Settings::default() })
+        let (settings, turns_taken) = Default::default();
+        Ok(Record { database: Arc::new(database), settings, turns_taken })
     }
 
     /// Replaces the default settings. All of a farm's coordinators should have the same.

@@ -1,9 +1,10 @@
 //! The workers and the users, a thread each.
 
-use crate::server::Server;
+use crate::server::Servers;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use reprise_farm_api::{Client, FarmId, Role, Status, Task};
+use reprise_farm_api::{Client, Exchange, FarmId, Orders, Role, Status, Task};
 use reprise_farm_fixtures::{StandIn, pretend};
+use reprise_runner::BuildId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Barrier, Mutex};
@@ -12,9 +13,11 @@ use std::time::{Duration, Instant};
 
 /// How often a real worker reports in a flood.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// Seeds below this fail.
+const PASSING: u64 = 1_000_000_000;
 
 pub struct Crowd<'a> {
-    server: &'a Server,
+    server: &'a Servers,
     worker_token: String,
     pub admin: Client,
     pub stop: AtomicBool,
@@ -25,6 +28,15 @@ pub struct Crowd<'a> {
     pub first_findings: Times,
     pub first_shrunk: Times,
     pub cancellations: Times,
+    leases: Mutex<Leases>,
+}
+
+/// How many were given, and what they would have cost real workers in changing builds.
+#[derive(Default)]
+pub struct Leases {
+    pub all: u64,
+    pub cold: u64,
+    pub fetched: u64,
 }
 
 #[derive(Default)]
@@ -49,7 +61,7 @@ impl Times {
 }
 
 impl Crowd<'_> {
-    pub fn new(server: &Server) -> Crowd<'_> {
+    pub fn new(server: &Servers) -> Crowd<'_> {
         let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
         setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
         Crowd {
@@ -64,13 +76,17 @@ impl Crowd<'_> {
             first_findings: Times::default(),
             first_shrunk: Times::default(),
             cancellations: Times::default(),
+            leases: Mutex::default(),
         }
     }
 
-    /// Fails every seed, `rate` a second. A shrink takes as long as 20 seeds.
+    /// Checks `rate` seeds a second. A shrink takes as long as 20 seeds.
     pub fn work(&self, number: usize, rate: u32) {
         let client = self.server.client(&self.worker_token).with_patience(Duration::ZERO);
-        let mut worker = StandIn::new(&format!("worker-{number}"), |_| Some("stale read".into()));
+        let name = format!("worker-{number}");
+        let mut worker =
+            StandIn::new(&name, |seed| (seed.0 < PASSING).then(|| "stale read".into()));
+        let mut builds = Vec::new();
         worker.seed_time = REPORT_EVERY / rate;
         let (mut next, mut shrinking) = (Instant::now() + REPORT_EVERY.mul_f64(fastrand::f64()), 0);
         while !self.stop.load(Relaxed) {
@@ -81,9 +97,13 @@ impl Crowd<'_> {
             if shrinking == 0 || shrinking >= 20 {
                 worker.work(rate.into());
             }
-            let (exchange, start) = (worker.exchange(), Instant::now());
+            let exchange = Exchange { builds: builds.clone(), ..worker.exchange() };
+            let start = Instant::now();
             match client.exchange(&exchange) {
-                Ok(orders) => worker.obey(orders),
+                Ok(orders) => {
+                    self.count_leases(&orders, &mut builds);
+                    worker.obey(orders);
+                }
                 Err(error) => {
                     *self.errors.lock().unwrap().entry(error.to_string()).or_default() += 1
                 }
@@ -92,13 +112,33 @@ impl Crowd<'_> {
         }
     }
 
+    /// Keeps a worker's `builds` in the order of their use, the latest first.
+    fn count_leases(&self, orders: &Orders, builds: &mut Vec<BuildId>) {
+        for build in orders.assignments.iter().map(|it| &it.build_id) {
+            let (place, mut leases) =
+                (builds.iter().position(|it| it == build), self.leases.lock().unwrap());
+            leases.all += 1;
+            leases.cold += u64::from(place != Some(0));
+            leases.fetched += u64::from(place.is_none());
+            builds.retain(|it| it != build);
+            builds.insert(0, build.clone());
+        }
+    }
+
+    /// Those since it was last asked.
+    pub fn take_leases(&self) -> Leases {
+        std::mem::take(&mut self.leases.lock().unwrap())
+    }
+
     /// Submits an endless campaign, watches it, and cancels it at the end.
-    pub fn hunt(&self, number: usize) -> FarmId {
+    pub fn hunt(&self, number: usize, fails: bool) -> FarmId {
         let name = format!("user-{number}");
         let client = self.server.client(&self.server.token(&name, Role::User));
         let submitted = Instant::now();
         client.upload(name.as_bytes()).unwrap();
-        let id = client.submit(&pretend::submission(&name, "0..1000000000")).unwrap().id;
+        let first = if fails { 0 } else { PASSING };
+        let seeds = format!("{first}..{}", first + PASSING);
+        let id = client.submit(&pretend::submission(&name, &seeds)).unwrap().id;
         let poll = || -> Status {
             sleep(Duration::from_millis(250));
             let start = Instant::now();

@@ -1,18 +1,18 @@
-//! What a coordinator costs when thousands of workers all report failures.
+//! What coordinators cost when thousands of workers all report failures.
 //!
 //!     cargo run --release -p reprise-farm-coordinator --example load -- --database postgres
 //!
-//! The coordinator is a process of its own, over TLS, and is measured from outside. The workers are
-//! stand-ins that run nothing, so this tests the coordinator and not how a farm scales.
+//! Each coordinator is a process of its own, over TLS, and is measured from outside. The workers are
+//! stand-ins that run nothing, so this tests the coordinators and not how a farm scales.
 
 mod crowd;
 mod server;
 
 use clap::Parser;
-use crowd::Crowd;
+use crowd::{Crowd, Leases};
 use reprise_farm_api::{FarmId, Status};
 use reprise_farm_fixtures::Database;
-use server::Server;
+use server::Servers;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,14 +21,19 @@ use std::time::{Duration, Instant};
 struct Args {
     #[arg(long, default_value = "postgres", value_parser = ["postgres", "sqlite"])]
     database: String,
+    #[arg(long, default_value_t = 1)]
+    coordinators: usize,
     #[arg(long, default_value_t = 2000)]
     workers: usize,
     /// Each submits a campaign, and asks for its status four times a second
     #[arg(long, default_value_t = 40)]
     users: usize,
+    /// How many of their campaigns fail every seed. The rest pass [default: all]
+    #[arg(long)]
+    floods: Option<usize>,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// How many failing seeds each worker reports in a second
+    /// How many seeds each worker reports in a second
     #[arg(long, default_value_t = 2)]
     rate: u32,
     /// How many workers fetch a new build of 6 MiB at the same moment, afterwards
@@ -41,7 +46,7 @@ fn main() {
     let args = Args::parse();
     let database =
         if args.database == "sqlite" { Database::sqlite() } else { Database::postgres() };
-    let server = Server::start(&database.location());
+    let server = Servers::start(&database.location(), args.coordinators);
     let empty = database.bytes();
     let crowd = Crowd::new(&server);
 
@@ -51,7 +56,8 @@ fn main() {
             scope.spawn(move || crowd.work(number, args.rate));
         }
         // Once all have joined, and are busy with the first user's campaign.
-        let user = |number| scope.spawn(move || crowd.hunt(number));
+        let floods = args.floods.unwrap_or(args.users);
+        let user = |number| scope.spawn(move || crowd.hunt(number, number < floods));
         let first = user(0);
         thread::sleep(Duration::from_secs(10));
         let users: Vec<_> = [first].into_iter().chain((1..args.users).map(user)).collect();
@@ -70,13 +76,17 @@ fn main() {
 
     let audits: Vec<_> = campaigns.iter().map(|&id| crowd.admin.audit(id).unwrap()).collect();
     let failed: u64 = audits.iter().map(|audit| audit.failed).sum();
-    assert!(
-        audits.iter().all(|audit| audit.problems.is_empty() && audit.passed == 0),
-        "{audits:?}"
+    for (number, audit) in audits.iter().enumerate() {
+        let is_flood = number < args.floods.unwrap_or(args.users);
+        let wrong = if is_flood { audit.passed } else { audit.failed };
+        assert!(audit.problems.is_empty() && wrong == 0, "{audit:?}");
+    }
+    println!(
+        "audited: {failed} failures, {} bytes each",
+        (database.bytes() - empty) / failed.max(1)
     );
-    println!("audited: {failed} failures, {} bytes each", (database.bytes() - empty) / failed);
     println!("leases expired: {}", crowd.admin.overview().unwrap().leases_expired);
-    println!("coordinator's peak memory: {} MiB", server.peak_memory() >> 20);
+    println!("a coordinator's peak memory: {} MiB", server.peak_memory() >> 20);
     if args.rollout > 0 {
         let (cpu, time) = (server.cpu(), crowd.roll_out(args.rollout));
         let (cpu, memory) = (server.cpu() - cpu, server.peak_memory() >> 20);
@@ -87,9 +97,10 @@ fn main() {
     }
 }
 
-fn measure(server: &Server, crowd: &Crowd<'_>, seconds: u64) {
+fn measure(server: &Servers, crowd: &Crowd<'_>, seconds: u64) {
     let (before, cpu, start) = (crowd.admin.campaigns().unwrap(), server.cpu(), Instant::now());
-    let mut busiest = 0.0;
+    let (mut busiest, (turns, held)) = (0.0, server.turns());
+    let _ = crowd.take_leases();
     while start.elapsed().as_secs() < seconds {
         let (cpu, start) = (server.cpu(), Instant::now());
         thread::sleep(Duration::from_secs(5));
@@ -97,10 +108,17 @@ fn measure(server: &Server, crowd: &Crowd<'_>, seconds: u64) {
     }
     let (after, time) = (crowd.admin.campaigns().unwrap(), start.elapsed());
     let cores = (server.cpu() - cpu).div_duration_f64(time);
-    println!("coordinator's CPU: {cores:.2} cores, and {busiest:.2} in its busiest 5 s");
+    println!("coordinators' CPU: {cores:.2} cores, and {busiest:.2} in their busiest 5 s");
+    let (now, seconds) = (server.turns(), time.as_secs_f64());
+    let (turns, held) = ((now.0 - turns) / seconds, 100.0 * (now.1 - held) / seconds);
+    println!("turns: {turns:.1} a second, with the lock held {held:.0}% of the time");
+    let Leases { all, cold, fetched } = crowd.take_leases();
+    println!("leases: {all}, of which {cold} changed the build, and {fetched} had to fetch it");
+    let checked = |all: &[Status]| all.iter().map(|it| it.seeds_checked).sum::<u64>() as f64;
+    println!("seeds a second: {:.0}", (checked(&after) - checked(&before)) / seconds);
 
     let failed = |all: &[Status]| all.iter().map(|it| it.seeds_failed).sum::<u64>() as f64;
-    println!("failures a second: {:.0}", (failed(&after) - failed(&before)) / time.as_secs_f64());
+    println!("failures a second: {:.0}", (failed(&after) - failed(&before)) / seconds);
     let shares: Vec<_> = after.iter().zip(&before).map(|(now, then)| now.cpu - then.cpu).collect();
     let equal = shares.iter().sum::<Duration>() / shares.len() as u32;
     let [least, most] = [shares.iter().min(), shares.iter().max()]

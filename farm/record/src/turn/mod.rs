@@ -47,33 +47,57 @@ pub(crate) struct Turn<'a> {
     users: u64,
 }
 
+/// The turns of one [`Record`] and its clones. A farm is full when those of all its coordinators
+/// together hold the lock all the time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TurnsTaken {
+    /// How many have committed.
+    pub count: u64,
+    /// How long they held the lock.
+    pub held: Duration,
+}
+
 impl Record {
+    /// What this has done since it was opened.
+    pub fn turns_taken(&self) -> TurnsTaken {
+        *self.turns_taken.lock().expect("nothing panics over it")
+    }
+
     pub(crate) fn turn<T>(
         &self,
         work: impl FnOnce(&mut Turn<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let (start, mut waited, mut worked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
         let result = self.database.write(|sql| {
-            let mut turn = Turn::begin(sql, self.settings)?;
+            let lock = "UPDATE farm SET turns = turns + 1 RETURNING state, NOW_MS";
+            let (Json(farm), clock) = sql.one(lock, values![])?;
             waited = start.elapsed();
+            let mut turn = Turn::begin(sql, farm, clock, self.settings)?;
             let result = work(&mut turn)?;
             turn.save();
             worked = start.elapsed() - waited;
             Ok(result)
         });
         let committed = start.elapsed() - waited - worked;
-        if result.is_ok() && worked + committed > SLOW {
+        let result = result?;
+        let mut taken = self.turns_taken.lock().expect("nothing panics over it");
+        (taken.count, taken.held) = (taken.count + 1, taken.held + worked + committed);
+        drop(taken);
+        if worked + committed > SLOW {
             let [waited_ms, worked_ms, committed_ms] = [waited, worked, committed].map(millis);
             tracing::warn!(waited_ms, worked_ms, committed_ms, "slow turn");
         }
-        result
+        Ok(result)
     }
 }
 
 impl Turn<'_> {
-    fn begin(sql: &mut Sql, settings: Settings) -> Result<Turn<'_>, Error> {
-        let lock = "UPDATE farm SET turns = turns + 1 RETURNING state, NOW_MS";
-        let (Json(mut farm), clock): (Json<Farm>, i64) = sql.one(lock, values![])?;
+    fn begin(
+        sql: &mut Sql,
+        mut farm: Farm,
+        clock: i64,
+        settings: Settings,
+    ) -> Result<Turn<'_>, Error> {
         let (mut campaigns, mut jobs) = (Table::new(), Table::new());
         let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
         campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
