@@ -21,6 +21,8 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(20);
 pub struct Config {
     /// The farm, with a worker's token.
     pub client: Client,
+    /// Where it fetches builds. It may be the same.
+    pub mirror: Client,
     /// What people call this worker.
     pub name: String,
     /// Its machine. Results are confirmed on another.
@@ -52,7 +54,7 @@ pub enum Error {
 /// Works until `stop` is set, through any outage. Then it gives its leases back, in at most eight
 /// seconds. Its threads stay behind, idle, until the process ends.
 pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
-    let Config { client, name, machine, cores, state, program, run_limit } = config;
+    let Config { client, mirror, name, machine, cores, state, program, run_limit } = config;
     let (want, leaving, holding, builds, pieces) = Default::default();
     let identity = Exchange {
         key: Key::random(),
@@ -74,7 +76,7 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     thread::spawn(move || left.iter().for_each(|file| execute(&executor.0, &executor.1, file)));
 
     let ledger = Arc::new(Ledger::default());
-    let builds = Arc::new(Builds::new(client.clone().with_patience(FETCH_PATIENCE), &home.path));
+    let builds = Arc::new(Builds::new(mirror.with_patience(FETCH_PATIENCE), &home.path));
     for _ in 0..cores {
         let (ledger, builds, program) = (Arc::clone(&ledger), Arc::clone(&builds), program.clone());
         thread::spawn(move || Core { ledger, builds, program, run_limit }.work());

@@ -31,7 +31,8 @@ impl FarmChoice {
         self.connect_to(&url.context("say which farm, with --farm URL or $REPRISE_FARM")?)
     }
 
-    fn connect_to(&self, url: &str) -> Result<Farm> {
+    /// Another address, with the same token and authority.
+    pub fn connect_to(&self, url: &str) -> Result<Farm> {
         let token = match &self.token_file {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("--token-file: cannot read {}", path.display()))?,

@@ -14,6 +14,9 @@ pub struct Args {
     farm: FarmChoice,
     #[command(flatten)]
     jobs: Jobs,
+    /// Fetch builds from these addresses instead, such as the nearest of its coordinators
+    #[arg(long, value_name = "URL")]
+    builds_from: Option<String>,
     /// What to call this worker [default: its machine and process ID]
     #[arg(long)]
     name: Option<String>,
@@ -32,8 +35,11 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     args.tether.tie()?;
     let machine = args.machine.map_or_else(host_name, Ok)?;
     let name = args.name.unwrap_or_else(|| format!("{machine}/{}", std::process::id()));
+    let client = args.farm.require()?.client;
+    let mirror = args.builds_from.map(|url| args.farm.connect_to(&url)).transpose()?;
     let config = Config {
-        client: args.farm.require()?.client,
+        mirror: mirror.map_or_else(|| client.clone(), |it| it.client),
+        client,
         name: name.clone(),
         machine,
         cores: args.jobs.count() as u32,
