@@ -31,7 +31,7 @@ pub struct Exchange {
     pub leaving: bool,
     /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
     pub holding: Vec<LeaseId>,
-    /// The builds that it need not fetch, at most 256.
+    /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
     /// Results, each lease's in order. Once sent, a piece is sent unchanged until [`Orders`] come.
     pub pieces: Vec<Piece>,

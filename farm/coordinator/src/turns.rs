@@ -18,6 +18,9 @@ use tokio::sync::oneshot;
 const REST_MIN: Duration = Duration::from_millis(20);
 const REST_MAX: Duration = Duration::from_millis(200);
 const REST_FOR_EACH: Duration = Duration::from_millis(4);
+/// All coordinators share the lock, so on a large farm each must rest even if it serves few. The
+/// pause that workers are asked to make grows with the farm, and sets the pace here too.
+const TURNS_A_PAUSE: u32 = 5;
 const EXCHANGES_MAX: usize = 1024;
 
 pub(crate) struct Turns(Sender<Waiting>);
@@ -49,8 +52,8 @@ fn take_turns(record: &Record, queue: &Receiver<Waiting>) {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
         let all: Vec<_> = all.take(EXCHANGES_MAX).filter_map(read).collect();
-        let (start, rest) = (Instant::now(), (REST_FOR_EACH * all.len() as u32).min(REST_MAX));
-        serve(record, all);
+        let (start, rest) = (Instant::now(), REST_FOR_EACH * all.len() as u32);
+        let rest = rest.max(serve(record, all) / TURNS_A_PAUSE).min(REST_MAX);
         std::thread::sleep(rest.saturating_sub(start.elapsed()).max(REST_MIN));
     }
 }
@@ -68,7 +71,8 @@ fn read(waiting: Waiting) -> Option<(Waiting, Exchange)> {
     }
 }
 
-fn serve(record: &Record, mut all: Vec<(Waiting, Exchange)>) {
+/// Gives the pause that the workers were asked to make.
+fn serve(record: &Record, mut all: Vec<(Waiting, Exchange)>) -> Duration {
     let exchanges: Vec<_> = all.iter().map(|(it, exchange)| (it.token, exchange)).collect();
     let orders = catch_unwind(AssertUnwindSafe(|| record.exchange(&exchanges)));
     let broken = |_| Err(Error::Inconsistent("an exchange broke a rule".into()));
@@ -77,11 +81,13 @@ fn serve(record: &Record, mut all: Vec<(Waiting, Exchange)>) {
         // One exchange that cannot be recorded must not take the rest with it, time after time.
         Err(Error::Inconsistent(_)) if all.len() > 1 => {
             let half = all.split_off(all.len() / 2);
-            return [all, half].into_iter().for_each(|half| serve(record, half));
+            return serve(record, all).max(serve(record, half));
         }
         Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
     };
+    let pause = answers.iter().flatten().next().map(|orders| orders.again_in);
     for ((waiting, _), answer) in all.into_iter().zip(answers) {
         let _ = waiting.answer.send(answer);
     }
+    pause.unwrap_or_default()
 }

@@ -52,7 +52,7 @@ pub(super) fn publish(
     }
     if is_final {
         drop_unwanted_diagrams(turn, id, &findings);
-        upkeep::compact(turn.sql, id, 2)?;
+        upkeep::compact(turn.sql, id, turn.farm.serial)?;
         let progress = turn.campaigns.row(id);
         (progress.finished, progress.claim) = (Some(turn.now), None);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);

@@ -44,9 +44,15 @@ pub(crate) fn status(sql: &mut Sql, id: FarmId) -> Result<Status, Error> {
     Ok(progress.status(id, goal, farm.time(clock)))
 }
 
-pub(crate) fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
+fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
+    tally_up_to(sql, id, i64::MAX.cast_unsigned())
+}
+
+/// The sum of a campaign's tallies with numbers up to `last`.
+pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally, Error> {
     let mut sum = Tally::default();
-    for Packed(tally) in sql.rows("SELECT tally FROM tallies WHERE campaign = $1", values![id])? {
+    let query = "SELECT tally FROM tallies WHERE campaign = $1 AND number <= $2";
+    for Packed(tally) in sql.rows(query, values![id, last])? {
         sum.add(&tally);
     }
     for counts in [&mut sum.totals.stats, &mut sum.totals.faults] {

@@ -10,7 +10,9 @@ use reprise_triage::{Class, Marks};
 
 /// One pass in about this many is repeated on another machine.
 const WITNESS_EVERY: u64 = 200;
-const COMPARISONS_MAX: usize = 8;
+/// How many of a campaign's may be under way at once, and one more for so many of the farm's cores.
+const COMPARISONS_MAX: u64 = 8;
+const CORES_A_COMPARISON: u64 = 16;
 /// Beyond this many classes, a campaign's failures share one for each kind.
 const CLASSES_MAX: usize = 100;
 
@@ -121,10 +123,11 @@ impl Turn<'_> {
     }
 
     fn sample_pass(&mut self, campaign: FarmId, worker: &Worker, witness: Witness) {
+        let room = (COMPARISONS_MAX + self.cores() / CORES_A_COMPARISON) as usize;
         let progress = self.campaigns.row(campaign);
         let comparing = (self.jobs.values())
             .filter(|job| job.campaign == campaign && matches!(job.chore, Chore::Compare(..)));
-        if progress.seeds_checked >= progress.next_witness && comparing.count() < COMPARISONS_MAX {
+        if progress.seeds_checked >= progress.next_witness && comparing.count() < room {
             progress.next_witness = progress.seeds_checked + WITNESS_EVERY;
             let chore = Chore::Compare(witness, worker.machine.clone());
             self.add_job(campaign, chore, Some(worker.origin()), &());

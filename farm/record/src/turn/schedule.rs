@@ -22,7 +22,8 @@ const LEASE_MIN: Duration = Duration::from_millis(500);
 /// What jobs are expected to take.
 const SHORT_JOB: i64 = 1_000;
 const LONG_JOB: i64 = 10_000;
-/// A user this far ahead of the others no longer goes first by submitting another campaign.
+/// A user this far ahead of the others no longer goes first by submitting another campaign, or
+/// because a worker has their build.
 const ADVANCE_MAX: i64 = 120_000;
 
 enum Choice {
@@ -35,7 +36,7 @@ impl Turn<'_> {
     pub(super) fn grant(&mut self, worker: &Worker, builds: &[BuildId]) -> Option<LeaseId> {
         Some(match (0..2).find_map(|tier| self.choose(tier, worker, builds))? {
             Choice::Seeds(campaign) => {
-                let (target, cores) = (self.lease_time(), self.cores());
+                let (target, cores) = (self.lease_time(), self.cores().div_ceil(self.users));
                 let (seeds, time) = self.campaigns.row(campaign).issue(target, cores);
                 let std::ops::Range { start, end } = seeds.numbers();
                 let work = Work::Seeds { start, next: start, until: end };
@@ -85,11 +86,17 @@ impl Turn<'_> {
         let Some(least) = candidates.iter().map(used).min() else {
             return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
         };
-        // A worker keeps to the builds that it has while that is nearly fair. Otherwise every
-        // worker would fetch every build.
+        // A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
+        // Otherwise every worker would fetch every build, and start each lease cold.
         let slack = millis(self.lease_time()) * (cores / self.users / 2) as i64;
+        // A lead that is slight among two users would take minutes to pay back among forty.
+        let slack = slack.min(ADVANCE_MAX);
         let claim = |id: &FarmId| {
-            let bonus = if builds.contains(&self.campaigns[id].build) { slack } else { 0 };
+            let bonus = match builds.iter().position(|it| *it == self.campaigns[id].build) {
+                Some(place) if place < worker.cores as usize => slack,
+                Some(_) => slack / 2,
+                None => 0,
+            };
             (used(id) - bonus, self.campaigns[id].used - bonus)
         };
         let campaign = candidates.into_iter().min_by_key(claim)?;
