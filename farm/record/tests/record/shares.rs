@@ -1,13 +1,14 @@
 //! Many users on one farm.
 
 use crate::farm::*;
-use reprise_farm_api::{FarmId, Priority, Task};
-use reprise_farm_fixtures::{Database, StandIn, on_both_databases};
+use reprise_farm_api::{Exchange, FarmId, Priority, Task};
+use reprise_farm_fixtures::{Database, StandIn, on_both_databases, pretend};
 use std::time::Duration;
 
 on_both_databases!(
     users_get_equal_time_however_many_campaigns_they_have_and_however_slow,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
+    workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd,
     a_background_soak_gets_only_idle_time,
     shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most,
 );
@@ -58,6 +59,40 @@ fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: Database)
     (0..15).for_each(|_| farm.round(&mut workers));
     let ratio = (farm.status(early).cpu - had).div_duration_f64(farm.status(late).cpu);
     assert!((0.8..1.25).contains(&ratio), "{ratio}");
+}
+
+fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd(database: Database) {
+    let farm = Farm::on(database);
+    let builds = ["old", "new"].map(|name| pretend::build(name).0);
+    for user in 0..8 {
+        let build = &builds[user % 2];
+        farm.submit_with(&format!("user-{user}"), "0..600", |it| it.build_id = build.clone());
+    }
+    let mut workers = crew(128, never);
+    // Each has both builds, and the one that it ran last comes first.
+    let mut at_hand: Vec<_> = workers.iter().map(|_| builds.to_vec()).collect();
+    let (mut changes, mut seeds) = (0, 0);
+    for _ in 0..6 {
+        let exchanges: Vec<_> = (workers.iter().zip(&at_hand))
+            .map(|(worker, builds)| Exchange { builds: builds.clone(), ..worker.exchange() })
+            .collect();
+        let exchanges: Vec<_> = exchanges.iter().map(|exchange| (1, exchange)).collect();
+        let orders = farm.record.exchange(&exchanges).unwrap();
+        (changes, seeds) = (0, 0);
+        for ((worker, builds), orders) in workers.iter_mut().zip(&mut at_hand).zip(orders) {
+            worker.obey(orders);
+            if worker.leases[0].0.build_id != builds[0] {
+                changes += 1;
+                builds.reverse();
+            }
+            if let Some(Task::Seeds { seeds: range, .. }) = worker.task() {
+                seeds += range.count();
+            }
+            worker.work(u64::MAX);
+        }
+    }
+    assert!(changes <= 8, "{changes} of 128 started cold");
+    assert!(seeds >= 120 * 4, "their leases had {seeds} seeds");
 }
 
 fn a_background_soak_gets_only_idle_time(database: Database) {

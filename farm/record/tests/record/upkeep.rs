@@ -1,4 +1,4 @@
-//! Builds and tokens.
+//! Builds, tokens and tidying.
 
 use crate::farm::*;
 use reprise_farm_api::{NewToken, Role};
@@ -13,7 +13,27 @@ on_both_databases!(
     old_builds_are_collected_unless_a_finding_or_a_campaign_needs_them,
     a_user_at_the_quota_loses_spare_builds_or_is_refused_and_nobody_else_is,
     a_token_works_until_it_is_revoked_and_cannot_be_revived,
+    statistics_stay_exact_while_several_coordinators_add_them_up,
 );
+
+fn statistics_stay_exact_while_several_coordinators_add_them_up(database: Database) {
+    let mut farm = Farm::on(database);
+    let (id, mut workers) = (farm.submit("ann", "0..100000"), crew(1, sevenths));
+    for _ in 0..2 {
+        (0..50).for_each(|_| farm.round(&mut workers));
+        let record = farm.record.clone();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    record.advance_clock(Duration::from_secs(10)).unwrap();
+                    record.tidy().unwrap();
+                });
+            }
+            (0..5).for_each(|_| farm.round(&mut workers));
+        });
+        assert_eq!(farm.record.audit(id).unwrap().problems, [""; 0]);
+    }
+}
 
 fn a_build_is_kept_only_under_its_own_name(database: Database) {
     let record = Farm::on(database);
