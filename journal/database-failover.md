@@ -72,3 +72,40 @@ at once, but it cannot know that its former self is dead.
   counted the frozen time as time without one. That cost a needless copy, and it now counts from that look.
 - A full disk need not stop PostgreSQL: it can fail every write while Patroni sees it as healthy.
   So the member watches its free space, and leaves.
+
+## Hangs
+
+Patroni watches PostgreSQL, and nothing watched Patroni. We wrote four stories first, and ran them on
+the member as it was. Each figure is from one run, on a crowded machine.
+
+| Story | Before | With `watch.py`: longest pause, whole again |
+|---|---|---|
+| Patroni is frozen while it leads | Held: its key lapses | 2 s, 52 s |
+| Its main loop hangs, and its port still answers | No standby took over. The same member led again after a cold start | 32 s, 58 s |
+| PostgreSQL takes no new connections | Still so after 240 s | 20 s, 61 s |
+| PostgreSQL is killed and never reaped | No commit in 240 s. Patroni went on saying that it was primary | 51 s, 72 s |
+
+A member now kills both once Patroni's `/liveness`, or a new connection to PostgreSQL, has failed for
+30 s. Reaping orphans in the member would have cured only the last row.
+
+The last row first took 110 s. The standbys took a dead primary for their own failure to follow, and
+threw themselves out of the running. A copy is now blamed only while the primary says where its log ends.
+
+## The audit's three fixes
+
+Each test was seen to fail with its fix taken out.
+
+| Fix | Test |
+|---|---|
+| A copy still being made counted as a standby | `both_standbys_are_copies_still_being_made`: without the fix, 21 commits were acknowledged on one disk |
+| A Patroni that hung once deposed had two minutes | `patroni_hangs_after_it_is_deposed`. The watch for hangs covers it too, so both were taken out |
+| A diverged copy that streams passed for healthy | `check/test_watch.py`, on scripted sightings. No story forces that timing on real processes |
+
+## Locking etcd
+
+Whoever could reach etcd could name the primary. Its passwords guard only the clients' port, and the
+peers' port takes any vote. Certificates guard both, but if the operator had to supply them they would be
+optional, and would expire. So each member makes the same key from the administrator's password. The
+price is that a stranger sees the public key and can try passwords against it, at one scrypt each.
+
+`cryptography` comes from Debian: pip's newest, laid over Debian's pyOpenSSL, kept Patroni from starting.

@@ -38,6 +38,14 @@ class Session:
                 raise psycopg2.OperationalError("no answer")
 
 
+def accepts_writes(member):
+    try:
+        Session(member).connection.close()
+    except psycopg2.Error:
+        return False
+    return True
+
+
 class Clients:
     """Each writer keeps to one member, so a deposed primary is still offered writes."""
 

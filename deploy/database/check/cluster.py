@@ -4,9 +4,11 @@ import contextlib
 import ctypes
 import os
 import pwd
+import queue
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 import psutil
@@ -17,11 +19,13 @@ from supervisor.settings import Member
 PASSWORD = "only for this check"
 DISK_MIB = 1500
 CLONE_NEWNET = 0x40000000
+PR_SET_CHILD_SUBREAPER = 36
+PTRACE_ATTACH = 16
 PATIENCE_SECONDS = 240
 
 
-def wait_for(what, condition):
-    deadline = time.monotonic() + PATIENCE_SECONDS
+def wait_for(what, condition, seconds=PATIENCE_SECONDS):
+    deadline = time.monotonic() + seconds
     while not (result := condition()):
         assert time.monotonic() < deadline, f"timed out waiting for {what}"
         time.sleep(0.2)
@@ -54,7 +58,7 @@ class Machine:
 
     def processes(self):
         """PostgreSQL is nobody's child, but everything of a member's runs on its disk."""
-        for process in psutil.process_iter(["cwd", "username"]):
+        for process in psutil.process_iter(["cwd", "name", "username"]):
             directory = (process.info["cwd"] or "") + "/"
             if process.info["username"] == "postgres" and directory.startswith(f"{self.disk}/"):
                 yield process
@@ -92,11 +96,42 @@ class Machine:
     def reconnect(self):
         subprocess.run(["nft", "delete table ip cut"], check=True)
 
+    def running(self, name):
+        """The processes of one program, oldest first."""
+        named = [process for process in self.processes() if process.info["name"] == name]
+        return sorted(named, key=lambda process: (process.create_time(), process.pid))
+
     def kill_only(self, name):
-        for process in self.processes():
+        for process in self.running(name):
             with contextlib.suppress(psutil.NoSuchProcess):
-                if process.name() == name:
-                    process.kill()
+                process.kill()
+
+    def hang_main_thread(self, name):
+        """Its other threads run on. Only a tracer can do that, and it must then hear of the end."""
+        pid = self.running(name)[0].pid
+        attached = queue.Queue()
+
+        def trace():
+            attached.put(ctypes.CDLL(None).ptrace(PTRACE_ATTACH, pid, None, None))
+            with contextlib.suppress(ChildProcessError):
+                while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+                    pass
+
+        threading.Thread(target=trace, daemon=True).start()
+        assert attached.get() == 0, f"cannot trace {name}"
+
+    def stall_a_fresh_copy(self):
+        """Has it copy the database again, and stops that midway, with the log still streaming."""
+        self.kill_only("patroni")
+        supervisor = psutil.Process(self.process.pid)
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while time.monotonic() < deadline:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for fetch in supervisor.children():
+                    if fetch.name() == "pg_basebackup" and fetch.children():
+                        fetch.suspend()
+                        return fetch
+        raise AssertionError("timed out waiting for a copy to begin")
 
     def photograph_disk(self):
         self.freeze()
@@ -131,6 +166,17 @@ def assemble(program, directory):
     members = [Member(name, "127.0.0.1", 21000 + 5 * i) for i, name in enumerate("abc")]
     names = ",".join(f"{member.name}={member.postgres}" for member in members)
     return [Machine(member, [program, "--members", names], directory) for member in members]
+
+
+@contextlib.contextmanager
+def nobody_reaps():
+    """Orphans that end stay in the process table, as in a container with no init."""
+    prctl = ctypes.CDLL(None).prctl
+    assert prctl(PR_SET_CHILD_SUBREAPER, 1) == 0
+    try:
+        yield
+    finally:
+        prctl(PR_SET_CHILD_SUBREAPER, 0)
 
 
 def settle(machines):

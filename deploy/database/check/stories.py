@@ -1,9 +1,11 @@
 """What is done to a loaded cluster. Each story leaves all three members started."""
 
+import ssl
 import time
 
-from cluster import settle, wait_for
-from supervisor import web
+from clients import accepts_writes
+from cluster import PASSWORD, nobody_reaps, settle, wait_for
+from supervisor import certificate, web
 
 
 def kill(*machines):
@@ -16,6 +18,10 @@ def kill(*machines):
 def start(*machines):
     for machine in machines:
         machine.start()
+
+
+def await_successor(*others):
+    wait_for("a successor", lambda: any(web.ask(it.member.patroni, "/primary") for it in others))
 
 
 def primary_is_killed(clients, primary, *_):
@@ -33,7 +39,7 @@ def primary_is_frozen_and_returns(clients, primary, *_):
 def primary_is_cut_off_and_returns(clients, primary, *others):
     primary.cut_off_from(*others)
     # Commits alone would not do: a wrongly configured primary goes on acknowledging them.
-    wait_for("a successor", lambda: any(web.ask(it.member.patroni, "/primary") for it in others))
+    await_successor(*others)
     clients.progress()
     primary.reconnect()
 
@@ -42,6 +48,54 @@ def parts_of_the_primary_are_killed(clients, *machines):
     for program in ("postgres", "patroni", "etcd"):
         settle(machines)[0].kill_only(program)
         clients.progress()
+
+
+def patroni_hangs_after_it_is_deposed(clients, primary, *others):
+    patroni = primary.running("patroni")[0]
+    primary.cut_off_from(*others)
+    await_successor(*others)
+    patroni.suspend()
+    primary.reconnect()
+    # It was once given the two minutes that a first start may need.
+    wait_for("that Patroni to be ended", lambda: not patroni.is_running(), seconds=90)
+
+
+def patroni_freezes_while_it_leads(_, primary, *others):
+    primary.running("patroni")[0].suspend()
+    await_successor(*others)
+
+
+def patroni_hangs_while_it_leads_but_still_answers(_, primary, *others):
+    primary.hang_main_thread("patroni")
+    await_successor(*others)
+
+
+def the_primary_takes_no_new_connections(_, primary, *others):
+    primary.running("postgres")[0].suspend()
+    machines = [primary, *others]
+    wait_for("a new connection", lambda: any(accepts_writes(it.member) for it in machines))
+
+
+def postgres_of_the_primary_is_killed_and_never_reaped(clients, *machines):
+    with nobody_reaps():
+        kill(*machines)
+        start(*machines)
+        primary = settle(machines)[0]
+        clients.progress()
+        primary.kill_only("postgres")
+        clients.progress()
+
+
+def both_standbys_are_copies_still_being_made(clients, _, *standbys):
+    fetches = [standby.stall_a_fresh_copy() for standby in standbys]
+    time.sleep(1)
+    before = len(clients.acknowledged)
+    # Long enough for Patroni to find no standby, and for a copy to report its progress twice.
+    time.sleep(30)
+    alone = len(clients.acknowledged) - before
+    assert alone == 0, f"{alone} commits were acknowledged with no standby"
+    for fetch in fetches:
+        fetch.resume()
 
 
 def standby_is_frozen_and_returns(clients, _, standby, __):
@@ -110,11 +164,35 @@ def every_disk_fills(_, *machines):
         machine.free_disk()
 
 
+def a_stranger_calls_etcd(_, primary, *others):
+    def showing(password):
+        directory = primary.disk / password
+        directory.mkdir(exist_ok=True)
+        certificate.install(directory, password, [it.member.host for it in (primary, *others)])
+        return credulous(certificate.context(directory))
+
+    def credulous(tls):
+        tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+        return tls
+
+    strangers = [None, credulous(ssl.create_default_context()), showing("a guess")]
+    for address in (primary.member.etcd, primary.member.etcd_peer):
+        assert web.ask(address, "/version", tls=showing(PASSWORD)), "a member was refused"
+        for tls in strangers:
+            assert not web.ask(address, "/version", tls=tls), f"{address} answered a stranger"
+
+
 ALL = [
     primary_is_killed,
     primary_is_frozen_and_returns,
     primary_is_cut_off_and_returns,
     parts_of_the_primary_are_killed,
+    patroni_hangs_after_it_is_deposed,
+    patroni_freezes_while_it_leads,
+    patroni_hangs_while_it_leads_but_still_answers,
+    the_primary_takes_no_new_connections,
+    postgres_of_the_primary_is_killed_and_never_reaped,
+    both_standbys_are_copies_still_being_made,
     standby_is_frozen_and_returns,
     primary_is_back_at_once_with_an_empty_disk,
     primary_is_back_at_once_with_an_old_disk,
@@ -123,4 +201,5 @@ ALL = [
     all_lose_power_after_a_failover,
     the_disk_of_the_primary_fills,
     every_disk_fills,
+    a_stranger_calls_etcd,
 ]

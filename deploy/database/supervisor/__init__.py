@@ -8,5 +8,5 @@ disk that it is old, so every start is treated as if it were:
 - If there is none, it waits until all three are waiting. They form a new etcd, and the one whose
   log reaches furthest leads.
 
-Once a member has started, every decision about failover is Patroni's.
+Once a member has started, every decision about failover is Patroni's, unless it hangs.
 """

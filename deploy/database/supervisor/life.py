@@ -9,16 +9,14 @@ import subprocess
 import sys
 import time
 
-from . import child, copy, etcd, patroni, web
+from . import certificate, child, copy, etcd, patroni, web
+from .watch import Sight, Watch
 
 TICK_SECONDS = 0.5
 # Well over what Patroni needs for a failover, so that it always has the first try.
 LEADERLESS_SECONDS = 60
 # The leader of a cold start may have much log to replay.
 RECOVERY_SECONDS = 900
-# A standby that is behind and replays nothing has diverged, or needs log that is gone.
-STUCK_SECONDS = 15
-STARTING_SECONDS = 120
 # etcd allocates this much as it starts.
 ETCD_BYTES = 128 << 20
 
@@ -70,6 +68,8 @@ class Life:
         while self.free_bytes() < 2 * settings.reserve_bytes + ETCD_BYTES:
             self.become("out of disk")
             time.sleep(1)
+        hosts = [member.host for member in settings.members]
+        certificate.install(settings.directory, settings.admin_password, hosts)
         self.become("waiting", position=copy.position(settings))
 
         if self.enter_etcd() == settings.me.name:
@@ -134,26 +134,27 @@ class Life:
                 return
 
     def serve(self):
-        """Leaves things to Patroni, until it ends or its copy cannot follow the primary."""
+        """Leaves things to Patroni, until it ends or hangs, or its copy cannot follow the primary."""
         self.patroni = patroni.start(self.settings)
-        last_progress, last_place, patience = time.monotonic(), None, STARTING_SECONDS
+        watch = Watch()
         while self.patroni.poll() is None:
             if reign := self.tick():
                 self.become("serving")
-            health = patroni.health(self.settings.me)
-            if health:
-                # Only a first start may be slow. Patroni can hang after it has stopped a primary.
-                patience = STUCK_SECONDS
-            place = health and health.get("xlog", {}).get("replayed_location")
-            streaming = health and health.get("replication_state") == "streaming"
-            # A copy that has diverged streams too, the same stretch over and over.
-            keeps_up = reign and streaming and place and place >= patroni.log_end(reign.leader)
-            if not reign or reign.leader == self.settings.me or keeps_up or place != last_place:
-                last_progress, last_place = time.monotonic(), place
-            elif time.monotonic() - last_progress > patience:
-                logging.warning("this copy cannot follow %s", reign.leader.name)
-                break
+            sight = self.look(reign)
+            if complaint := watch.complaint(time.monotonic(), sight):
+                logging.warning(complaint)
+                child.stop(self.patroni)
         self.stop_database()
+
+    def look(self, reign):
+        health = patroni.health(self.settings.me) or {}
+        follows = reign is not None and reign.leader != self.settings.me
+        return Sight(
+            healthy=bool(health),
+            responsive=patroni.is_responsive(self.settings),
+            streaming=health.get("replication_state") == "streaming",
+            replayed=health.get("xlog", {}).get("replayed_location"),
+            primary_log_end=patroni.log_end(reign.leader) if follows else None)
 
     def stop_database(self):
         child.stop(self.patroni, grace_seconds=15)

@@ -3,12 +3,13 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import yaml
 
-from . import child, web
+from . import certificate, child, web
 
 COMMON = (Path(__file__).parent.parent / "patroni.yml").read_text()
 
@@ -22,7 +23,9 @@ def start(settings):
     password = settings.admin_password
     config = yaml.safe_load(COMMON)
     config["name"] = me.name
-    config["etcd3"] = {"hosts": [member.etcd for member in settings.members]}
+    public, private = map(str, certificate.files(settings.directory))
+    config["etcd3"] = {"hosts": [member.etcd for member in settings.members], "protocol": "https",
+                       "cacert": public, "cert": public, "key": private}
     config["restapi"] = {
         "listen": settings.listening(me.patroni),
         "connect_address": me.patroni,
@@ -54,9 +57,17 @@ def health(member):
     return web.ask(member.patroni, "/health")
 
 
+def is_responsive(settings):
+    """Patroni may call a dead or frozen PostgreSQL healthy, and answers even if its loop hangs."""
+    me = settings.me
+    ask = [settings.programs / "pg_isready", "-q", "-h", me.host, "-p", str(me.port), "-U", "postgres"]
+    accepts_or_refuses = subprocess.run(ask).returncode in (0, 1)
+    return accepts_or_refuses and web.fetch(me.patroni, "/liveness") is not None
+
+
 def log_end(primary):
-    """0 if it does not say."""
-    return (health(primary) or {}).get("xlog", {}).get("location") or 0
+    """None if it does not say."""
+    return (health(primary) or {}).get("xlog", {}).get("location")
 
 
 def kill_postgres(settings):

@@ -74,7 +74,7 @@ def parse():
     parser = argparse.ArgumentParser(
         description="Runs one of the three members of the farm's database.",
         epilog="FARM_PASSWORD (of the role and database `farm`) and FARM_ADMIN_PASSWORD (of "
-        "`postgres` and `replicator`) must be set, and be the same on all three.",
+        "`postgres`, `replicator` and etcd) must be set, and be the same on all three.",
     )
     option = parser.add_argument
     option("--name", required=True, help="which of the members this is")

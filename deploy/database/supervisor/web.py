@@ -8,19 +8,30 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 TIMEOUT_SECONDS = 3
 
 
-def ask(address, path, body=None):
-    connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+def fetch(address, path, body=None, tls=None):
+    """The bytes of an answer with status 200."""
+    if tls is None:
+        connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+    else:
+        connection = http.client.HTTPSConnection(address, timeout=TIMEOUT_SECONDS, context=tls)
     try:
         if body is None:
             connection.request("GET", path)
         else:
             connection.request("POST", path, json.dumps(body))
         reply = connection.getresponse()
-        return json.load(reply) if reply.status == 200 else None
-    except (OSError, ValueError, http.client.HTTPException):
+        return reply.read() if reply.status == 200 else None
+    except (OSError, http.client.HTTPException):
         return None
     finally:
         connection.close()
+
+
+def ask(address, path, body=None, tls=None):
+    try:
+        return json.loads(fetch(address, path, body, tls) or "null")
+    except ValueError:
+        return None
 
 
 def publish(address, current):
