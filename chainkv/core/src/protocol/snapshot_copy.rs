@@ -3,7 +3,7 @@
 
 use super::Protocol;
 use crate::engine::StorageError;
-use crate::io::{Io, info};
+use crate::io::{Io, TICK, info};
 use crate::storage::{Chunk, Incoming};
 use crate::{Message, Position, Settings};
 use reprise_host::{NodeId, buggify, sometimes};
@@ -47,8 +47,13 @@ impl Protocol {
         snapshot: Position,
         loan: u64,
     ) {
-        let is_stale =
-            self.copier.snapshot.as_ref().is_some_and(|copy| copy.loan == loan || copy.has_all);
+        // An offer may be old. If each could restart a copy whose chunks are flowing, the requests
+        // that follow would bring more offers, and repeats would multiply them without end.
+        let mut is_stale = false;
+        if let (Some(copy), Some(source)) = (&self.copier.snapshot, &self.copier.source) {
+            let is_flowing = io.host.now().since(source.answered_at) < TICK;
+            is_stale = copy.loan == loan || copy.has_all || is_flowing;
+        }
         if is_stale || self.source_answered(io, from).is_none() {
             return;
         }
