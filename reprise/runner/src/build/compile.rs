@@ -6,6 +6,7 @@
 use super::error::At;
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Source, generators, patched, tuning};
+use cargo_config2::Config;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -50,7 +51,8 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     };
     let tuning = tree.join(&workspace.tuning);
     let is_tuned = !counts && !source.debuggable && tuning.exists();
-    let mut flags = flags(&workspace, &tree, &slot.directory)?;
+    let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
+    let mut flags = flags(&config, &workspace, &tree, &slot.directory)?;
     let Profile(profile, settings) = if counts {
         flags.push("-Cprofile-generate".into());
         TUNED
@@ -83,6 +85,9 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let wrap = |name| format!(",--undefined={name},--wrap={name}");
     let wraps: String = workspace.wrapped.iter().map(wrap).collect();
     cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
+    if (counts || is_tuned) && links_with_own_lld(&config, &workspace)? {
+        cargo.args(caching_flags(&slot.directory.join("optimised")));
+    }
     if source.show_progress {
         cargo.stderr(Stdio::inherit());
     }
@@ -111,10 +116,39 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     Ok(executable)
 }
 
+fn unreadable(error: cargo_config2::Error) -> BuildError {
+    BuildError::Workspace(format!("cargo's configuration: {error}"))
+}
+
+/// Whether the linker is the one that comes with the compiler, and so can read its bitcode.
+fn links_with_own_lld(config: &Config, workspace: &Workspace) -> Result<bool, BuildError> {
+    let flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
+    let is_chosen = config.linker(TARGET).map_err(unreadable)?.is_some()
+        || flags.iter().any(|flag| flag.contains("link"));
+    let sysroot = ask_rustc(config, workspace, "--print=sysroot")?;
+    let lld = Path::new(sysroot.trim()).join("lib/rustlib").join(TARGET).join("bin/gcc-ld/ld.lld");
+    Ok(!is_chosen && lld.exists())
+}
+
+/// Leaves link-time optimisation to the linker. The compiler would redo it for every dependency
+/// after each edit; the linker keeps in `cache` what the edit has not touched.
+fn caching_flags(cache: &Path) -> Vec<String> {
+    let options = [
+        "-Xlinker".into(),
+        format!("--thinlto-cache-dir={}", cache.display()),
+        "-Wl,--thinlto-cache-policy=cache_size_bytes=128m:prune_interval=0s".into(),
+    ];
+    let options = options.map(|option| format!("-Clink-arg={option}"));
+    ["-Clinker-plugin-lto".into()].into_iter().chain(options).collect()
+}
+
 /// The user's own flags, static linking, and fixed names for every directory that varies.
-fn flags(workspace: &Workspace, tree: &Path, slot: &Path) -> Result<Vec<String>, BuildError> {
-    let unreadable = |error| BuildError::Workspace(format!("cargo's configuration: {error}"));
-    let config = cargo_config2::Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
+fn flags(
+    config: &Config,
+    workspace: &Workspace,
+    tree: &Path,
+    slot: &Path,
+) -> Result<Vec<String>, BuildError> {
     let mut flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
     flags.push("-Ctarget-feature=+crt-static".into());
 
@@ -126,7 +160,7 @@ fn flags(workspace: &Workspace, tree: &Path, slot: &Path) -> Result<Vec<String>,
         names.push((patched::mirror(slot, folder), name.clone()));
         names.push((folder.clone(), name));
     }
-    names.push(standard_library(Command::from(config.rustc()).current_dir(&workspace.root))?);
+    names.push(standard_library(config, workspace)?);
     // The last match wins, and one directory may lie inside another.
     names.sort_by_key(|(directory, _)| directory.components().count());
     flags.extend(names.into_iter().map(|(directory, name)| {
@@ -136,17 +170,21 @@ fn flags(workspace: &Workspace, tree: &Path, slot: &Path) -> Result<Vec<String>,
 }
 
 /// Where the library's source is if it is installed, and what rustc calls it if not.
-fn standard_library(rustc: &mut Command) -> Result<(PathBuf, String), BuildError> {
-    let directory = rustc.get_current_dir().map(PathBuf::from).unwrap_or_default();
-    let ask = |question: &str| {
-        let mut asking = Command::new(rustc.get_program());
-        asking.args(rustc.get_args()).arg(question).current_dir(&directory);
-        Ok(String::from_utf8_lossy(&asking.output().at("rustc")?.stdout).into_owned())
-    };
+fn standard_library(
+    config: &Config,
+    workspace: &Workspace,
+) -> Result<(PathBuf, String), BuildError> {
+    let ask = |question| ask_rustc(config, workspace, question);
     let (sysroot, version) = (ask("--print=sysroot")?, ask("-vV")?);
     let commit = version.lines().find_map(|line| line.strip_prefix("commit-hash: "));
     let source = Path::new(sysroot.trim()).join("lib/rustlib/src/rust");
     Ok((source, format!("/rustc/{}", commit.unwrap_or("unknown"))))
+}
+
+fn ask_rustc(config: &Config, workspace: &Workspace, question: &str) -> Result<String, BuildError> {
+    let mut rustc = Command::from(config.rustc());
+    let answer = rustc.arg(question).current_dir(&workspace.root).output().at("rustc")?;
+    Ok(String::from_utf8_lossy(&answer.stdout).into_owned())
 }
 
 /// A directory in which nobody else compiles until this is dropped.
