@@ -5,6 +5,7 @@
 mod batch;
 mod directory;
 mod entry;
+mod key;
 mod log;
 mod offline;
 mod outgoing;

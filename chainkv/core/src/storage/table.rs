@@ -1,5 +1,6 @@
 //! The keys: recent changes in memory, over the engine's last checkpoint.
 
+use super::key::Key;
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
 use alloc::borrow::ToOwned;
@@ -9,10 +10,6 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use reprise_host::{Host, sometimes};
-use smallvec::SmallVec;
-
-/// A short key lies in the map itself, which saves an allocation and a cache miss.
-type Key = SmallVec<[u8; 16]>;
 
 /// Never iterated without sorting, so its order cannot leak into a run.
 pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
@@ -55,6 +52,7 @@ impl Table {
 
     /// Whether a key can be read without the engine.
     pub(super) fn remembers(&self, key: &[u8]) -> bool {
+        let key = &Key::new(key);
         self.recent.contains_key(key) || self.frozen.as_ref().is_some_and(|it| it.contains_key(key))
     }
 
@@ -119,7 +117,8 @@ fn sorted(changes: &Changes) -> Vec<Change> {
 
 impl Keyspace for Table {
     fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError> {
-        let changed = self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key));
+        let wanted = &Key::new(key);
+        let changed = self.recent.get(wanted).or_else(|| self.frozen.as_ref()?.get(wanted));
         match changed {
             Some(value) => Ok(look(value.as_deref())),
             None => Ok(look(self.view.get(key)?.as_deref())),
@@ -127,10 +126,11 @@ impl Keyspace for Table {
     }
 
     fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
-        match (self.recent.get_mut(key), value) {
+        let key = Key::new(key);
+        match (self.recent.get_mut(&key), value) {
             // A hot key's buffer is used again.
             (Some(Some(old)), Some(new)) => new.clone_into(old),
-            _ => drop(self.recent.insert(Key::from_slice(key), value.map(Vec::from))),
+            _ => drop(self.recent.insert(key.into_owned(), value.map(Vec::from))),
         }
     }
 }
