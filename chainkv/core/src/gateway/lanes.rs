@@ -92,7 +92,9 @@ pub(super) struct Lanes {
     /// Reads that are likely to have long answers. They take turns at joining the queue.
     pub(super) long_reads: VecDeque<Run>,
     pub(super) is_turn_of_long_reads: bool,
+    /// By lane, up to the last that is busy. Most are idle, and so are never looked through.
     pub(super) flights: Vec<Option<Flight>>,
+    count: usize,
 }
 
 impl Lanes {
@@ -101,7 +103,8 @@ impl Lanes {
             queue: VecDeque::new(),
             long_reads: VecDeque::new(),
             is_turn_of_long_reads: false,
-            flights: (0..count).map(|_| None).collect(),
+            flights: Vec::new(),
+            count: count as usize,
         }
     }
 
@@ -118,7 +121,19 @@ impl Lanes {
 
     /// A free lane, if there is one and something is queued for it.
     pub(super) fn ready_lane(&self) -> Option<usize> {
-        self.has_queued().then(|| self.flights.iter().position(Option::is_none))?
+        if !self.has_queued() {
+            return None;
+        }
+        let lane = self.flights.iter().take_while(|flight| flight.is_some()).count();
+        (lane < self.count).then_some(lane)
+    }
+
+    /// Occupies the lane that [`Lanes::ready_lane`] gave.
+    pub(super) fn occupy(&mut self, lane: usize, flight: Flight) {
+        match self.flights.get_mut(lane) {
+            Some(place) => *place = Some(flight),
+            None => self.flights.push(Some(flight)),
+        }
     }
 
     /// Takes as many queued runs as fit in one request, or with `alone` just one. Gives their
@@ -146,6 +161,10 @@ impl Lanes {
 
     /// Frees the lane of the first flight that `is_it` picks.
     pub(super) fn land(&mut self, is_it: impl Fn(&Flight) -> bool) -> Option<Flight> {
-        self.flights.iter_mut().find_map(|lane| lane.take_if(|flight| is_it(flight)))
+        let lane = self.flights.iter().position(|lane| lane.as_ref().is_some_and(&is_it))?;
+        let flight = self.flights[lane].take();
+        let busy = self.flights.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        self.flights.truncate(busy);
+        flight
     }
 }

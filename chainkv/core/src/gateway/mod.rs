@@ -209,7 +209,7 @@ impl Gateway {
         if buggify!(io.host, "gateway.send_twice") {
             send(io, route, &message);
         }
-        lanes.flights[lane] = Some(Flight { message, origins, deadline, sent_at: io.host.now() });
+        lanes.occupy(lane, Flight { message, origins, deadline, sent_at: io.host.now() });
     }
 
     fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {

@@ -6,11 +6,14 @@ use crate::command::{REPLIES_BYTES, VALUES_BYTES_MAX};
 use alloc::format;
 use alloc::vec::Vec;
 use core::fmt::Display;
+use smallvec::SmallVec;
 
 /// The most bytes in one request.
 pub(super) const REQUEST_BYTES_MAX: usize = 1 << 20;
 const WORDS_MAX: usize = 1 << 14;
-const USUAL_WORDS: usize = 10;
+
+/// A request's words. Few have more than fit without an allocation.
+pub(super) type Words<'a> = SmallVec<[&'a [u8]; 10]>;
 
 /// Bytes that are not a request. Nothing after them can be understood either.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +31,7 @@ pub(super) enum Malformed {
 /// Puts the first request's words in `words` and gives its size, or `None` if it is incomplete.
 pub(super) fn parse<'a>(
     input: &'a [u8],
-    words: &mut Vec<&'a [u8]>,
+    words: &mut Words<'a>,
 ) -> Result<Option<usize>, Malformed> {
     words.clear();
     let allowed = &input[..input.len().min(REQUEST_BYTES_MAX)];
@@ -44,10 +47,7 @@ pub(super) fn parse<'a>(
 }
 
 /// One line of words, as typed into a terminal.
-fn parse_inline<'a>(
-    input: &'a [u8],
-    words: &mut Vec<&'a [u8]>,
-) -> Result<Option<&'a [u8]>, Malformed> {
+fn parse_inline<'a>(input: &'a [u8], words: &mut Words<'a>) -> Result<Option<&'a [u8]>, Malformed> {
     let Some(end) = input.iter().position(|&byte| byte == b'\n') else { return Ok(None) };
     // Redis would take them off, so keeping them would store what the client did not mean.
     if input[..end].iter().any(|byte| matches!(byte, b'"' | b'\'')) {
@@ -57,12 +57,8 @@ fn parse_inline<'a>(
     Ok(Some(&input[end + 1..]))
 }
 
-fn parse_list<'a>(
-    input: &'a [u8],
-    words: &mut Vec<&'a [u8]>,
-) -> Result<Option<&'a [u8]>, Malformed> {
+fn parse_list<'a>(input: &'a [u8], words: &mut Words<'a>) -> Result<Option<&'a [u8]>, Malformed> {
     let Some((count, mut rest)) = length(input, b'*', WORDS_MAX)? else { return Ok(None) };
-    words.reserve(USUAL_WORDS);
     for _ in 0..count {
         let Some((size, body)) = length(rest, b'$', REQUEST_BYTES_MAX)? else { return Ok(None) };
         let Some((word, after)) = body.split_at_checked(size) else { return Ok(None) };
@@ -170,17 +166,17 @@ mod tests {
     #[test]
     fn a_request_is_incomplete_until_its_last_byte() {
         let request = b"*2\r\n$3\r\nGET\r\n$0\r\n\r\n";
-        let mut words = Vec::new();
+        let mut words = Words::new();
         for cut in 0..request.len() {
             assert_eq!(parse(&request[..cut], &mut words), Ok(None));
         }
         assert_eq!(parse(request, &mut words), Ok(Some(request.len())));
-        assert_eq!(words, [&b"GET"[..], b""]);
+        assert_eq!(words[..], [&b"GET"[..], b""]);
     }
 
     #[test]
     fn nesting_and_huge_lengths_are_refused_at_once() {
-        let verdict = |input: &[u8]| parse(input, &mut Vec::new());
+        let verdict = |input: &[u8]| parse(input, &mut Words::new());
         assert_eq!(verdict(b"*1\r\n*1\r\n"), Err(Malformed::Syntax));
         assert_eq!(verdict(b"*1\r\n$-1\r\n"), Err(Malformed::Syntax));
         assert_eq!(verdict(b"*1\r\n$9999999\r\n"), Err(Malformed::TooLarge));
@@ -189,6 +185,6 @@ mod tests {
 
     #[test]
     fn an_inline_command_with_quotes_is_refused_and_not_misread() {
-        assert_eq!(parse(b"SET k \"two words\"\r\n", &mut Vec::new()), Err(Malformed::Quoted));
+        assert_eq!(parse(b"SET k \"two words\"\r\n", &mut Words::new()), Err(Malformed::Quoted));
     }
 }

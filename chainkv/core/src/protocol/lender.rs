@@ -2,11 +2,11 @@
 
 use super::Protocol;
 use super::loan::{ChunkRead, Loan};
-use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::Io;
 use crate::storage::{Checkpointed, Store};
-use crate::{Message, NODES, Position};
+use crate::{Message, Position};
+use alloc::collections::BTreeMap;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 
 /// A loan that has not been used for this long ends.
@@ -15,7 +15,7 @@ const LOAN_IDLE: Span = Span::secs(10);
 /// The snapshot that each peer is copying.
 #[derive(Default)]
 pub(super) struct Lender {
-    loans: [Option<Loan>; NODES],
+    loans: BTreeMap<NodeId, Loan>,
 }
 
 impl Lender {
@@ -25,35 +25,31 @@ impl Lender {
         store: &mut Store,
         done: Checkpointed,
     ) -> Result<(), StorageError> {
-        let pinned = self.loans.iter().flatten().map(|loan| loan.position.index).min();
+        let pinned = self.loans.values().map(|loan| loan.position.index).min();
         let step = store.end_checkpoint(io.host, done, pinned)?;
-        self.loans.iter_mut().flatten().for_each(|loan| loan.checkpointed(io, &step));
+        self.loans.values_mut().for_each(|loan| loan.checkpointed(io, &step));
         store.discard(io.host, step);
         Ok(())
     }
 
     pub(super) fn chunk_read(&mut self, read: ChunkRead) -> Result<(), StorageError> {
-        let loan = self.loans.iter_mut().flatten().find(|loan| loan.id == read.loan);
+        let loan = self.loans.values_mut().find(|loan| loan.id == read.loan);
         loan.map_or(Ok(()), |loan| loan.chunk_read(read))
     }
 
     pub(super) fn advance(&mut self, io: &mut Io<'_>, store: &mut Store) {
-        for (peer, loan) in all_nodes().zip(&mut self.loans) {
-            loan.iter_mut().for_each(|loan| loan.advance(io, store, peer));
-        }
+        self.loans.iter_mut().for_each(|(&peer, loan)| loan.advance(io, store, peer));
     }
 
     /// Notes that a peer still wants its loan, and gives that if it has not ended.
     pub(super) fn renew(&mut self, io: &mut Io<'_>, peer: NodeId, id: u64) -> Option<&mut Loan> {
-        let loan = self.loans[peer.index()].as_mut().filter(|loan| loan.id == id)?;
+        let loan = self.loans.get_mut(&peer).filter(|loan| loan.id == id)?;
         loan.used_at = io.host.now();
         Some(loan)
     }
 
     pub(super) fn expire(&mut self, now: Instant) {
-        for loan in &mut self.loans {
-            loan.take_if(|loan| now.since(loan.used_at) >= LOAN_IDLE);
-        }
+        self.loans.retain(|_, loan| now.since(loan.used_at) < LOAN_IDLE);
     }
 
     pub(super) fn recall(&mut self) {
@@ -103,9 +99,10 @@ impl Protocol {
 
     /// A repeated request gets the same loan, or each would cancel the answer to the one before.
     fn offer_snapshot(&mut self, io: &mut Io<'_>, to: NodeId) {
-        let (store, loan) = (&self.store, &mut self.lender.loans[to.index()]);
-        loan.take_if(|loan| !loan.is_at_start() || !store.log.contains(loan.position));
-        let loan = loan.get_or_insert_with(|| Loan::new(io, store));
+        let (store, loans) = (&self.store, &mut self.lender.loans);
+        let is_usable = |loan: &Loan| loan.is_at_start() && store.log.contains(loan.position);
+        loans.retain(|&peer, loan| peer != to || is_usable(loan));
+        let loan = loans.entry(to).or_insert_with(|| Loan::new(io, store));
         loan.used_at = io.host.now();
         io.send(to, Message::SnapshotOffer { snapshot: loan.position, loan: loan.id });
     }

@@ -161,7 +161,7 @@ impl Connection {
             self.finished = true;
         }
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
-        let (mut run, mut words): (Option<Run>, _) = (None, Vec::new());
+        let (mut run, mut words): (Option<Run>, _) = (None, resp::Words::new());
         let mut is_transaction = false;
         while !self.finished && !is_transaction && self.consumed < input.len() {
             let (mut writer, rest) =
@@ -230,6 +230,7 @@ impl Connection {
             self.finished |= self.is_stranger && self.commands_taken >= STRANGER_COMMANDS_MAX;
             self.dawdling_since.take_if(|_| !self.is_stranger);
         }
+        drop(words);
         if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
             self.input = input;
         } else {
