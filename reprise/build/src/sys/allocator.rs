@@ -16,6 +16,7 @@ use std::ptr::null_mut;
 const GRAIN: usize = 16;
 const SMALL_MAX: usize = 1024;
 const CLASSES: usize = SMALL_MAX / GRAIN + 1;
+const TINY_CLASSES: usize = 4;
 const CHUNK_BYTES: usize = 16 << 10;
 /// Enough for a disk page, without touching all of a big reservation.
 const GARBAGE_MAX: usize = 16 << 10;
@@ -135,6 +136,19 @@ unsafe fn fill(block: *mut u8, layout: Layout, garbage: u8) {
     }
 }
 
+/// Most blocks are this small. A fixed number of stores, some of them repeated, costs less than a
+/// call that must first look at the size.
+///
+/// # Safety
+/// `block` is null, or is new and of this class.
+#[inline]
+unsafe fn fill_tiny(block: *mut u8, class: usize, garbage: u8) {
+    for grain in (0..TINY_CLASSES).filter(|_| !block.is_null()) {
+        // SAFETY: the block has `class` grains.
+        unsafe { block.cast::<[u8; GRAIN]>().add(grain.min(class - 1)).write([garbage; GRAIN]) };
+    }
+}
+
 fn chunks(count: usize) -> *mut u8 {
     let layout = Layout::from_size_align(count.max(1) * CHUNK_BYTES, GRAIN);
     // SAFETY: the size is not zero.
@@ -228,7 +242,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HEAP.with(|heap| {
             heap.charge(layout.size() as isize);
-            let block = match class_of(layout.size(), layout.align()) {
+            let class = class_of(layout.size(), layout.align());
+            let block = match class {
                 Some(class) => heap.pop(class),
                 // SAFETY: the caller's promises are passed on.
                 None => unsafe { System.alloc(layout) },
@@ -238,7 +253,12 @@ unsafe impl GlobalAlloc for Allocator {
                 0 if heap.trial.get().is_some() => unsafe { heap.fill_by_trial(block, layout) },
                 0 => {}
                 // SAFETY: likewise.
-                garbage => unsafe { fill(block, layout, garbage) },
+                garbage => unsafe {
+                    match class {
+                        Some(class @ 1..=TINY_CLASSES) => fill_tiny(block, class, garbage),
+                        _ => fill(block, layout, garbage),
+                    }
+                },
             }
             block
         })
