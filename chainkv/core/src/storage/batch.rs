@@ -14,7 +14,7 @@ const HEADER_BYTES: usize = 16;
 
 /// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch<Entries = Vec<Entry>> {
+pub struct Batch<Entries> {
     /// One more than the batch before.
     pub number: u64,
     /// The node's promise. Carrying it here gives promises and entries one order and one sync.
@@ -43,9 +43,12 @@ impl Batch<&[Entry]> {
     }
 }
 
-impl Batch {
+/// A batch as it is read. Most entries are only looked at, so they stay in the bytes.
+pub(super) type ReadBatch<'a> = Batch<Vec<Entry<&'a [u8]>>>;
+
+impl<'a> ReadBatch<'a> {
     /// The batch at the front of `bytes`, which were read from this place, and its size.
-    pub fn decode(bytes: &[u8], segment: u64, offset: u64) -> Option<(Batch, usize)> {
+    pub fn decode(bytes: &'a [u8], segment: u64, offset: u64) -> Option<(Self, usize)> {
         let (length, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
         let (expected, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
@@ -59,7 +62,7 @@ impl Batch {
     /// Whether a node could have written it: its epochs rise, and no count is about to overflow.
     pub(super) fn is_plausible(&self) -> bool {
         let mut epoch = self.after.epoch;
-        let rises = |entry: &Entry| match entry {
+        let rises = |entry: &Entry<_>| match entry {
             Entry::Start(chain) => core::mem::replace(&mut epoch, chain.epoch) < chain.epoch,
             _ => true,
         };

@@ -5,9 +5,9 @@ use crate::{Chain, Member, Position};
 use alloc::vec::Vec;
 use reprise_host::NodeId;
 
-/// One log entry. Its epoch is that of the latest `Start` up to it.
+/// One log entry. Its epoch is that of the latest `Start` up to it. It may borrow its commands.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Entry {
+pub enum Entry<Commands = Vec<u8>> {
     /// Opens an epoch. Its commit also commits every entry before it.
     Start(Chain),
     /// Gives a process's gateway a session, in place of any that its machine had.
@@ -17,11 +17,16 @@ pub enum Entry {
         /// The same in every retry.
         request: RequestId,
         /// Encoded [`Command`](crate::Command)s.
-        commands: Vec<u8>,
+        commands: Commands,
     },
 }
 
 layout!(enum Entry { 0: Start(chain), 1: Register(gateway), 2: Request { request, commands } });
+layout!(enum Entry<&'a [u8]> {
+    0: Start(chain),
+    1: Register(gateway),
+    2: Request { request, commands },
+});
 
 /// Names a request, so that it takes effect once however often it is logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,13 +43,27 @@ pub struct RequestId {
 
 layout!(struct RequestId { node, session, lane, sequence });
 
-impl Entry {
+impl Entry<&[u8]> {
+    pub(super) fn into_owned(self) -> Entry {
+        match self {
+            Entry::Start(chain) => Entry::Start(chain),
+            Entry::Register(gateway) => Entry::Register(gateway),
+            Entry::Request { request, commands } => {
+                Entry::Request { request, commands: commands.into() }
+            }
+        }
+    }
+}
+
+impl<Commands> Entry<Commands> {
     /// This entry's position, if it follows `previous`.
     pub fn position_after(&self, previous: Position) -> Position {
         let epoch = if let Entry::Start(chain) = self { chain.epoch } else { previous.epoch };
         Position { epoch, index: previous.index + 1 }
     }
+}
 
+impl Entry {
     /// How many of `entries` it takes to reach `limit` bytes, which the last may overshoot.
     pub(crate) fn count_within<'a>(
         entries: impl IntoIterator<Item = &'a Entry>,

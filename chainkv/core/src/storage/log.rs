@@ -1,6 +1,6 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
-use super::batch::Batch;
+use super::batch::{Batch, ReadBatch};
 use super::segments::{Follows, Place, Segments};
 use crate::engine::StorageError;
 use crate::{Chain, Entry, Epoch, Position};
@@ -49,13 +49,17 @@ impl Contents {
     }
 
     fn push(&mut self, entry: Entry) {
+        self.count(&entry);
+        self.unapplied.push_back(entry);
+    }
+
+    fn count<Commands>(&mut self, entry: &Entry<Commands>) {
         let position = entry.position_after(self.last);
         if let Entry::Start(_) = entry {
             assert!(position.epoch > self.last.epoch, "epochs rise along a log");
             self.starts.push(position);
         }
         self.last = position;
-        self.unapplied.push_back(entry);
     }
 
     fn truncate(&mut self, last: Position) {
@@ -71,7 +75,7 @@ impl Contents {
         self.unapplied.clear();
     }
 
-    fn replay(&mut self, batch: Batch, checkpoint: u64) -> Result<Follows, StorageError> {
+    fn replay(&mut self, batch: ReadBatch<'_>, checkpoint: u64) -> Result<Follows, StorageError> {
         if self.batch_number != 0 && batch.number != self.batch_number + 1 {
             let missing = self.batch_number + 1;
             return Err(StorageError::Damaged(format!("the log lacks batch {missing}")));
@@ -89,9 +93,11 @@ impl Contents {
             Follows::Snapshot
         };
         for entry in batch.entries {
-            self.push(entry);
+            self.count(&entry);
             if self.last.index <= checkpoint {
                 self.unapplied.clear();
+            } else {
+                self.unapplied.push_back(entry.into_owned());
             }
         }
         Ok(follows)
@@ -106,7 +112,7 @@ impl Log {
         checkpoint: Position,
     ) -> Result<Log, StorageError> {
         let mut contents = Contents { blank: true, ..Contents::default() };
-        let replay = |batch| contents.replay(batch, checkpoint.index);
+        let replay = |batch: ReadBatch<'_>| contents.replay(batch, checkpoint.index);
         let segments = Segments::recover(disk, instruments, replay)?;
         if contents.base.index > checkpoint.index {
             let base = contents.base;

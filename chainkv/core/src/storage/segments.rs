@@ -1,6 +1,6 @@
 //! The log's files: writing batches, finding them again, and removing old ones.
 
-use super::batch::{Batch, segment_name, segment_number};
+use super::batch::{Batch, ReadBatch, segment_name, segment_number};
 use crate::engine::StorageError;
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;
@@ -40,7 +40,7 @@ impl Segments {
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
-        mut replay: impl FnMut(Batch) -> Result<Follows, StorageError>,
+        mut replay: impl FnMut(ReadBatch<'_>) -> Result<Follows, StorageError>,
     ) -> Result<Segments, StorageError> {
         let numbers = last_run(segment_numbers(&*disk)?);
         let mut log =
@@ -148,17 +148,17 @@ impl Segments {
             let segment = &self.segments[(place.segment - self.segments[0].number) as usize];
             bytes.resize(place.size, 0);
             segment.file.read(place.offset, &mut bytes)?;
-            let (batch, _) = Batch::decode(&bytes, place.segment, place.offset)
+            let (mut batch, _) = Batch::decode(&bytes, place.segment, place.offset)
                 .filter(|(batch, _)| batch.after == place.after)
                 .ok_or_else(|| damaged(place.segment, place.offset))?;
 
             let wanted = (after - place.after.index) as usize..(end - place.after.index) as usize;
-            for entry in &batch.entries[wanted] {
+            for entry in batch.entries.drain(wanted).map(Entry::into_owned) {
                 if weight >= limit {
                     break;
                 }
                 weight += entry.weight();
-                entries.push(entry.clone());
+                entries.push(entry);
             }
             after = end;
         }

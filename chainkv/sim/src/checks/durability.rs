@@ -98,7 +98,7 @@ impl Durability {
         nodes.find_map(|node| {
             let look = |logs: &DurableLogs| {
                 let request = logs.ever_at(node, index)?;
-                (logs.commands(request).get(offset as usize) == Some(&command))
+                (logs.seen().commands(index, request)?.get(offset as usize) == Some(&command))
                     .then_some((index, request))
             };
             look(&self.logs).or_else(|| {
@@ -115,7 +115,7 @@ impl Durability {
         (0..NODES as u8).for_each(|node| self.logs.follow(scene.world, NodeId(node)));
         let command = scene.record.history.input(op);
         let mut shortfall = None;
-        'entries: for (index, request) in self.logs.holding(command) {
+        'entries: for (index, request) in self.logs.seen().holding(command) {
             if index <= floor {
                 break;
             }

@@ -1,35 +1,32 @@
 //! Follows what each node's log would hold if every unsynced byte were lost. A cursor reads only
 //! what is new, which makes it cheap enough to look at every acknowledgement.
 
+use super::seen_requests::SeenRequests;
 use crate::model::{Command, Condition, GROUP, Key, Keys, Value};
-use crate::record::USUAL_ENTRIES;
 use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
 use reprise_host::NodeId;
 use reprise_sim::Inspector;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::VecDeque;
-use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Tells one entry, at one index, from every other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
     /// `None` for entries that hold no commands.
-    pub fn of(index: u64, entry: &Entry) -> Option<Fingerprint> {
+    pub fn of(index: u64, entry: &Entry<impl AsRef<[u8]>>) -> Option<Fingerprint> {
         let Entry::Request { request, commands } = entry else { return None };
         // Not as the hash's seed: for short input, a change of seed can cancel a change of bytes.
-        let words = [xxh3_64(commands), index, request.session, request.sequence];
+        let words = [xxh3_64(commands.as_ref()), index, request.session, request.sequence];
         Some(Fingerprint(xxh3_64(words.map(u64::to_le_bytes).as_flattened())))
     }
 }
 
+#[derive(Default)]
 pub struct DurableLogs {
     logs: [Log; NODES],
-    /// The index and commands of every request that was ever seen on any disk.
-    requests: FxHashMap<Fingerprint, (u64, Range<usize>)>,
-    commands: Vec<Option<Command>>,
+    seen: SeenRequests,
     buffer: Vec<u8>,
 }
 
@@ -54,17 +51,6 @@ struct Segment {
     after: u64,
     last_batch: u64,
     end: u64,
-}
-
-impl Default for DurableLogs {
-    fn default() -> DurableLogs {
-        DurableLogs {
-            logs: Default::default(),
-            requests: FxHashMap::with_capacity_and_hasher(USUAL_ENTRIES, FxBuildHasher),
-            commands: Vec::with_capacity(2 * USUAL_ENTRIES),
-            buffer: Vec::new(),
-        }
-    }
 }
 
 impl DurableLogs {
@@ -99,17 +85,8 @@ impl DurableLogs {
         self.logs[node.index()].rewritten_from.take()
     }
 
-    pub fn commands(&self, request: Fingerprint) -> &[Option<Command>] {
-        &self.commands[self.requests[&request].1.clone()]
-    }
-
-    /// Every request seen that holds this command, with its index, the latest first.
-    pub fn holding(&self, command: &Command) -> Vec<(u64, Fingerprint)> {
-        let holds = |request: &Fingerprint| self.commands(*request).contains(&Some(*command));
-        let found = self.requests.iter().filter(|(request, _)| holds(request));
-        let mut found: Vec<_> = found.map(|(&request, &(index, _))| (index, request)).collect();
-        found.sort_unstable_by_key(|&(index, Fingerprint(hash))| std::cmp::Reverse((index, hash)));
-        found
+    pub fn seen(&self) -> &SeenRequests {
+        &self.seen
     }
 
     /// Forgets a node's log, so that it is read again from the start.
@@ -172,7 +149,7 @@ impl DurableLogs {
     }
 
     fn read_on(&mut self, world: &dyn Inspector, node: NodeId) {
-        let DurableLogs { logs, requests, commands, buffer } = self;
+        let DurableLogs { logs, seen, buffer } = self;
         let Log { segments, entries, rewritten_from, .. } = &mut logs[node.index()];
         let Some(segment) = segments.back_mut() else { return };
         buffer.clear();
@@ -190,14 +167,9 @@ impl DurableLogs {
             for (index, entry) in (after + 1..).zip(&batch.entries) {
                 let fingerprint = Fingerprint::of(index, entry);
                 entries.push(fingerprint);
-                if let (Some(new), Entry::Request { commands: encoded, .. }) = (fingerprint, entry)
-                {
-                    requests.entry(new).or_insert_with(|| {
-                        let first = commands.len();
-                        let decoded = core::Command::decode_all(encoded);
-                        commands.extend(decoded.map(|command| logged_command(&command)));
-                        (index, first..commands.len())
-                    });
+                if let (Some(request), Entry::Request { commands, .. }) = (fingerprint, entry) {
+                    let decoded = core::Command::decode_all(commands);
+                    seen.add(index, request, decoded.map(|command| logged_command(&command)));
                 }
             }
         }

@@ -16,6 +16,7 @@ mod membership;
 mod money;
 pub mod replies;
 mod rising_map;
+mod seen_requests;
 
 pub use chains::Chains;
 pub use durable_log::logged_command;

@@ -144,8 +144,10 @@ impl Connections {
         let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return Ok(()) };
         let (now, node) = (Moment::of(clients), connection.node);
         let mut pending = std::mem::take(&mut connection.partial);
-        pending.extend_from_slice(bytes);
-        let mut frames = Frames(&pending);
+        if !pending.is_empty() {
+            pending.extend_from_slice(bytes);
+        }
+        let mut frames = Frames(if pending.is_empty() { bytes } else { &pending });
         let mut failed = false;
         loop {
             let unread = frames.0;
@@ -169,8 +171,7 @@ impl Connections {
             connection.answered += 1;
             connection.waiting_since = now.at;
         }
-        pending.drain(..pending.len() - frames.0.len());
-        connection.partial = pending;
+        connection.partial = frames.0.into();
         if failed {
             self.blame(conn);
         }
