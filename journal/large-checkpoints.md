@@ -41,8 +41,9 @@ otherwise pay for thousands of jobs. 1,000 reference seeds passed, and 400 with 
 
 With a small cache or uniform keys the tail's disk is the limit: a B-tree pays a page for each key. A
 larger cache and larger checkpoints held the rate, at p99 100 ms and 850 MiB, which is too near 1 GiB
-to be the default. An engine of sorted runs would write far less. It was not built.
+to be the default. An engine of sorted runs would write far less. It was
+[built later](sorted-runs.md), inside redb.
 
-The simulator charges no time for a read and does not let one file's sync delay another's, so it could
-have found none of the rows above. Nor does it run a job's reads in the middle of a handler; the audit
+The simulator then charged no time for a read, and still does not let one file's sync delay another's,
+so it could have found none of the rows above. Nor does it run a job's reads in the middle of a handler; the audit
 does, with real threads, on odd seeds.

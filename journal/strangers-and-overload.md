@@ -66,6 +66,12 @@ On nodes that already held about 500 MiB, the four floods that cost most memory 
 Filling them showed an overload that is not mended here: under flat-out pipelined writes a
 checkpoint took over six seconds, commits stopped, and the chain changed.
 
+The floods kept nodes alive, but 100 clients with long reads still starved a short one through the same
+node, since the rest of a long run went back to the front of the queue. Sending it to the back would
+still put a megabyte of each such client ahead of a `GET`. So a client whose last answer was long now waits in a
+queue of its own, which gets every other request, and short reads have 8 MiB a tick beyond the
+ration. Floods through several nodes can still use up the tail's own ration, and short reads then wait for a retry.
+
 ## Fuzzing
 
 The fuzzer runs five real replicas in memory, so a client's bytes go all the way to execution.
@@ -75,8 +81,17 @@ counts as damage. Node numbers out of range and empty chains were seen while wri
 target, and no longer decode. After that libFuzzer found nothing in ten minutes for each target:
 2.2 million inputs from clients, 18.9 million messages and 274,000 logs.
 
+The real host's framing between peers is fuzzed over real sockets, by 2,000 fixed mutations whose
+outcome a model predicts. That is not guided by coverage, and it found nothing.
+
 ## A full disk
 
 It still ends the process. Going on would need room reserved for promises, and a second way to run.
 Five nodes on one 40 MB file system filled it; with more room they served again unasked, and all
-414 acknowledged writes were there.
+414 acknowledged writes were there. A test now does the like with a limit on the size of files.
+
+## redis-benchmark's defaults
+
+Its default suite needs lists, sets, hashes and sorted sets, and it exits at the first error. Answering
+those commands without doing them would be a lie, and doing them would be another store. So the error
+for `LPUSH` says which flag to give.
