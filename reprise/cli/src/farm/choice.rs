@@ -27,8 +27,12 @@ impl FarmChoice {
 
     /// For a command that can only be about a farm, and so also looks at `$REPRISE_FARM`.
     pub fn require(&self) -> Result<Farm> {
-        let url = self.farm.clone().or_else(|| std::env::var("REPRISE_FARM").ok());
-        self.connect_to(&url.context("say which farm, with --farm URL or $REPRISE_FARM")?)
+        self.connect_to(&self.url().context("say which farm, with --farm URL or $REPRISE_FARM")?)
+    }
+
+    /// The address that such a command would use.
+    pub fn url(&self) -> Option<String> {
+        self.farm.clone().or_else(|| std::env::var("REPRISE_FARM").ok())
     }
 
     /// Another address, with the same token and authority.

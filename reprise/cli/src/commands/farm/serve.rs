@@ -56,7 +56,7 @@ pub struct Args {
 /// Where a farm keeps its record.
 #[derive(clap::Args)]
 pub struct DatabaseChoice {
-    /// A postgres:// URL, or a SQLite file [default: the one in the state directory]
+    /// A postgres:// URL, or a SQLite file [default: the one that `farm up` or `farm serve` makes in the state directory]
     #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
     database: Option<String>,
 }

@@ -4,7 +4,7 @@ use super::serve::DatabaseChoice;
 use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, ago, note};
 use crate::{Answer, Context};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use reprise_farm_api::{Client, NewToken, Role, TokenInfo};
 use reprise_farm_coordinator::Record;
 use serde_json::json;
@@ -58,6 +58,10 @@ impl Way {
             Some(database) if self.farm.farm.is_none() => {
                 Ok(Keys::Record(Record::open(&database)?))
             }
+            None if self.farm.url().is_none() => bail!(
+                "{} holds no farm yet; start one with `farm up`, or name one with --database, --farm or $REPRISE_FARM",
+                cx.directory().display()
+            ),
             _ => Ok(Keys::Farm(self.farm.require()?)),
         }
     }
