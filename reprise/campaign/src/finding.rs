@@ -2,7 +2,7 @@
 
 use crate::{CampaignId, Profile};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{BuildId, Input, RunError, Runner};
+use reprise_runner::{BuildId, RunError, Runner};
 use reprise_triage::{Cause, Class, FindingId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -37,7 +37,7 @@ pub struct Finding {
 impl Finding {
     /// Runs its plan on another build. Gives what that showed, if anything, and its CPU time.
     pub fn recheck(&self, runner: &mut Runner) -> Result<(Option<Recheck>, Duration), RunError> {
-        let run = match runner.check(&Input::Plan(&self.plan)) {
+        let run = match runner.check_again(&self.plan, Some(&self.failure)) {
             // The plan names something that this build no longer has, so it can show nothing.
             Err(RunError::Invalid(_)) => return Ok((None, Duration::ZERO)),
             run => run?,

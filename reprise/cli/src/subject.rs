@@ -6,8 +6,8 @@ use crate::profile::{self, ProfileChoice};
 use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail};
 use reprise_campaign::{Profile, Sighting};
-use reprise_plan::{Plan, Seed};
-use reprise_runner::{Build, RunError};
+use reprise_plan::{Failure, Plan, Seed};
+use reprise_runner::{Build, Run, RunError, Runner};
 use std::path::{Path, PathBuf};
 
 /// The arguments of a command that is about one run.
@@ -116,7 +116,22 @@ impl SubjectChoice {
     }
 }
 
+impl Named {
+    /// How it was seen to fail, if it is a finding.
+    pub fn failure(&self) -> Option<&Failure> {
+        match self {
+            Named::Finding(sighting) => Some(&sighting.finding.failure),
+            _ => None,
+        }
+    }
+}
+
 impl Subject {
+    /// Makes the run, at least twice, since one could not show a mismatch.
+    pub fn check(&self, runner: &mut Runner) -> Result<Run> {
+        runner.check_again(&self.plan, self.named.failure()).map_err(|error| self.blame(error))
+    }
+
     /// The arguments that name this very run, whatever becomes of the working tree.
     pub fn arguments(&self) -> String {
         let option = |profile: &Option<Profile>| match profile {

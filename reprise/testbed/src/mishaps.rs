@@ -32,7 +32,7 @@ const ALL: &[(&str, Mishap)] = by_name! {
     leak_variable leak_process_id leak_sleep leak_floating_point
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
-    leak_among_harmless_statics leak_among_logging leak_distant_address_order
+    leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
 };
 
 #[derive(Clone, Copy)]
@@ -224,6 +224,13 @@ fn leak_first_run(_: &mut dyn Host, _: u32) -> u64 {
 fn leak_previous_run(_: &mut dyn Host, ticket: u32) -> u64 {
     static LAST: AtomicU64 = AtomicU64::new(0);
     LAST.swap(ticket.into(), Relaxed)
+}
+
+/// Shows only after a different run.
+fn leak_cached_luck(host: &mut dyn Host, _: u32) -> u64 {
+    static FIRST: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+    let luck = host.random();
+    *FIRST.get_or_init(|| luck)
 }
 
 /// Three statics change, and only one of them matters.

@@ -46,7 +46,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut subject = args.subject.resolve(cx)?;
     let mut origin = format!("{} on build {}", subject.named, subject.build.id().short());
     let mut runner = Runner::new(&subject.build);
-    let mut run = runner.check(&Input::Plan(&subject.plan)).map_err(|e| subject.blame(e))?;
+    let mut run = subject.check(&mut runner)?;
     if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
         origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
         subject = shrunk(cx, subject, &args.jobs)?;

@@ -28,8 +28,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
     let options = args.view.options(&mut runner)?;
-    // A single run could not reproduce a mismatch between two.
-    let run = runner.check(&input).map_err(|error| subject.blame(error))?;
+    let run = subject.check(&mut runner)?;
     if let Some(path) = &args.trace {
         let cannot_write = || format!("--trace: cannot write {}", path.display());
         let mut file = BufWriter::new(File::create(path).with_context(cannot_write)?);

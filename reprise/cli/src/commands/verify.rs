@@ -9,8 +9,8 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use reprise_campaign::{Profile, Sighting};
-use reprise_plan::{FailureKind, Plan, Seed};
-use reprise_runner::{Build, Input, Runner};
+use reprise_plan::{Plan, Seed};
+use reprise_runner::{Build, Runner};
 use reprise_triage::{Hardened, Oracle, Tally, TriageError, Verdict, Verification, harden, verify};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -70,12 +70,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
-    let seeds = seed_plans(cx, &after, plan, sighting)?.take(args.seeds);
+    let seeds = seed_plans(cx, &after, plan, sighting.clone())?.take(args.seeds);
     let new = args.jobs.oracle(&after)?;
     let mut verification = verify(old, &new, plan, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     if verification.counterexample.is_none() {
-        look_for_leak(&after, plan, &named, &mut verification)?;
+        look_for_leak(&after, plan, sighting.as_ref(), &mut verification)?;
     }
     spinner.finish_and_clear();
 
@@ -138,20 +138,18 @@ fn seed_plans(
 fn look_for_leak(
     build: &Build,
     plan: &Plan,
-    named: &Named,
+    sighting: Option<&Sighting>,
     verification: &mut Verification,
 ) -> Result<()> {
-    const CHECKS_OF_A_LEAK: usize = 20;
-    let was_leak = matches!(named, Named::Finding(seen)
-        if seen.finding.failure.kind == FailureKind::Nondeterminism);
-    let mut runner = Runner::new(build);
-    for _ in 0..if was_leak { CHECKS_OF_A_LEAK } else { 1 } {
-        if let Some(failure) = runner.check(&Input::Plan(plan))?.failure {
-            verification.verdict = Verdict::NotFixed;
-            verification.after.plan_failed = true;
-            verification.counterexample = Some((plan.clone(), failure));
-            break;
-        }
+    let former = sighting.map(|seen| &seen.finding.failure);
+    // A leak may be too rare to show again, but the build that had it still has it.
+    let unchanged = former.filter(|_| sighting.is_some_and(|seen| seen.build_id == *build.id()));
+    if let Some(failure) =
+        Runner::new(build).check_again(plan, former)?.failure.or(unchanged.cloned())
+    {
+        verification.verdict = Verdict::NotFixed;
+        verification.after.plan_failed = true;
+        verification.counterexample = Some((plan.clone(), failure));
     }
     Ok(())
 }

@@ -70,6 +70,23 @@ fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
 }
 
 #[test]
+fn a_leak_that_needs_a_different_run_before_it_is_replayed_and_is_not_called_fixed_or_gone() {
+    let desk = Desk::new();
+    desk.profile("it.toml", &["leak_cached_luck"]);
+    let hunt = desk.json(1, "hunt --build CLEAN --profile it.toml --seeds 0..6 -j1");
+    let id = text(&hunt["findings"][0]["id"]);
+    for command in ["replay", "explain --no-odds", "verify --build BUGGY --variations 0 --seeds 0"]
+    {
+        let violation = &desk.json(1, &format!("{command} {id}"))["violation"];
+        assert!(text(&violation["symptom"]).ends_with("leak_cached_luck::FIRST"), "{command}");
+    }
+    desk.run("hunt --build BUGGY --seeds 0..1 -j1 --no-shrink");
+    let findings = desk.json(0, "findings");
+    let finding = list(&findings["findings"]).iter().find(|finding| finding["id"] == id);
+    assert_ne!(finding.unwrap()["label"], "gone");
+}
+
+#[test]
 fn deaths_and_leaks_are_findings_of_their_own_kinds() {
     let mishaps = [
         ("die_by_abort", "crash"),

@@ -12,6 +12,8 @@ use reprise_plan::protocol::Tracing;
 use reprise_plan::recorder::FIRST_EVENTS;
 use reprise_plan::{Failure, FailureKind, HandlerInfo, Span, TraceEvent, TraceOptions, Window};
 
+/// The property of a failure in which two runs differed.
+pub const MISMATCH: &str = "mismatch";
 /// How many traced runs may be spent on seeing an intermittent difference again.
 const RERUNS_MAX: usize = 9;
 
@@ -124,7 +126,7 @@ pub fn keep(
 }
 
 pub fn mismatch(symptom: String, summary: String, handler: Option<HandlerInfo>) -> Failure {
-    death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, handler)
+    death::failure(FailureKind::Nondeterminism, MISMATCH, symptom, summary, handler)
 }
 
 fn ending(run: &Run) -> String {

@@ -1,5 +1,6 @@
 //! Running a build under supervision.
 
+mod again;
 mod check;
 mod death;
 mod diagnosis;

@@ -1,0 +1,60 @@
+//! Looking for a failure that has been seen before.
+//!
+//! A mismatch may need what a different run left in a static, such as a cache of the first run's
+//! setting. A hunt's processes have such a past, and new ones must be given one.
+
+use super::mismatch::MISMATCH;
+use super::runner::LASTING;
+use super::{Input, Run, RunError, Runner};
+use reprise_plan::protocol::Tracing;
+use reprise_plan::{Failure, FailureKind, Plan, Seed};
+
+/// Each is also another chance for a leak that shows only now and then.
+const PASTS: u64 = 24;
+
+impl Runner {
+    /// Checks the plan of a `former` failure, if it is known to have had one. If that was a mismatch
+    /// and the plan passes, it is checked again after each of some other runs.
+    pub fn check_again(&mut self, plan: &Plan, former: Option<&Failure>) -> Result<Run, RunError> {
+        let mut run = self.check(&Input::Plan(plan))?;
+        if !former
+            .is_some_and(|it| it.kind == FailureKind::Nondeterminism && it.property == MISMATCH)
+        {
+            return Ok(run);
+        }
+        for number in 0..PASTS {
+            if run.failure.is_some() {
+                break;
+            }
+            // New processes, since a cache keeps only what came first.
+            self.processes = Default::default();
+            let past = self.past(plan, number)?;
+            let second_place = (self.turn + 2) % LASTING;
+            let cpu = match self.attempt(
+                second_place,
+                &Input::Plan(&past),
+                Tracing::Off,
+                &mut |_| Ok(()),
+            ) {
+                Err(RunError::Invalid(_)) => continue,
+                attempt => run.cpu + attempt?.run.cpu,
+            };
+            run = self.check(&Input::Plan(plan))?;
+            run.cpu += cpu;
+        }
+        Ok(run)
+    }
+
+    /// The same story is the likeliest to reach the same static. It is told with other luck, or with
+    /// other settings too, and every third past is a plain seed.
+    fn past(&mut self, plan: &Plan, number: u64) -> Result<Plan, RunError> {
+        let luck = Seed(plan.luck.0.wrapping_add(1 + number));
+        let stranger = self.expand(luck, None)?;
+        let retold = Plan { luck, luck_changes: Vec::new(), ..plan.clone() };
+        Ok(match number % 3 {
+            0 => retold,
+            1 => Plan { settings: stranger.settings, ..retold },
+            _ => stranger,
+        })
+    }
+}
