@@ -22,6 +22,6 @@ pub use reprise_linearizability as linearizability;
 pub use reprise_plan::{PlanError, Setting, Violation, Workload};
 pub use reprise_sim::{
     Arrival, ClientEvent, Clients, Damage, DamageKind, Dice, Inspector, Observation, Reaches,
-    Setup, Spec, Survival, System,
+    Setup, Spec, Strike, Survival, System,
 };
 pub use reprise_wire::*;

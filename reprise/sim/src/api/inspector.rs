@@ -2,6 +2,7 @@
 
 use crate::Survival;
 use reprise_host::{Disk, NodeId, Span};
+use reprise_plan::Action;
 use std::any::Any;
 use std::sync::Arc;
 
@@ -20,6 +21,9 @@ pub trait Inspector {
 
     /// How long a node's monotonic clock has stood still, in all, since the run began.
     fn suspended_for(&self, node: NodeId) -> Span;
+
+    /// The faults that have struck so far, for checks that excuse what a fault can explain.
+    fn strikes(&self) -> Vec<Strike<'_>>;
 
     /// All damage injected so far, in order of time.
     fn damage(&self) -> &[Damage];
@@ -89,6 +93,23 @@ pub enum Observation<'a> {
         /// What.
         fact: &'a dyn Any,
     },
+}
+
+/// A fault that has struck.
+#[derive(Clone, Debug)]
+pub struct Strike<'a> {
+    /// What it does.
+    pub action: &'a Action,
+    /// Whom it struck.
+    pub nodes: &'a [NodeId],
+    /// For a network fault, the nodes at the other end of the links.
+    pub far_side: Vec<NodeId>,
+    /// When it struck.
+    pub from: Span,
+    /// When it ends. A crash or a pause that waits to land inside a handler ends that much later.
+    pub until: Span,
+    /// When it last made a difference, as by losing a message or by firing a site.
+    pub last_effect: Option<Span>,
 }
 
 /// Injected harm to synced data. Losing unsynced data is not damage.

@@ -82,7 +82,7 @@ impl Expansion<'_> {
         }
     }
 
-    fn partition(&self, victim: Target, dice: &mut Dice) -> (Target, Action) {
+    pub(super) fn partition(&self, victim: Target, dice: &mut Dice) -> (Target, Action) {
         let (mut side, mut from) = match dice.below(10) {
             0..=4 => (victim, None),
             5 | 6 => (self.with_others(victim, dice), None),

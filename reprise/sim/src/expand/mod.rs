@@ -7,6 +7,7 @@ mod actions;
 mod breed;
 mod load;
 mod schedule;
+mod siege;
 
 pub(crate) use breed::{Breeder, Moment, beat};
 
@@ -46,6 +47,7 @@ impl Expansion<'_> {
             faults,
         };
         self.add_patterns(&mut plan);
+        self.add_siege(&mut plan);
         plan.faults.sort_by_key(|fault| fault.at);
         plan
     }

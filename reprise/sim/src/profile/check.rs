@@ -34,6 +34,8 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     percent("aim.episode_percent", rules.aim.episode_percent)?;
     span("aim.episode_gap", rules.aim.episode_gap)?;
     rules.aim.patterns.check("aim.patterns", 0, MAX_COUNT)?;
+    percent("siege.percent", rules.siege.percent)?;
+    span("siege.lasts", rules.siege.lasts)?;
     rules.guided.events.check("guided.events", 1, MAX_EXPEDITION_EVENTS)?;
     percent("guided.fresh_percent", rules.guided.fresh_percent)?;
     for (name, rule) in &rules.settings {

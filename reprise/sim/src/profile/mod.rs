@@ -49,6 +49,7 @@ pub(crate) struct Rules {
     pub bursts: BurstRules,
     pub spells: SpellRules,
     pub aim: AimRules,
+    pub siege: SiegeRules,
     pub guided: GuidedRules,
     pub settings: BTreeMap<String, SettingRule>,
     pub buggify: BuggifyRules,
@@ -95,6 +96,13 @@ pub(crate) struct AimRules {
     pub episode_percent: u32,
     pub episode_gap: Range<Span>,
     pub patterns: Range<u32>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct SiegeRules {
+    pub percent: u32,
+    pub lasts: Range<Span>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

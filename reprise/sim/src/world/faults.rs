@@ -22,6 +22,8 @@ pub(crate) struct FaultState<'a> {
 
     pub(super) prober: Option<NodeId>,
     pub(super) nodes: NodeSet,
+    /// The other end of the links that it afflicts.
+    pub(super) far_side: NodeSet,
     /// Those of `nodes` that it has already dealt with.
     pub(super) done: NodeSet,
     pub(super) active: bool,
@@ -52,6 +54,7 @@ impl<'a> FaultState<'a> {
             message_kind: message_kind.map(|kind| kind as u16),
             prober: None,
             nodes: NodeSet::default(),
+            far_side: NodeSet::default(),
             done: NodeSet::default(),
             active: false,
             from: 0,

@@ -2,7 +2,7 @@
 
 use super::World;
 use crate::disk::{Drive, Mount};
-use crate::{Damage, Inspector, Survival};
+use crate::{Damage, Inspector, Strike, Survival};
 use reprise_host::{Disk, NodeId, Span};
 use std::cell::RefMut;
 use std::sync::Arc;
@@ -35,6 +35,20 @@ impl Inspector for World<'_> {
 
     fn suspended_for(&self, node: NodeId) -> Span {
         Span::micros(self.machines[node.index()].monotonic.suspended_for(self.present()))
+    }
+
+    fn strikes(&self) -> Vec<Strike<'_>> {
+        let struck = self.faults.iter().filter(|state| state.effect.struck.is_some());
+        struck
+            .map(|state| Strike {
+                action: &state.fault.action,
+                nodes: &state.effect.nodes,
+                far_side: state.far_side.iter().collect(),
+                from: Span::micros(state.from),
+                until: Span::micros(state.until),
+                last_effect: state.effect.between.map(|(_, last)| last),
+            })
+            .collect()
     }
 
     fn damage(&self) -> &[Damage] {

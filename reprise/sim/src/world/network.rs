@@ -60,6 +60,7 @@ impl World<'_> {
             _ if action.pick().is_some() => (far_side, false),
             _ => return,
         };
+        self.faults[index].far_side = far_side;
         let joins = |from, to| nodes.contains(from) && far_side.contains(to);
         for from in self.nodes() {
             for to in self.nodes().filter(|&to| joins(from, to) || both_ways && joins(to, from)) {

@@ -1,0 +1,67 @@
+//! One long fault on a minority of the nodes, while little else goes wrong.
+//!
+//! Other faults are short and crowded, so a system that merely waits for each to end would pass.
+//! A siege gives checks the time to demand that it serves meanwhile.
+
+use super::{Expansion, rounded};
+use reprise_plan::{Action, Fault, NodeId, Plan, Span, Target};
+
+/// The faults that take a node away for as long as they last.
+const KINDS: [&str; 4] = ["crash", "pause", "partition", "disk_stall"];
+
+/// How often it strikes a second node, if two are a minority.
+const PAIR_PERCENT: u32 = 35;
+
+impl Expansion<'_> {
+    /// Puts a siege in the middle of the plan's longest lull, if that has room for one.
+    pub(super) fn add_siege(&self, plan: &mut Plan) {
+        let (rules, mut dice) = (&self.rules.siege, self.dice("siege", ""));
+        let used =
+            KINDS.into_iter().filter(|&kind| self.uses(kind, self.rules.faults[kind].percent));
+        let Some(&kind) = dice.pick(&used.collect::<Vec<_>>()) else { return };
+        let (from, room) = longest_lull(plan);
+        if self.rules.only_faults.is_some()
+            || room < rules.lasts.low
+            || !dice.percent(rules.percent)
+        {
+            return;
+        }
+        let mut victim = self.one_node(&mut dice);
+        if self.catalog.nodes >= 5 && dice.percent(PAIR_PERCENT) {
+            let second = NodeId(dice.below(self.catalog.nodes.into()) as u8);
+            victim = Target::AnyOf(vec![victim, Target::Nodes(vec![second])]);
+        }
+        let (target, action) = match kind {
+            "crash" => (victim, Action::Crash),
+            "pause" => (victim, Action::Pause),
+            "disk_stall" => (victim, Action::DiskStall),
+            _ => self.partition(victim, &mut dice),
+        };
+        let lasts = rounded(rules.lasts.uniform(&mut dice).min(room));
+        let at = from + rounded(room.saturating_sub(lasts) / 2);
+        plan.faults.push(Fault { at, on: None, lasts, target, action, salt: 0 });
+    }
+}
+
+/// The start and the length of the longest time in which no fault is due to be in force, apart
+/// from buggify sites and small errors of clocks, which hold nobody up.
+fn longest_lull(plan: &Plan) -> (Span, Span) {
+    let is_mild = |fault: &&Fault| {
+        matches!(
+            fault.action,
+            Action::Buggify { .. } | Action::ClockOffset { .. } | Action::ClockDrift { .. }
+        )
+    };
+    let faults = plan.faults.iter().filter(|fault| !is_mild(fault));
+    let mut busy: Vec<_> = faults.map(|fault| (fault.at, fault.at + fault.lasts)).collect();
+    busy.push((plan.calm_at, plan.calm_at));
+    busy.sort_unstable();
+    let (mut longest, mut free_from) = ((Span::ZERO, Span::ZERO), Span::ZERO);
+    for (at, until) in busy {
+        if at.saturating_sub(free_from) > longest.1 {
+            longest = (free_from, at.saturating_sub(free_from));
+        }
+        free_from = free_from.max(until);
+    }
+    longest
+}
