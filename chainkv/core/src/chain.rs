@@ -22,7 +22,8 @@ pub struct NodeSet(u8);
 layout!(struct NodeSet { 0 });
 
 impl NodeSet {
-    pub(crate) fn contains(self, node: NodeId) -> bool {
+    /// Whether the node is in it.
+    pub fn contains(self, node: NodeId) -> bool {
         self.0 & (1 << node.0) != 0
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Force {
 pub(super) enum Reason {
     #[error("{0} is silent")]
     Silent(NodeId),
+    #[error("{0} no longer hears this node")]
+    Deaf(NodeId),
     #[error("{0} has left the chain")]
     Left(NodeId),
     #[error("the chain has stopped committing")]
@@ -134,24 +136,31 @@ impl Protocol {
         };
         let has_rival = self.peers.heard(now).any(|(_, peer)| peer.proposing);
         let is_straggler = matches!(reason, Reason::Straggling(_)) && self.store.is_congested();
-        let is_fit = !self.is_disk_stuck(now)
-            && !is_straggler
-            && (self.membership.is_some() || self.is_close(now));
+        // A head whose disk is stuck is the only member with anything to commit, so it must speak up.
+        // Its proposal never becomes public, but takes it out of the chain for all to see.
+        let is_able = self.membership.is_some() || (!self.is_disk_stuck(now) && self.is_close(now));
+        let is_fit = is_able && !is_straggler;
         (!has_rival && is_fit && (self.force.is_some() || self.sees_quorum(now))).then_some(reason)
     }
 
     /// What this member finds wrong with its chain.
     pub(super) fn complaint(&self, now: Instant) -> Option<Reason> {
         let member = self.membership.as_ref()?;
+        let silence = Span::millis(self.settings.silence_ms);
         for other in member.chain.members.iter().filter(|&&other| other != self.me) {
             let word = self.peers.last_word(other.node).filter(|(_, at)| *at > member.since);
             let heard_at = word.map_or(member.since, |(_, at)| *at);
-            if now.since(heard_at) >= Span::millis(self.settings.silence_ms) {
+            if now.since(heard_at) >= silence {
                 return Some(Reason::Silent(other.node));
             }
             if word.is_some_and(|(it, _)| it.boot != other.boot || it.promised > member.chain.epoch)
             {
                 return Some(Reason::Left(other.node));
+            }
+            // It has its own complaint, but can form no quorum. If it is the head, nothing stalls.
+            let is_deaf = word.is_some_and(|(it, _)| !it.hears.contains(self.me.node));
+            if is_deaf && heard_at.since(member.since) >= silence {
+                return Some(Reason::Deaf(other.node));
             }
         }
         if now.since(member.progress_at) < Span::millis(self.settings.stall_ms) {
