@@ -35,6 +35,8 @@ pub struct Details {
     pub client: u32,
     pub node: NodeId,
     pub mode: ReadMode,
+    /// Whether it was sent in parts, between `MULTI` and `EXEC`.
+    pub is_transaction: bool,
     pub called: Moment,
     pub ended: Option<Moment>,
     /// The store's word.
@@ -101,6 +103,13 @@ impl Record {
         }
     }
 
+    /// The command that a log should hold for a write: for a transaction, its first.
+    pub fn logged(&self, op: OpId) -> Command {
+        let command = *self.history.input(op);
+        let parts = command.parts().filter(|_| self.details(op).is_transaction);
+        parts.and_then(|mut parts| parts.next()).unwrap_or(command)
+    }
+
     /// The commands sent on a connection.
     pub fn commands(&self, conn: ConnId) -> &[Option<OpId>] {
         self.commands.get(conn.0 as usize).map_or(&[], Vec::as_slice)
@@ -142,6 +151,10 @@ impl Record {
         match *fact {
             Fact::Submitted { conn, first_command, count, request, offset } => {
                 let commands = self.commands.get(conn.0 as usize).map_or(&[][..], Vec::as_slice);
+                // The parts of a transaction are counted, but all go by the number of its `EXEC`.
+                let first = commands.get(first_command as usize).copied().flatten();
+                let count =
+                    if first.is_some_and(|op| self.details(op).is_transaction) { 1 } else { count };
                 let ops = commands.iter().skip(first_command as usize).take(count as usize);
                 let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
                 self.requests.entry(request_key(request)).or_default().extend(placed);

@@ -4,9 +4,9 @@ use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
 use crate::stats::Stats;
-use crate::workload::{OPERATIONS, Workload};
+use crate::workload::{Manners, OPERATIONS, SWEEP, Workload};
 use crate::{describe, guard};
-use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Settings, Timer};
+use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise_host::{Host, NodeId, TimerId};
 use reprise_linearizability::History;
 use reprise_plan::{PlanError, Setting, Violation};
@@ -39,6 +39,9 @@ const SMALL_DEFAULTS: [(&str, u64); 5] = [
 /// With fewer, the workload's idle connections could lock out the liveness check's own.
 const CONNECTIONS_MIN: u64 = 1_024;
 
+/// Nodes ask for this if the setting `password` is 1.
+const PASSWORD: &str = "sesame";
+
 /// One run of five replicas under load.
 pub struct ChainKv {
     config: Config,
@@ -66,6 +69,7 @@ impl System for ChainKv {
             min: if info.name == "connections_max" { CONNECTIONS_MIN } else { info.min },
             max: info.max,
         });
+        let switch = |name: &str| Setting { name: name.into(), default: 0, min: 0, max: 1 };
         Spec {
             name: "chainkv",
             nodes: NODES as u8,
@@ -73,7 +77,7 @@ impl System for ChainKv {
             message_kinds: &Message::KINDS,
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
-            settings: settings.collect(),
+            settings: settings.chain(["password", "transactions"].map(switch)).collect(),
             reference_profile: include_str!("../reference.toml"),
         }
     }
@@ -85,10 +89,13 @@ impl System for ChainKv {
             settings.set(name, setup.settings[name]).map_err(bad)?;
         }
         let open_engine = chainkv_engine::open;
-        let secrets = Default::default();
+        let password = (setup.settings["password"] == 1).then_some(PASSWORD);
+        let manners = Manners { password, transactions: setup.settings["transactions"] == 1 };
+        let secrets =
+            Secrets { password: password.map(|it| it.as_bytes().into()), metrics_token: None };
         let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
         Ok(ChainKv {
-            workload: Workload::new(setup, &settings)?,
+            workload: Workload::new(setup, &settings, manners)?,
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
@@ -106,9 +113,15 @@ impl System for ChainKv {
         clients: &mut dyn Clients,
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
+        if let ClientEvent::Timer(SWEEP) = event {
+            self.checks.every_second(clients, &self.record);
+        }
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         driven?;
+        if let Some(op) = self.workload.take_hasty() {
+            self.checks.gave_up_early(clients, &self.record, op);
+        }
         let mut answered = self.workload.answered.iter();
         answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))
     }
@@ -121,7 +134,9 @@ impl System for ChainKv {
                 self.stats.announced(fact, &self.record, self.workload.has_begun());
                 self.checks.announced(world, &self.record, node, fact)
             }
-            Observation::Sent { from, bytes, .. } => self.checks.sent(world, from, bytes),
+            Observation::Sent { from, to, bytes } => {
+                self.checks.sent(world, &self.record, (from, to), bytes)
+            }
             Observation::Delivered { from, to, bytes } => {
                 self.checks.delivered(world, from, to, bytes);
                 Ok(())
@@ -150,6 +165,7 @@ impl System for ChainKv {
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         self.stats.report(&self.record, stats);
+        self.checks.conduct.report(stats);
     }
 
     fn has_role(node: &Replica, role: &str) -> bool {

@@ -41,6 +41,11 @@ impl Agreement {
         self.index_of.entry((request.session, request.node.0, request.lane)).or_default()
     }
 
+    /// Whether the entry was a request's first appearance in the log.
+    pub fn was_executed(&self, index: u64) -> bool {
+        self.by_index.get(index).is_some()
+    }
+
     pub fn applied(
         &mut self,
         world: &dyn Inspector,

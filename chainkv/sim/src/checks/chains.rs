@@ -14,11 +14,13 @@ pub struct Chains {
     /// In order of epoch, each with its creation.
     started: Vec<(Chain, Moment)>,
     machines: [Machine; NODES],
+    upheaval_at: Span,
 }
 
 #[derive(Default)]
 struct Machine {
     running: Option<BootId>,
+    has_been_down: bool,
     /// The processes that began after the disk's last damage, with none of it left.
     sound_boots: Vec<BootId>,
     /// Whether injected corruption may be in the files that it uses.
@@ -36,6 +38,16 @@ impl Chains {
 
     pub fn of_epoch(&self, epoch: Epoch) -> Option<&Chain> {
         self.started.iter().rev().map(|(chain, _)| chain).find(|chain| chain.epoch == epoch)
+    }
+
+    /// The chain of the highest epoch below this one.
+    pub fn before(&self, epoch: Epoch) -> Option<&(Chain, Moment)> {
+        self.started.iter().rev().find(|(chain, _)| chain.epoch < epoch)
+    }
+
+    /// When a process last booted or ended.
+    pub fn upheaval_at(&self) -> Span {
+        self.upheaval_at
     }
 
     /// The chains of higher epochs.
@@ -72,6 +84,10 @@ impl Chains {
         self.outsiders().next().is_none()
     }
 
+    pub fn has_been_down(&self, node: NodeId) -> bool {
+        self.machines[node.index()].has_been_down
+    }
+
     pub fn may_be_corrupt(&self, node: NodeId) -> bool {
         self.machines[node.index()].corrupt
     }
@@ -95,6 +111,7 @@ impl Chains {
             }
             Fact::DamageFound => machine.found_damage = true,
             Fact::Booted(boot) => {
+                self.upheaval_at = self.upheaval_at.max(world.now());
                 machine.running = Some(*boot);
                 machine.corrupt &= !machine.found_damage;
                 if !machine.corrupt {
@@ -105,9 +122,10 @@ impl Chains {
         }
     }
 
-    pub(super) fn down(&mut self, node: NodeId) {
+    pub(super) fn down(&mut self, now: Span, node: NodeId) {
+        self.upheaval_at = self.upheaval_at.max(now);
         let machine = &mut self.machines[node.index()];
-        (machine.running, machine.found_damage) = (None, false);
+        (machine.running, machine.found_damage, machine.has_been_down) = (None, false, true);
     }
 
     pub(super) fn damaged(&mut self, damage: Damage) {

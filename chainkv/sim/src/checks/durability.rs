@@ -93,7 +93,7 @@ impl Durability {
         let Some(Hint::Written { index, offset }) = scene.record.details(op).hint else {
             return None;
         };
-        let command = Some(*scene.record.history.input(op));
+        let command = Some(scene.record.logged(op));
         let mut nodes = scene.chains.intact().chain((0..NODES as u8).map(NodeId));
         nodes.find_map(|node| {
             let look = |logs: &DurableLogs| {
@@ -113,7 +113,7 @@ impl Durability {
         let earlier = self.floors.partition_point(|&(last_called, _)| last_called < op);
         let floor = self.floors[..earlier].last().map_or(0, |&(_, index)| index);
         (0..NODES as u8).for_each(|node| self.logs.follow(scene.world, NodeId(node)));
-        let command = scene.record.history.input(op);
+        let command = &scene.record.logged(op);
         let mut shortfall = None;
         'entries: for (index, request) in self.logs.seen().holding(command) {
             if index <= floor {

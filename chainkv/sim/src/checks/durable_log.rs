@@ -7,6 +7,7 @@ use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
 use reprise_host::NodeId;
 use reprise_sim::Inspector;
 use std::collections::VecDeque;
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Tells one entry, at one index, from every other.
@@ -79,6 +80,16 @@ impl DurableLogs {
         let segments = &self.logs[node.index()].segments;
         let needed = segments.iter().rposition(|segment| segment.after < index);
         segments.iter().take(needed.unwrap_or(0)).map(|segment| segment.end)
+    }
+
+    /// Where the last batch lies in each of a node's files, oldest first. Its end is the file's.
+    pub fn files(&self, node: NodeId) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        self.logs[node.index()].segments.iter().map(|segment| segment.last_batch..segment.end)
+    }
+
+    /// The commands at an index of a node's log, with their size in bytes.
+    pub fn request(&self, node: NodeId, index: u64) -> Option<(u64, &[Option<Command>])> {
+        self.seen.sized(index, self.ever_at(node, index)?)
     }
 
     pub fn take_rewritten(&mut self, node: NodeId) -> Option<u64> {
@@ -169,7 +180,12 @@ impl DurableLogs {
                 entries.push(fingerprint);
                 if let (Some(request), Entry::Request { commands, .. }) = (fingerprint, entry) {
                     let decoded = core::Command::decode_all(commands);
-                    seen.add(index, request, decoded.map(|command| logged_command(&command)));
+                    seen.add(
+                        index,
+                        request,
+                        commands.len(),
+                        decoded.map(|command| logged_command(&command)),
+                    );
                 }
             }
         }

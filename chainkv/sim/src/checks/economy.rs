@@ -1,5 +1,5 @@
 //! Verifies that a store which has recovered, and is then left alone, keeps its chain, and that a
-//! write costs it about one pass down the chain and back. Retries, resends and chain changes can
+//! write costs it about one pass down the chain and back, and a read no more. Retries, resends and chain changes can
 //! make up for a broken ordinary path, so well that no other check notices.
 //!
 //! Any one write may be unlucky, so only the best of many is judged. It leaves alone the store
@@ -15,7 +15,7 @@ use reprise_sim::Setup;
 
 pub const PROPERTY: (&str, &str) = (
     "economy",
-    "At rest the chain stays and a write takes one pass, and checkpoints free the log.",
+    "No work is done without need, and none is left to a timeout that could be done at once.",
 );
 
 /// A very late heartbeat or sync may cost a chain now and then.
@@ -27,19 +27,26 @@ const MESSAGES_MAX: u64 = 3 * NODES as u64;
 /// Beyond this time for a typical pass, nothing is judged.
 const PASS_MAX: Span = Span::millis(100);
 
-/// What an idle store sends.
-const BACKGROUND: [&str; 3] = ["heartbeat", "probe", "probed"];
+/// Heartbeats, the lease and the reads take about a hundred messages between two writes.
+const BACKGROUND_MAX: u64 = 300;
+
+/// What is sent whether or not anyone writes.
+const BACKGROUND: [&str; 5] = ["heartbeat", "probe", "probed", "read", "read_done"];
 
 pub struct Economy {
     /// The typical time for a write to go from a client, through every disk, and back.
     pass: Span,
     is_background: [bool; Message::KINDS.len()],
-    /// Other messages, since the last write at rest was answered.
-    messages: u64,
+    /// Other messages and those, since the last write at rest was answered.
+    messages: [u64; 2],
     /// The writes at rest that met no other operation, and the best that they did.
     writes: u32,
     fastest: Option<(Span, OpId)>,
     cheapest: Option<(u64, OpId)>,
+    quietest: Option<(u64, OpId)>,
+    /// The reads at rest, and those that were slow.
+    reads: usize,
+    slow_reads: Vec<OpId>,
 }
 
 impl Economy {
@@ -48,25 +55,41 @@ impl Economy {
         Economy {
             pass: Span::micros((NODES as u64 + 3) * hop + NODES as u64 * sync),
             is_background: Message::KINDS.map(|kind| BACKGROUND.contains(&kind)),
-            messages: 0,
+            messages: [0; 2],
             writes: 0,
             fastest: None,
             cheapest: None,
+            quietest: None,
+            reads: 0,
+            slow_reads: Vec::new(),
         }
     }
 
     pub fn sent(&mut self, kind: usize) {
-        self.messages += u64::from(!self.is_background[kind]);
+        self.messages[usize::from(self.is_background[kind])] += 1;
+    }
+
+    fn time_max(&self) -> Span {
+        self.pass * 3 + Span::millis(10)
+    }
+
+    /// One of the reads that are sent to a store at rest has succeeded.
+    pub fn read(&mut self, record: &Record, op: OpId, now: Span) {
+        self.reads += 1;
+        if now > record.details(op).called.at + self.time_max() {
+            self.slow_reads.push(op);
+        }
     }
 
     /// One of the writes that are sent to a store at rest has succeeded.
     pub fn answered(&mut self, record: &Record, op: OpId, now: Span) {
-        let messages = (std::mem::take(&mut self.messages), op);
+        let [messages, background] = std::mem::take(&mut self.messages).map(|count| (count, op));
         if record.in_flight == 0 {
             let took = (now.saturating_sub(record.details(op).called.at), op);
             self.writes += 1;
             self.fastest = Some(self.fastest.map_or(took, |best| best.min(took)));
             self.cheapest = Some(self.cheapest.map_or(messages, |best| best.min(messages)));
+            self.quietest = Some(self.quietest.map_or(background, |best| best.min(background)));
         }
     }
 
@@ -82,13 +105,23 @@ impl Economy {
             let broken = Violation::new(PROPERTY.0, "a healthy chain keeps changing", summary);
             return Err(Violation { events, ..broken });
         }
-        let (symptom, op, best) = match (self.fastest, self.cheapest) {
+        // Reads come several at once, and the first may be lucky every time.
+        let (slow, reads) = (self.slow_reads.len(), self.reads);
+        if writes >= WRITES_MIN && slow * 2 > reads {
+            let summary = format!("at rest, {slow} of {reads} reads took over {}", self.time_max());
+            let broken = Violation::new(PROPERTY.0, "most reads are slow", summary);
+            return Err(record.cite(&self.slow_reads[..1], broken));
+        }
+        let (symptom, op, best) = match (self.fastest, self.cheapest, self.quietest) {
             _ if writes < WRITES_MIN => return Ok(()),
-            (Some((took, op)), _) if took > pass * 3 + Span::millis(10) => {
+            (Some((took, op)), ..) if took > self.time_max() => {
                 ("every write is slow", op, format!("{took}, though a pass takes about {pass}"))
             }
-            (_, Some((messages, op))) if messages > MESSAGES_MAX => {
+            (_, Some((messages, op)), _) if messages > MESSAGES_MAX => {
                 ("every write takes too many messages", op, format!("{messages} messages"))
+            }
+            (.., Some((messages, op))) if messages > BACKGROUND_MAX => {
+                ("an idle store chatters", op, format!("turns with {messages} other messages"))
             }
             _ => return Ok(()),
         };

@@ -1,4 +1,5 @@
-//! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep.
+//! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep. Only a
+//! node that has lately lent a snapshot may keep `log_pin_bytes` too.
 //!
 //! Removals need not be synced, so a checkpoint is judged only once a later log file has been
 //! created, which syncs the directory. It leaves alone the engine's file, and a log cut too short.
@@ -9,16 +10,31 @@ use chainkv_core::{NODES, Settings};
 use reprise_host::NodeId;
 use reprise_plan::Violation;
 
+/// A loan ends after ten idle seconds. Even at hurried ticks, so many heartbeats take fifteen; and
+/// unlike a time, their number allows for any pause.
+const HEARTBEATS_MAX: u32 = 120 * (NODES as u32 - 1);
+
 pub struct LogSize {
-    kept_max: u64,
-    /// A checkpoint of each running process that has yet to be judged, and its newest file then.
-    unjudged: [Option<(u64, u64)>; NODES],
+    settings: Settings,
+    /// A checkpoint of each running process that has yet to be judged, its newest file then, and
+    /// what it could keep.
+    unjudged: [Option<(u64, u64, u64)>; NODES],
+    /// The heartbeats that each has sent since it last had to do with a loan.
+    loans: [Option<u32>; NODES],
 }
 
 impl LogSize {
     pub fn new(settings: &Settings) -> LogSize {
-        let kept_max = settings.log_retain_bytes + settings.log_pin_bytes;
-        LogSize { kept_max, unjudged: [None; NODES] }
+        LogSize { settings: *settings, unjudged: [None; NODES], loans: [None; NODES] }
+    }
+
+    pub fn lent(&mut self, node: NodeId) {
+        self.loans[node.index()] = Some(0);
+    }
+
+    pub fn heartbeat(&mut self, node: NodeId) {
+        let loan = &mut self.loans[node.index()];
+        *loan = loan.map(|heartbeats| heartbeats + 1).filter(|&count| count <= HEARTBEATS_MAX);
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -34,18 +50,18 @@ impl LogSize {
     ) -> Result<(), Violation> {
         let (newest, unjudged) = (logs.newest_file(node), &mut self.unjudged[node.index()]);
         // One more file may have been on its way at the time.
-        let due = unjudged.take_if(|&mut (_, then)| newest > then + 1);
-        unjudged.get_or_insert((index, newest));
-        let Some((checkpoint, _)) = due else { return Ok(()) };
+        let due = unjudged.take_if(|&mut (_, then, _)| newest > then + 1);
+        let pinned = self.loans[node.index()].map_or(0, |_| self.settings.log_pin_bytes);
+        unjudged.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
+        let Some((checkpoint, _, kept_max)) = due else { return Ok(()) };
         // The oldest file may stay if the rest alone would be too little.
         let kept: u64 = logs.sizes_before(node, checkpoint).skip(1).sum();
-        if kept <= self.kept_max {
+        if kept <= kept_max {
             return Ok(());
         }
         let summary = format!(
             "{node} keeps {kept} bytes of log from before its checkpoint at #{checkpoint}, \
-             though its settings allow {}",
-            self.kept_max
+             though its settings allow {kept_max}"
         );
         let broken = Violation::new(PROPERTY.0, "checkpointed log is never removed", summary);
         Err(Violation { nodes: vec![node], ..broken })

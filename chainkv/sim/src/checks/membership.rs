@@ -1,5 +1,5 @@
 //! Verifies that a node vouches for an epoch only as a process that its chain names, and only
-//! until it has promised a later one; and that it gives up its data as damaged only if damage was
+//! until it has promised a later one; that it confirms only its latest promise; and that it gives up its data as damaged only if damage was
 //! injected. A torn write, a failed sync or a full disk must not cost a replica its disk.
 //!
 //! It leaves alone who is chosen for a chain.
@@ -29,6 +29,18 @@ impl Membership {
 
     pub fn down(&mut self, node: NodeId) {
         self.promises[node.index()] = None;
+    }
+
+    /// A node confirmed that it is the process which promised `epoch`, and has promised no other.
+    pub fn confirmed(&self, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
+        let promise = self.promises[node.index()];
+        if promise.is_some_and(|(promised, _)| promised == epoch) {
+            return Ok(());
+        }
+        let last = promise.map_or("nothing".into(), |(promised, _)| format!("{promised:?}"));
+        let summary = format!("{node} confirmed {epoch:?}, but this process last promised {last}");
+        let broken = violation(node, "confirmed another promise than its own", summary);
+        Err(Violation { events: promise.iter().map(|(_, sent)| sent.event).collect(), ..broken })
     }
 
     /// A node answered a probe, saying that it is still in `epoch`.

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod chains;
+mod conduct;
 mod durability;
 mod durable_log;
 mod economy;
@@ -19,12 +20,14 @@ mod rising_map;
 mod seen_requests;
 
 pub use chains::Chains;
+pub use conduct::is_brisk;
 pub use durable_log::logged_command;
 
 use crate::record::Record;
 use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
 use chainkv_core::{Config, Fact, Message};
+use conduct::Conduct;
 use durability::{Durability, Occasion, Scene};
 use economy::Economy;
 use lease::Leases;
@@ -45,6 +48,7 @@ pub const PROPERTIES: &[(&str, &str)] = &[
     liveness::PROPERTY,
     replies::PROPERTY,
     economy::PROPERTY,
+    conduct::SETTINGS,
 ];
 
 pub struct Checks {
@@ -55,22 +59,47 @@ pub struct Checks {
     membership: Membership,
     economy: Economy,
     log_size: LogSize,
+    pub conduct: Conduct,
     /// Decoding every message would cost more than all the checks, so kinds are looked at first.
-    watched: Watched,
+    watched: [Watched; Message::KINDS.len()],
 }
 
-/// Indices in [`Message::KINDS`].
-struct Watched {
-    probe: usize,
-    probed: usize,
-    sealed: usize,
-    read_done: usize,
+/// What a kind of message needs.
+#[derive(Clone, Copy, PartialEq)]
+enum Watched {
+    /// An answer to a probe, which is decoded when it arrives too.
+    Probed,
+    Decoding,
+    ReadDone,
+    Heartbeat,
+    /// It shows that a snapshot is being lent, by whichever of the two nodes.
+    Loan,
+    Nothing,
+}
+
+/// The view of the run that [`Conduct`] takes, borrowing none of the other checks.
+macro_rules! conduct_scene {
+    ($checks:ident, $world:ident, $record:ident) => {
+        &conduct::Scene {
+            $world,
+            $record,
+            chains: &$checks.chains,
+            agreement: &$checks.agreement,
+            logs: $checks.durability.logs(),
+        }
+    };
 }
 
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
-        let [probe, probed, sealed, read_done] = ["probe", "probed", "sealed", "read_done"]
-            .map(|name| Message::KINDS.iter().position(|kind| *kind == name).expect("a kind"));
+        let watched = Message::KINDS.map(|kind| match kind {
+            "probed" => Watched::Probed,
+            "probe" | "sealed" | "confirmed" => Watched::Decoding,
+            "read_done" => Watched::ReadDone,
+            "heartbeat" => Watched::Heartbeat,
+            "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Loan,
+            _ => Watched::Nothing,
+        });
         Checks {
             chains: Chains::default(),
             durability: Durability::new(config.clone()),
@@ -79,7 +108,8 @@ impl Checks {
             membership: Membership::default(),
             economy: Economy::new(setup),
             log_size: LogSize::new(&config.settings),
-            watched: Watched { probe, probed, sealed, read_done },
+            conduct: Conduct::new(setup, &config.settings),
+            watched,
         }
     }
 
@@ -91,14 +121,28 @@ impl Checks {
         op: OpId,
     ) -> Result<(), Violation> {
         if record.history.input(op).is_read() {
+            if record.details(op).client >= RESTING_CLIENTS {
+                self.economy.read(record, op, world.now());
+            }
             lease::check_mode(record, op)?;
             money::check_audit(record, op)
         } else {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.economy.answered(record, op, world.now());
             }
-            self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)
+            self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)?;
+            self.conduct.acknowledged(conduct_scene!(self, world, record), op);
+            Ok(())
         }
+    }
+
+    /// A client was told that an operation had timed out, well before it could have.
+    pub fn gave_up_early(&mut self, world: &dyn Inspector, record: &Record, op: OpId) {
+        self.conduct.gave_up_early(conduct_scene!(self, world, record), op);
+    }
+
+    pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
+        self.conduct.every_second(conduct_scene!(self, world, record));
     }
 
     pub fn announced(
@@ -130,14 +174,20 @@ impl Checks {
             Fact::Booted(_) => self.durability.audit(scene, node, Occasion::Boot),
             Fact::ChainStarted(ref chain) => {
                 self.durability.audit_all(scene, Occasion::NewChain)?;
+                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
                 self.leases.chain_started(world, node, chain)
             }
             Fact::Checkpointed { index } => {
                 self.durability.checkpointed(scene, node)?;
+                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
                 if self.chains.may_be_corrupt(node) {
                     return Ok(());
                 }
                 self.log_size.checkpointed(self.durability.logs(), node, index)
+            }
+            Fact::LogTrimmed | Fact::SnapshotInstalled => {
+                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -146,18 +196,29 @@ impl Checks {
     pub fn sent(
         &mut self,
         world: &dyn Inspector,
+        record: &Record,
+        (from, to): (NodeId, NodeId),
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let Some(kind) = Message::kind(bytes) else { return Ok(()) };
+        self.economy.sent(kind);
+        self.conduct.sent(conduct_scene!(self, world, record), (from, to), kind, bytes);
+        match self.watched[kind] {
+            Watched::Probed | Watched::Decoding => return self.decode_sent(world, from, bytes),
+            Watched::ReadDone => return self.leases.answer_sent(from),
+            Watched::Heartbeat => self.log_size.heartbeat(from),
+            Watched::Loan => self.log_size.lent(from),
+            Watched::Nothing => {}
+        }
+        Ok(())
+    }
+
+    fn decode_sent(
+        &mut self,
+        world: &dyn Inspector,
         from: NodeId,
         bytes: &[u8],
     ) -> Result<(), Violation> {
-        let (kind, Watched { probe, probed, sealed, read_done }) =
-            (Message::kind(bytes), &self.watched);
-        kind.into_iter().for_each(|kind| self.economy.sent(kind));
-        if kind == Some(*read_done) {
-            return self.leases.answer_sent(from);
-        }
-        if !kind.is_some_and(|kind| [probe, probed, sealed].contains(&&kind)) {
-            return Ok(());
-        }
         match Message::decode(bytes) {
             Some(Message::Probe { epoch, round }) => self.leases.probed(world, from, epoch, round),
             Some(Message::Probed { epoch, .. }) => {
@@ -167,13 +228,18 @@ impl Checks {
                 self.leases.sealed(from);
                 self.membership.sealed(world, from, status.promised);
             }
+            Some(Message::Confirmed { epoch }) => self.membership.confirmed(from, epoch)?,
             _ => {}
         }
         Ok(())
     }
 
     pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
-        if Message::kind(bytes) == Some(self.watched.probed)
+        let Some(kind) = Message::kind(bytes) else { return };
+        self.conduct.delivered(to, kind);
+        if self.watched[kind] == Watched::Loan {
+            self.log_size.lent(to);
+        } else if self.watched[kind] == Watched::Probed
             && let Some(Message::Probed { epoch, round, .. }) = Message::decode(bytes)
         {
             self.leases.answered(world, &self.chains, (from, to), epoch, round);
@@ -186,7 +252,8 @@ impl Checks {
         record: &Record,
         node: NodeId,
     ) -> Result<(), Violation> {
-        self.chains.down(node);
+        self.chains.down(world.now(), node);
+        self.conduct.down(node);
         self.leases.down(node);
         self.membership.down(node);
         self.log_size.down(node);
@@ -207,11 +274,15 @@ impl Checks {
     ) -> Result<(), Violation> {
         linearizability::check(record)?;
         let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
+        let rest = workload.prover.rests_from();
+        for (node, disk) in disks.iter().filter(|_| rest.is_some()) {
+            self.conduct.rested(world, *node, disk);
+        }
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
         liveness::check_recovered(world, record, &self.chains, workload)?;
-        let rest = workload.prover.rests_from();
-        rest.map_or(Ok(()), |rest| self.economy.check(record, &self.chains, rest))
+        rest.map_or(Ok(()), |rest| self.economy.check(record, &self.chains, rest))?;
+        self.conduct.verdict()
     }
 }

@@ -1,9 +1,11 @@
 //! Verifies that each command gets at most one reply, in the Redis protocol, of a shape that the
 //! command allows, and with no value that a client could not have written. Also that a node's
-//! status gives its own number, and a role that fits the chain that it gives.
+//! status gives its own number, and a role that fits the chain that it gives; that at rest it is
+//! true, and recovery cannot be forced; and that nothing is done for a client without the password.
 //!
 //! It leaves alone whether a reply is the right one, and the wording after an error's first word.
 
+use super::Chains;
 use crate::describe;
 use crate::model::{Command, Reply, Value};
 use crate::record::Record;
@@ -37,7 +39,13 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
             }
             Reply::Values(values)
         }
-        (Set(..) | SetMany(..), Frame::Status(b"OK")) => Reply::Ok,
+        (Set(..) | SetMany(..), Frame::Status(b"OK")) if !details.is_transaction => Reply::Ok,
+        (SetMany(keys, _), Frame::Array(parts))
+            if details.is_transaction
+                && parts.all().eq(keys.iter().map(|_| Frame::Status(b"OK"))) =>
+        {
+            Reply::Ok
+        }
         (Set(..), Frame::Nil) => Reply::Value(Value::Nil),
         (Exists(_) | Delete(_) | Add(..) | Transfer(..), Frame::Integer(number)) => {
             Reply::Integer(number)
@@ -49,7 +57,9 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
             return match text.split(|&byte| byte == b' ').next() {
                 Some(b"UNAVAILABLE") => Ok(Outcome::Refused),
                 Some(b"NOLEASE") if wanted_lease => Ok(Outcome::Refused),
-                Some(b"UNKNOWN") if !command.is_read() => Ok(Outcome::Unknown),
+                Some(b"UNKNOWN") if !command.is_read() || details.is_transaction => {
+                    Ok(Outcome::Unknown)
+                }
                 _ => Err(broken("unexpected error")),
             };
         }
@@ -81,6 +91,40 @@ pub fn check_status<'a>(
     let summary = format!("{node} says that it is node {number}, and {role} in the chain {chain}");
     let broken = Violation::new(PROPERTY.0, "status contradicts itself", summary);
     Err(Violation { nodes: vec![node], ..broken })
+}
+
+/// A line of a status that a member of a whole chain, at rest, should not give.
+pub fn false_line(node: NodeId, chains: &Chains, status: &str) -> Option<String> {
+    let (chain, _) = chains.current()?;
+    let is_tail = chain.members.last()?.node == node;
+    let field = |name: &str| status.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(':'));
+    let truths = [
+        ("chain", &*chain.to_string()),
+        ("serving", "1"),
+        ("voter", "1"),
+        ("blank", "0"),
+        ("lease", if is_tail { "1" } else { "0" }),
+    ];
+    let untrue = truths.iter().find(|&&(name, truth)| field(name) != Some(truth));
+    let marks = ["log_base", "checkpoint", "applied", "committed", "last"];
+    let indices = marks.map(|mark| field(&format!("{mark}_index"))?.parse::<u64>().ok());
+    match untrue {
+        Some((name, truth)) => {
+            Some(format!("{name}:{} and not {truth}", field(name).unwrap_or("")))
+        }
+        None if indices[0].is_some() && indices.is_sorted() => None,
+        None => Some(format!("that the indices of {marks:?} are {indices:?}")),
+    }
+}
+
+/// A client that has yet to log in must get a reply that begins so.
+pub fn check_login(node: NodeId, expected: &[u8], frame: Frame<'_>) -> Result<(), Violation> {
+    if matches!(frame, Frame::Status(text) | Frame::Error(text) if text.starts_with(expected)) {
+        return Ok(());
+    }
+    let (got, expected) = (describe::frame(frame), describe::text(expected));
+    let summary = format!("{node} told a client that had not logged in {got}, and not {expected}");
+    Err(Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, "password ignored", summary) })
 }
 
 pub fn malformed(node: NodeId, bytes: &[u8]) -> Violation {

@@ -18,6 +18,8 @@ struct Request {
     fingerprint: Fingerprint,
     index: u64,
     commands: Range<usize>,
+    /// Their size as they are encoded.
+    bytes: u32,
     /// The one seen before it at that index, in a log that was later cut back.
     rival: Option<u32>,
 }
@@ -38,6 +40,7 @@ impl SeenRequests {
         &mut self,
         index: u64,
         fingerprint: Fingerprint,
+        bytes: usize,
         commands: impl Iterator<Item = Option<Command>>,
     ) {
         if self.commands(index, fingerprint).is_some() {
@@ -48,15 +51,20 @@ impl SeenRequests {
         let first = self.commands.len();
         self.commands.extend(commands);
         let commands = first..self.commands.len();
-        self.requests.push(Request { fingerprint, index, commands, rival });
+        self.requests.push(Request { fingerprint, index, commands, bytes: bytes as u32, rival });
     }
 
     pub fn commands(&self, index: u64, fingerprint: Fingerprint) -> Option<&[Option<Command>]> {
+        self.sized(index, fingerprint).map(|(_, commands)| commands)
+    }
+
+    /// The same, with their size in bytes.
+    pub fn sized(&self, index: u64, fingerprint: Fingerprint) -> Option<(u64, &[Option<Command>])> {
         let mut request = &self.requests[(*self.latest.get(index as usize)?)? as usize];
         while request.fingerprint != fingerprint {
             request = &self.requests[request.rival? as usize];
         }
-        Some(&self.commands[request.commands.clone()])
+        Some((request.bytes.into(), &self.commands[request.commands.clone()]))
     }
 
     /// Every request that holds this command, with its index, the latest first.

@@ -66,6 +66,19 @@ impl Command {
         }
     }
 
+    /// The commands, one for each key, that mean the same in a transaction, if there are such.
+    pub fn parts(&self) -> Option<impl Iterator<Item = Command> + use<>> {
+        let (keys, value) = match *self {
+            Command::GetMany(keys) => (keys, None),
+            Command::SetMany(keys, value) => (keys, Some(value)),
+            _ => return None,
+        };
+        Some((0..keys.len()).map(move |nth| match value {
+            Some(value) => Command::Set(keys[nth], value.for_key(nth), Condition::Always),
+            None => Command::Get(keys[nth]),
+        }))
+    }
+
     /// Visits its words in order.
     pub fn words(&self, mut visit: impl FnMut(Word)) {
         visit(Word::Plain(match *self {

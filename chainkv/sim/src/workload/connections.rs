@@ -1,5 +1,6 @@
 //! Pipelined connections that time out and move to another node.
 
+use super::Manners;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{liveness, replies};
 use crate::model::Command;
@@ -60,12 +61,15 @@ pub struct Connections {
     buffer: Vec<u8>,
     calm_at: Span,
     request_timeout: Span,
+    manners: Manners,
+    /// An operation that timed out well before it could have, until it is judged.
+    pub hasty: Option<OpId>,
 }
 
 impl Connections {
-    pub fn new(calm_at: Span, request_timeout: Span) -> Connections {
+    pub fn new(calm_at: Span, request_timeout: Span, manners: Manners) -> Connections {
         let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, calm_at, request_timeout }
+        Connections { routes, open, buffer, calm_at, request_timeout, manners, hasty: None }
     }
 
     pub fn send(
@@ -82,10 +86,26 @@ impl Connections {
         if connection.answered == record.commands(conn).len() {
             connection.waiting_since = called.at;
         }
-        resp::encode(&command, &mut self.buffer);
+        let parts = command.parts().filter(|_| self.manners.transactions && lane.client % 4 == 3);
+        let is_transaction = parts.is_some();
+        if let Some(parts) = parts {
+            resp::encode_text("MULTI", &mut self.buffer);
+            record.count_command(conn, None);
+            for part in parts {
+                resp::encode(&part, &mut self.buffer);
+                record.count_command(conn, None);
+            }
+            resp::encode_text("EXEC", &mut self.buffer);
+        } else {
+            resp::encode(&command, &mut self.buffer);
+        }
         clients.write(conn, &self.buffer);
         let (client, node, mode) = (lane.client, connection.node, connection.lane.mode);
-        record.call(conn, command, Details { client, node, mode, called, ended: None, hint: None })
+        record.call(
+            conn,
+            command,
+            Details { client, node, mode, is_transaction, called, ended: None, hint: None },
+        )
     }
 
     /// The lane's connection. One to the wrong node is given up as soon as it is idle.
@@ -125,6 +145,10 @@ impl Connections {
             partial: Vec::new(),
             blamed: false,
         }));
+        if let Some(password) = self.manners.password {
+            resp::encode_text(&format!("AUTH {password}"), &mut self.buffer);
+            record.count_command(conn, None);
+        }
         if lane.mode != ReadMode::Auto {
             resp::encode_text(&format!("READMODE {}", lane.mode), &mut self.buffer);
             record.count_command(conn, None);
@@ -161,11 +185,16 @@ impl Connections {
                     let outcome = replies::interpret(record, op, frame)?;
                     match outcome {
                         Outcome::Returned(_) => answered.push(op),
-                        _ => failed |= !replies::refuses_lease(frame),
+                        _ if replies::refuses_lease(frame) => {}
+                        _ => {
+                            failed = true;
+                            let due = record.details(op).called.at + self.request_timeout * 9 / 10;
+                            self.hasty = self.hasty.or((now.at < due).then_some(op));
+                        }
                     }
                     record.end(op, outcome, now);
                 }
-                Some(None) if frame == Frame::Status(b"OK") => {}
+                Some(None) if matches!(frame, Frame::Status(b"OK" | b"QUEUED")) => {}
                 _ => return Err(replies::unasked(node, unread)),
             }
             connection.answered += 1;

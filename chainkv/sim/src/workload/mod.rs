@@ -5,11 +5,12 @@ mod generator;
 mod operator;
 mod prover;
 pub mod resp;
+mod visitor;
 
 pub use generator::{FUNDS, OPERATIONS};
 pub use prover::{Goal, Prover, RESTING_CLIENTS};
 
-use crate::checks::Chains;
+use crate::checks::{Chains, is_brisk};
 use crate::record::Record;
 use chainkv_core::{ReadMode, Settings};
 use connections::{Connections, Lane};
@@ -19,9 +20,10 @@ use reprise_host::Span;
 use reprise_linearizability::OpId;
 use reprise_plan::{PlanError, Violation};
 use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
+use visitor::Visitor;
 
 /// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
-const SWEEP: u64 = 0;
+pub const SWEEP: u64 = 0;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 
@@ -30,10 +32,22 @@ const POLL_EVERY: Span = Span::millis(250);
 /// Long enough for all that one write sets off to die down before the next.
 const REST_EVERY: Span = Span::secs(1);
 
+/// How clients speak to the store in one run.
+#[derive(Clone, Copy)]
+pub struct Manners {
+    pub password: Option<&'static str>,
+    /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`. That
+    /// means the same only if transactions are atomic.
+    pub transactions: bool,
+}
+
 pub struct Workload {
     generator: Generator,
     connections: Connections,
     operator: Operator,
+    /// None comes where delays alone could upset the chain at any moment.
+    visitor: Option<Visitor>,
+    password: Option<&'static str>,
     pub prover: Prover,
     calm_at: Span,
     /// Arrivals that wait for first boot.
@@ -43,11 +57,18 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(setup: &Setup<'_>, settings: &Settings) -> Result<Workload, PlanError> {
+    pub fn new(
+        setup: &Setup<'_>,
+        settings: &Settings,
+        manners: Manners,
+    ) -> Result<Workload, PlanError> {
+        let request_timeout = Span::millis(settings.request_timeout_ms);
         Ok(Workload {
             generator: Generator::new(setup.workload)?,
-            connections: Connections::new(setup.calm_at, Span::millis(settings.request_timeout_ms)),
+            connections: Connections::new(setup.calm_at, request_timeout, manners),
             operator: Operator::default(),
+            visitor: is_brisk(setup, settings).then(|| Visitor::new(manners.password)),
+            password: manners.password,
             prover: Prover::new(),
             calm_at: setup.calm_at,
             held: Vec::new(),
@@ -58,6 +79,11 @@ impl Workload {
     /// Whether first boot is over.
     pub fn has_begun(&self) -> bool {
         self.operator.is_done()
+    }
+
+    /// An operation that timed out well before it could have, and has not been judged.
+    pub fn take_hasty(&mut self) -> Option<OpId> {
+        self.connections.hasty.take()
     }
 
     pub fn drive(
@@ -88,6 +114,9 @@ impl Workload {
                 }
             }
             ClientEvent::Received { conn, bytes } => {
+                if let Some(visitor) = self.visitor.as_mut().filter(|it| it.owns(conn)) {
+                    return visitor.received(chains, conn, bytes);
+                }
                 self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
                 for &op in &self.answered {
                     let reply = record.reply(op).expect("it was answered");
@@ -102,12 +131,15 @@ impl Workload {
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}
             ClientEvent::Timer(FIRST_BOOT) => {
                 clients.set_timer(FIRST_BOOT, POLL_EVERY);
-                self.operator.poll(clients);
+                self.operator.poll(clients, self.password);
             }
             ClientEvent::Calm | ClientEvent::Timer(_) => {
                 if self.has_begun() {
                     let Workload { prover, connections, generator, .. } = self;
                     prover.poll(clients, record, connections, generator, chains.is_whole());
+                }
+                if self.prover.rests_from().is_some_and(|rest| clients.now() >= rest) {
+                    self.visitor.iter_mut().for_each(|visitor| visitor.visit(clients, chains));
                 }
                 let is_proving = self.prover.unmet().is_some();
                 clients.set_timer(PROVE, if is_proving { POLL_EVERY } else { REST_EVERY });

@@ -42,14 +42,18 @@ impl Operator {
         self.nodes.iter().any(|node| node.conn == Some(conn))
     }
 
-    pub fn poll(&mut self, clients: &mut dyn Clients) {
+    pub fn poll(&mut self, clients: &mut dyn Clients, password: Option<&str>) {
         if self.polls.is_multiple_of(POLLS_PER_ATTEMPT) {
             self.hang_up(clients);
             self.forced = false;
         }
         self.polls += 1;
         for (node, watched) in (0..).map(NodeId).zip(&mut self.nodes) {
-            let conn = *watched.conn.get_or_insert_with(|| clients.connect(FIRST_OWN_CLIENT, node));
+            let conn = *watched.conn.get_or_insert_with(|| {
+                let conn = clients.connect(FIRST_OWN_CLIENT, node);
+                password.into_iter().for_each(|it| say(clients, conn, &format!("AUTH {it}")));
+                conn
+            });
             say(clients, conn, "CHAINKV STATUS");
         }
     }

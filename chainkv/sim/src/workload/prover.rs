@@ -1,6 +1,6 @@
 //! The traffic that shows, once faults have stopped, that the store has recovered. It does not
 //! depend on the plan's arrivals, so a plan with none still tests liveness. After that,
-//! a trickle of writes shows what the store does at rest.
+//! a trickle of writes and reads shows what the store does at rest.
 
 use super::connections::{Connections, Lane};
 use super::generator::Generator;
@@ -16,6 +16,9 @@ pub const RESTING_CLIENTS: u32 = FIRST_OWN_CLIENT + 100;
 
 /// How long after its recovery the store is taken to be at rest.
 const SETTLING: Span = Span::secs(5);
+
+/// Clock-free reads that are sent together, so that some arrive during another's probe round.
+const RESTING_READS: u32 = 3;
 
 /// Something that must be achieved by the deadline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,11 +92,13 @@ impl Prover {
         if let Stage::Resting { from, writes } = &mut self.stage
             && clients.now() >= *from
         {
-            let node = *writes % NODES as u32;
-            let write = Goal::Write(NodeId(node as u8)).attempt(clients);
-            let (lane, command) = write.expect("a write has a command");
-            let lane = Lane { client: RESTING_CLIENTS + node, ..lane };
-            connections.send(clients, record, lane, command);
+            let node = |nth: u32| NodeId(((*writes + nth) % NODES as u32) as u8);
+            let reads = (1..=RESTING_READS).map(|nth| Goal::Read(node(nth), ReadMode::ClockFree));
+            for goal in [Goal::Write(node(0))].into_iter().chain(reads) {
+                let (lane, command) = goal.attempt(clients).expect("it has a command");
+                let client = lane.client - FIRST_OWN_CLIENT + RESTING_CLIENTS;
+                connections.send(clients, record, Lane { client, ..lane }, command);
+            }
             *writes += 1;
         }
         for (goal, attempt) in &mut self.goals {

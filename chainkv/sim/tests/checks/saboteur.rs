@@ -17,6 +17,9 @@ use std::sync::Arc;
 
 /// One process's misbehaviour. By default there is none.
 pub trait Sabotage: Default + 'static {
+    /// Settings that the store goes by in place of the plan's.
+    const SETTINGS: &[(&str, u64)] = &[];
+
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
     /// The messages to handle in place of one that arrived.
@@ -53,7 +56,8 @@ pub trait Sabotage: Default + 'static {
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
 }
 
-pub struct Sabotaged<S>(ChainKv, PhantomData<S>);
+/// The system that judges, and the one whose nodes are booted.
+pub struct Sabotaged<S>(ChainKv, ChainKv, PhantomData<S>);
 
 pub struct Victim<S> {
     replica: Replica,
@@ -68,11 +72,14 @@ impl<S: Sabotage> System for Sabotaged<S> {
     }
 
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
-        Ok(Sabotaged(ChainKv::new(setup)?, PhantomData))
+        let mut settings = setup.settings.clone();
+        settings.extend(S::SETTINGS.iter().map(|&(name, value)| (name.into(), value)));
+        let booted = ChainKv::new(&Setup { settings: &settings, ..*setup })?;
+        Ok(Sabotaged(ChainKv::new(setup)?, booted, PhantomData))
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Victim<S>> + 'static {
-        let boot = self.0.booter();
+        let boot = self.1.booter();
         move |node, host| {
             let mut sabotage = S::default();
             sabotage.before_boot(node, &*host.disk());

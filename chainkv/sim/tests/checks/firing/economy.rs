@@ -1,11 +1,14 @@
 //! Sabotages that `economy` must catch.
 
-use super::{fires, quiet, unloaded};
-use crate::saboteur::Sabotage;
+use super::{absence, fires, quiet, unloaded, with};
+use crate::plan;
+use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::{Fact, Message};
-use reprise_host::{Host, NodeId, Span};
+use reprise_host::{Disk, File, Host, NodeId, Span};
 use reprise_plan::Plan;
-use std::collections::BTreeSet;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 fn idle() -> Plan {
     let mut plan = unloaded();
@@ -85,4 +88,177 @@ fn economy_catches_a_log_that_outlasts_its_checkpoints() {
     let keeping = [("log_retain_bytes", 0), ("log_pin_bytes", 0)];
     plan.settings.extend(sizes.into_iter().chain(keeping).map(|(name, to)| (name.into(), to)));
     fires::<Hoards>(&plan, "economy", "checkpointed log is never removed");
+}
+
+#[test]
+fn economy_catches_log_that_is_pinned_with_no_loan() {
+    #[derive(Default)]
+    struct Pins;
+    impl Sabotage for Pins {
+        const SETTINGS: &[(&str, u64)] = &[("log_retain_bytes", 1 << 20)];
+    }
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
+    fires::<Pins>(&with(quiet(), &sizes), "economy", "checkpointed log is never removed");
+}
+
+#[test]
+fn economy_catches_a_stray_log_file() {
+    #[derive(Default)]
+    struct Litters(bool);
+    impl Sabotage for Litters {
+        fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            if !std::mem::replace(&mut self.0, true) {
+                disk.create("log.000000000000").unwrap();
+            }
+            file.clone()
+        }
+    }
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
+    fires::<Litters>(&with(quiet(), &sizes), "economy", "a stray log file");
+}
+
+/// Whether a message is among the first `count` that are just like it.
+#[derive(Default)]
+struct Seen(BTreeMap<Vec<u8>, u32>);
+
+impl Seen {
+    fn is_early(&mut self, message: &Message, count: u32) -> bool {
+        let times = self.0.entry(encoded(message)).or_default();
+        *times += 1;
+        *times <= count
+    }
+}
+
+#[test]
+fn economy_catches_reads_that_depend_on_retrying() {
+    #[derive(Default)]
+    struct LosesFirstReads(Seen);
+    impl Sabotage for LosesFirstReads {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            Some(message)
+                .filter(|it| !(matches!(it, Message::Read { .. }) && self.0.is_early(it, 1)))
+        }
+    }
+    fires::<LosesFirstReads>(&idle(), "economy", "most reads are slow");
+}
+
+#[test]
+fn economy_catches_catching_up_that_depends_on_retrying() {
+    #[derive(Default)]
+    struct LosesFirstFetches(Seen);
+    impl Sabotage for LosesFirstFetches {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            Some(message)
+                .filter(|it| !(matches!(it, Message::Fetch { .. }) && self.0.is_early(it, 1)))
+        }
+    }
+    let plan = with(absence("6s"), &[("chunk_bytes", 1_024), ("checkpoint_bytes", 1 << 20)]);
+    fires::<LosesFirstFetches>(&plan, "economy", "catching up waits for a timer");
+}
+
+/// Node 4 restarts every twelve seconds.
+fn restarts() -> Plan {
+    let restart = |nth: u64| {
+        let at = format!("{}s", 12 * nth);
+        json!({ "at": at, "lasts": "3s", "target": { "nodes": [4] }, "do": "crash" })
+    };
+    let mut plan = plan((1..=9).map(restart).collect());
+    (plan.calm_at, plan.workload.rate) = (Span::secs(120), 5);
+    plan
+}
+
+#[test]
+fn economy_catches_chain_changes_that_depend_on_retrying() {
+    #[derive(Default)]
+    struct LosesFirstConfirmations(Seen);
+    impl Sabotage for LosesFirstConfirmations {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            Some(message)
+                .filter(|it| !(matches!(it, Message::Confirmed { .. }) && self.0.is_early(it, 2)))
+        }
+    }
+    fires::<LosesFirstConfirmations>(&restarts(), "economy", "every chain change is slow");
+}
+
+#[test]
+fn economy_catches_sound_members_that_are_left_out() {
+    /// While node 4 is away, node 2 neither proposes nor reports.
+    #[derive(Default)]
+    struct Shy {
+        is_two: bool,
+        hears_four: bool,
+    }
+    impl Sabotage for Shy {
+        fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+            self.is_two = me == NodeId(2);
+        }
+
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) | Message::Sealed(status) = &message {
+                self.hears_four = status.hears.contains(NodeId(4));
+            }
+            let is_change = matches!(message, Message::Seal { .. } | Message::Sealed(_));
+            (!self.is_two || self.hears_four || !is_change).then_some(message)
+        }
+    }
+    fires::<Shy>(&restarts(), "economy", "sound members are left out");
+}
+
+#[test]
+fn economy_catches_a_chain_that_changes_under_load() {
+    /// Now and then in its first twenty seconds, seems to have restarted.
+    #[derive(Default)]
+    struct Flickers(u32);
+    impl Sabotage for Flickers {
+        fn send(&mut self, mut message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = &mut message {
+                self.0 += 1;
+                status.boot.0 ^= u64::from(self.0 < 160 && self.0 % 20 >= 16);
+            }
+            Some(message)
+        }
+    }
+    fires::<Flickers>(&quiet(), "economy", "the chain changes for no reason");
+}
+
+#[test]
+fn economy_catches_a_member_that_never_resends() {
+    #[derive(Default)]
+    struct SendsOnce(BTreeSet<(u64, u64)>);
+    impl Sabotage for SendsOnce {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            let is_repeat = matches!(&message, Message::Append { epoch, after, .. }
+                if !self.0.insert((epoch.counter, after.index)));
+            (!is_repeat).then_some(message)
+        }
+    }
+    let loss = json!({ "loss": { "per_million": 1_000_000, "kind": "append" } });
+    let plan = plan(json!([{ "at": "5s", "lasts": "100ms", "target": "all", "do": loss }]));
+    fires::<SendsOnce>(&plan, "economy", "lost entries are not resent");
+}
+
+/// Handles each message of one kind many times.
+#[derive(Default)]
+struct Echoes<const PROBES: bool>;
+
+impl<const PROBES: bool> Sabotage for Echoes<PROBES> {
+    fn receive(
+        &mut self,
+        _: &mut dyn Host,
+        from: NodeId,
+        message: Message,
+    ) -> Vec<(NodeId, Message)> {
+        let times = match message {
+            Message::Probe { .. } if PROBES => 20,
+            Message::Fetch { .. } if !PROBES => 200,
+            _ => 1,
+        };
+        vec![(from, message); times]
+    }
+}
+
+#[test]
+fn economy_catches_chatter_and_storms() {
+    fires::<Echoes<true>>(&idle(), "economy", "an idle store chatters");
+    fires::<Echoes<false>>(&absence("3s"), "economy", "a storm of repeated messages");
 }

@@ -1,6 +1,6 @@
 //! Sabotages that `liveness` must catch.
 
-use super::{fires, unloaded};
+use super::{absence, fires, unloaded};
 use crate::plan;
 use crate::saboteur::Sabotage;
 use chainkv_core::{Entry, Message};
@@ -52,4 +52,21 @@ fn liveness_catches_a_command_that_is_never_answered() {
         }
     }
     fires::<Sulks>(&unloaded(), "liveness", "read never answered");
+}
+
+#[test]
+fn liveness_catches_a_chain_that_waits_for_a_dead_member() {
+    /// Seals nobody from its third second to its thirtieth.
+    #[derive(Default)]
+    struct Loyal(u32);
+    impl Sabotage for Loyal {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            let is_mute = (20..240).contains(&self.0) && matches!(message, Message::Seal { .. });
+            (!is_mute).then_some(message)
+        }
+    }
+    let mut plan = absence("26s");
+    plan.calm_at = reprise_host::Span::secs(30);
+    fires::<Loyal>(&plan, "liveness", "writes stop though a quorum is well");
 }

@@ -41,3 +41,18 @@ fn membership_catches_a_node_that_ruins_its_own_disk() {
     }
     fires::<LosesCheckpoint>(&quick_restart(), "membership", "intact disk declared damaged");
 }
+
+#[test]
+fn membership_catches_a_confirmation_of_an_epoch_that_was_not_promised() {
+    #[derive(Default)]
+    struct Miscounts;
+    impl Sabotage for Miscounts {
+        fn send(&mut self, mut message: Message) -> Option<Message> {
+            if let Message::Confirmed { epoch } = &mut message {
+                epoch.counter -= 1;
+            }
+            Some(message)
+        }
+    }
+    fires::<Miscounts>(&super::quiet(), "membership", "confirmed another promise");
+}

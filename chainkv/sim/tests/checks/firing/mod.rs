@@ -9,6 +9,7 @@ mod liveness;
 mod membership;
 mod money;
 mod replies;
+mod settings;
 
 pub use durability::SkipsSync;
 pub use linearizability::CachesReads;
@@ -40,4 +41,14 @@ fn unloaded() -> Plan {
     let mut plan = quiet();
     plan.workload.only_during = Some(Vec::new());
     plan
+}
+
+fn with(mut plan: Plan, settings: &[(&str, u64)]) -> Plan {
+    plan.settings.extend(settings.iter().map(|&(name, value)| (name.into(), value)));
+    plan
+}
+
+/// Node 4 is down for so long, and then has much to copy.
+fn absence(lasts: &str) -> Plan {
+    plan(json!([{ "at": "2s", "lasts": lasts, "target": { "nodes": [4] }, "do": "crash" }]))
 }

@@ -1,6 +1,6 @@
 //! Sabotages that `replies` must catch.
 
-use super::{fires, quiet};
+use super::{fires, quiet, unloaded, with};
 use crate::saboteur::Sabotage;
 
 #[test]
@@ -29,4 +29,56 @@ fn replies_catches_a_status_with_the_wrong_role() {
         }
     }
     fires::<Boasts>(&quiet(), "replies", "status contradicts itself");
+}
+
+fn replace(bytes: &mut Vec<u8>, old: &str, new: &str) {
+    *bytes = String::from_utf8_lossy(bytes).replace(old, new).into_bytes();
+}
+
+#[test]
+fn replies_catches_a_false_status_at_rest() {
+    #[derive(Default)]
+    struct Modest;
+    impl Sabotage for Modest {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            replace(bytes, "lease:1", "lease:0");
+        }
+    }
+    fires::<Modest>(&unloaded(), "replies", "status is false");
+}
+
+#[test]
+fn replies_catches_a_serving_node_that_accepts_recovery() {
+    #[derive(Default)]
+    struct Obliges;
+    impl Sabotage for Obliges {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            replace(bytes, "-ERR a chain is serving", "+OK");
+        }
+    }
+    fires::<Obliges>(&unloaded(), "replies", "recovery forced on a serving chain");
+}
+
+#[test]
+fn replies_catches_a_wrong_password_that_is_accepted() {
+    #[derive(Default)]
+    struct Trusts;
+    impl Sabotage for Trusts {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            replace(bytes, "-WRONGPASS", "+OK");
+        }
+    }
+    fires::<Trusts>(&with(unloaded(), &[("password", 1)]), "replies", "password ignored");
+}
+
+#[test]
+fn replies_catches_a_transaction_that_is_answered_in_part() {
+    #[derive(Default)]
+    struct Curt;
+    impl Sabotage for Curt {
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            replace(bytes, "*2\r\n+OK\r\n+OK", "*1\r\n+OK");
+        }
+    }
+    fires::<Curt>(&with(quiet(), &[("transactions", 1)]), "replies", "reply of the wrong shape");
 }

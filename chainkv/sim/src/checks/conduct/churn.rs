@@ -1,0 +1,74 @@
+//! Verifies that a chain is changed only for a reason, and that a change keeps the members that
+//! nothing is wrong with. Each change holds up every client, and a short chain is a fragile one.
+//!
+//! A late heartbeat or a slow sync may cause either now and then, so a few are let pass.
+
+use super::Scene;
+use super::troubles::{steadily_untouched, untouched};
+use crate::checks::economy::PROPERTY;
+use chainkv_core::{Chain, Member, NODES, Settings};
+use reprise_host::Span;
+use reprise_plan::Violation;
+
+/// Of each kind, in one run.
+const MISHAPS_MAX: usize = 3;
+
+/// Beyond its timeouts, the store may need this long to get over a fault.
+const SETTLING: Span = Span::secs(5);
+
+pub struct Churn {
+    settling: Span,
+    heartbeat_life: Span,
+    /// The events that created each needless chain, and each that lost a sound member.
+    pub needless: Vec<u64>,
+    pub shortened: Vec<u64>,
+}
+
+impl Churn {
+    pub fn new(settings: &Settings) -> Churn {
+        Churn {
+            settling: Span::millis(settings.silence_ms + settings.stall_ms) + SETTLING,
+            heartbeat_life: Span::millis(settings.silence_ms) + Span::secs(3),
+            needless: Vec::new(),
+            shortened: Vec::new(),
+        }
+    }
+
+    pub fn chain_started(&mut self, scene: &Scene<'_>, new: &Chain) -> Result<(), Violation> {
+        let Scene { world, chains, .. } = *scene;
+        let Some((old, created)) = chains.before(new.epoch) else { return Ok(()) };
+        let lately = world.now().saturating_sub(self.settling);
+        let steady =
+            |since| steadily_untouched(world, since).filter(|_| chains.upheaval_at() < since);
+        let are_among = |members: &[Member], nodes: [bool; _]| {
+            members.iter().all(|&member| nodes[member.node.index()] && chains.is_running(member))
+        };
+
+        let has_grown = new.members.iter().any(|member| !old.members.contains(member));
+        // A head may send for a node on the strength of a heartbeat from before the old chain began.
+        let stale = if old.members.len() == NODES { Span::ZERO } else { self.heartbeat_life };
+        let since = created.at.min(world.now().saturating_sub(stale));
+        let was_sound = || steady(since).is_some_and(|sound| are_among(&old.members, sound));
+        if !has_grown && (was_sound() || steady(lately).is_some()) {
+            self.needless.push(world.event_number());
+        }
+        let mut dropped = old.members.iter().filter(|member| !new.members.contains(member));
+        if let Some(sound) = untouched(world, lately)
+            && are_among(&new.members, sound)
+            && dropped.any(|&member| are_among(&[member], sound))
+        {
+            self.shortened.push(world.event_number());
+        }
+
+        let (symptom, events, what) = if self.needless.len() > MISHAPS_MAX {
+            ("the chain changes for no reason", &self.needless, "had nothing to mend or to add")
+        } else if self.shortened.len() > MISHAPS_MAX {
+            ("sound members are left out", &self.shortened, "left out a node that no fault touched")
+        } else {
+            return Ok(());
+        };
+        let summary =
+            format!("{} chain changes {what}; the last went from {old} to {new}", events.len());
+        Err(Violation { events: events.clone(), ..Violation::new(PROPERTY.0, symptom, summary) })
+    }
+}

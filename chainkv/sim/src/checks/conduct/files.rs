@@ -1,0 +1,201 @@
+//! Verifies, on the synced log, the settings that bound a node's memory and shape its files:
+//! `window_entries`, `checkpoint_bytes`, `checkpoint_keys`, `segment_bytes` and `log_retain_bytes`.
+//! Also that no stray log file is left behind.
+//!
+//! It leaves alone disks that may be corrupt.
+
+use super::chunks::{ENTRY_OVERHEAD_MAX, entry_bytes};
+use super::troubles::has_fired;
+use super::{SETTINGS, Scene};
+use crate::checks::economy;
+use crate::model::{Command, Condition};
+use chainkv_core::{NODES, Recovered, Settings, segment_number};
+use reprise_host::{NodeId, Span};
+use reprise_plan::Violation;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+/// One checkpoint in so many is weighed, since that takes a look at each of its entries.
+const CHECKPOINTS_PER_SAMPLE: u64 = 3;
+
+pub struct Files {
+    settings: Settings,
+    processes: [Process; NODES],
+}
+
+#[derive(Default)]
+struct Process {
+    /// Its last checkpoint, unless it has installed a snapshot since.
+    checkpoint: Option<u64>,
+    /// The last index that it had synced when it last removed files.
+    trimmed_at: Option<u64>,
+    /// Its newest file at its first checkpoint.
+    first_newest: Option<u64>,
+}
+
+impl Files {
+    pub fn new(settings: &Settings) -> Files {
+        Files { settings: *settings, processes: Default::default() }
+    }
+
+    /// The node has stopped, or replaced its state.
+    pub fn forget(&mut self, node: NodeId) {
+        self.processes[node.index()] = Process::default();
+    }
+
+    pub fn trimmed(&mut self, scene: &Scene<'_>, node: NodeId) {
+        self.processes[node.index()].trimmed_at = Some(scene.logs.last_index(node));
+    }
+
+    /// What the head has synced and the tail has not is certainly uncommitted. Every intact
+    /// member's log must just have been followed.
+    pub fn check_window(&self, scene: &Scene<'_>) -> Result<(), Violation> {
+        let Some((chain, _)) = scene.chains.current() else { return Ok(()) };
+        let (head, tail) = (chain.members[0].node, chain.members[chain.members.len() - 1].node);
+        let ahead = scene.logs.last_index(head).saturating_sub(scene.logs.last_index(tail));
+        let limit = self.settings.window_entries;
+        if ahead <= limit
+            || scene.chains.intact().filter(|&it| it == head || it == tail).count() < 2
+        {
+            return Ok(());
+        }
+        let summary =
+            format!("{head} is {ahead} entries ahead of {tail}; `window_entries` is {limit}");
+        Err(violation(head, "too many entries are uncommitted", summary))
+    }
+
+    /// The node's log must just have been followed.
+    pub fn checkpointed(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        index: u64,
+    ) -> Result<(), Violation> {
+        let previous = self.processes[node.index()].checkpoint.replace(index);
+        if scene.chains.may_be_corrupt(node) {
+            return Ok(());
+        }
+        if let Some(previous) = previous.filter(|_| index.is_multiple_of(CHECKPOINTS_PER_SAMPLE)) {
+            self.check_checkpoint(scene, node, previous, index)?;
+        }
+        self.check_segments(scene, node)?;
+        self.check_strays(scene, node)?;
+        self.check_retained(scene, node)
+    }
+
+    fn check_checkpoint(
+        &self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        previous: u64,
+        index: u64,
+    ) -> Result<(), Violation> {
+        let Settings { checkpoint_bytes, checkpoint_keys, .. } = self.settings;
+        let (mut bytes, mut largest, mut keys, mut widest) = (0, 0, 0, 0);
+        for (size, commands) in (previous + 1..=index).filter_map(|it| scene.logs.request(node, it))
+        {
+            let named: u64 = commands.iter().flatten().map(|it| it.keys().len() as u64).sum();
+            (bytes, largest) = (bytes + size, largest.max(size));
+            (keys, widest) = (keys + named, widest.max(named));
+        }
+        let keys_max = 2 * checkpoint_keys + widest;
+        let is_wide = keys > keys_max && keys_set(scene, node, previous + 1..=index) > keys_max;
+        let is_small = bytes + ENTRY_OVERHEAD_MAX * (index - previous) < checkpoint_bytes
+            && keys < checkpoint_keys;
+        // One lot is being written while the next is gathered, which makes the promised four times.
+        let symptom = if bytes > 2 * checkpoint_bytes + largest || is_wide {
+            "a checkpoint comes too late"
+        } else if is_small && !has_fired(scene.world, "checkpoint.early", Span::ZERO) {
+            "a checkpoint comes too soon"
+        } else {
+            return Ok(());
+        };
+        let summary = format!(
+            "{node}'s checkpoint at #{index} saves {bytes} bytes of log, and at most {keys} keys; \
+             `checkpoint_bytes` is {checkpoint_bytes}, and `checkpoint_keys` {checkpoint_keys}"
+        );
+        Err(violation(node, symptom, summary))
+    }
+
+    fn check_segments(&self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+        let limit = self.settings.segment_bytes;
+        let mut newest = scene.logs.files(node).rev();
+        let (symptom, size) = match (newest.next(), newest.next()) {
+            (Some(last), _) if last.start >= limit => ("a log file is too long", last.end),
+            (_, Some(closed))
+                if closed.end < limit
+                    && !has_fired(scene.world, "log.short_segment", Span::ZERO) =>
+            {
+                ("a log file is closed too soon", closed.end)
+            }
+            _ => return Ok(()),
+        };
+        let summary = format!("{node} has a log file of {size} bytes; `segment_bytes` is {limit}");
+        Err(violation(node, symptom, summary))
+    }
+
+    /// A power loss may bring back files that were removed, and the next boot removes them again.
+    /// That shows once a later file has been created, which syncs the directory.
+    fn check_strays(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+        let newest = scene.logs.newest_file(node);
+        let first_newest = &mut self.processes[node.index()].first_newest;
+        if newest <= first_newest.get_or_insert(newest).saturating_add(1) {
+            return Ok(());
+        }
+        *first_newest = Some(u64::MAX);
+        let names = scene.world.durable_files(node);
+        let numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
+        let Some(&[stray, next]) = numbers.windows(2).find(|pair| pair[0] + 1 < pair[1]) else {
+            return Ok(());
+        };
+        let summary = format!("{node} keeps log file {stray}, though the next is {next}");
+        let broken = violation(node, "a stray log file is never removed", summary);
+        Err(Violation { property: economy::PROPERTY.0.into(), ..broken })
+    }
+
+    /// A batch that was being synced counted towards what was kept, so the log must have grown.
+    fn check_retained(&self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+        let trimmed_at = self.processes[node.index()].trimmed_at;
+        let kept: u64 = scene.logs.files(node).map(|file| file.end).sum();
+        let limit = self.settings.log_retain_bytes;
+        if trimmed_at.is_none_or(|then| then >= scene.logs.last_index(node))
+            || kept >= limit
+            || has_fired(scene.world, "log.retain_nothing", Span::ZERO)
+        {
+            return Ok(());
+        }
+        let summary =
+            format!("{node} has cut its log to {kept} bytes; `log_retain_bytes` is {limit}");
+        Err(violation(node, "too little log is kept", summary))
+    }
+
+    /// A node that never checkpoints is judged by what its disk holds once the store is at rest.
+    pub fn check_at_rest(&self, node: NodeId, disk: &Recovered) -> Result<(), Violation> {
+        let sizes = || disk.entries.iter().map(entry_bytes);
+        let (bytes, limit) = (sizes().sum::<u64>(), self.settings.checkpoint_bytes);
+        if bytes <= 4 * limit + 2 * sizes().max().unwrap_or(0) {
+            return Ok(());
+        }
+        let summary = format!(
+            "at rest, {node} has {bytes} bytes of log after its checkpoint; `checkpoint_bytes` is {limit}"
+        );
+        Err(violation(node, "a checkpoint comes too late", summary))
+    }
+}
+
+/// How many different keys these entries are sure to have changed.
+fn keys_set(scene: &Scene<'_>, node: NodeId, indices: RangeInclusive<u64>) -> u64 {
+    let executed = indices.filter(|&index| scene.agreement.was_executed(index));
+    let commands = executed.filter_map(|it| scene.logs.request(node, it)).flat_map(|it| it.1);
+    let mut keys = BTreeSet::new();
+    for command in commands.flatten() {
+        if let Command::Set(.., Condition::Always) | Command::SetMany(..) = command {
+            keys.extend(command.keys().iter().copied());
+        }
+    }
+    keys.len() as u64
+}
+
+fn violation(node: NodeId, symptom: &str, summary: String) -> Violation {
+    Violation { nodes: vec![node], ..Violation::new(SETTINGS.0, symptom, summary) }
+}

@@ -1,0 +1,107 @@
+//! Verifies that writes go on while one or two nodes stay down, paused, cut off or without their
+//! disks: if nothing else happens for long enough, and the rest are a quorum, some write succeeds.
+//!
+//! It leaves alone time in which nodes copy from each other, and how many of the writes succeed.
+
+use super::Scene;
+use super::troubles::{Nodes, steadily_untouched};
+use crate::checks::liveness::PROPERTY;
+use chainkv_core::{Member, NODES, Settings};
+use reprise_host::{NodeId, Span};
+use reprise_linearizability::OpId;
+use reprise_plan::Violation;
+use reprise_sim::Survival;
+
+/// Beyond the store's own timeouts. It has room for the lease wait, and for several proposals that
+/// come to nothing.
+const SLACK: Span = Span::secs(14);
+
+/// The evidence is so many writes, sent between these two times ago.
+const WRITES_MIN: usize = 3;
+const SENT_AGO: (Span, Span) = (Span::secs(6), Span::secs(2));
+
+pub struct Service {
+    outage_max: Span,
+    /// When a write last succeeded, or a node was given something to copy.
+    progress_at: Span,
+    /// The latest process on each machine through which a write is known to have passed.
+    voters: [Option<Member>; NODES],
+    /// The creation of the chain that they were last taken from.
+    voters_of: Option<Span>,
+    /// The longest outage that no fault excused.
+    pub longest: Span,
+}
+
+impl Service {
+    pub fn new(settings: &Settings) -> Service {
+        let timeouts = settings.silence_ms + settings.stall_ms + settings.retry_ms;
+        Service {
+            outage_max: Span::millis(timeouts) + SLACK,
+            progress_at: Span::ZERO,
+            voters: [None; NODES],
+            voters_of: None,
+            longest: Span::ZERO,
+        }
+    }
+
+    pub fn copying(&mut self, now: Span) {
+        self.progress_at = now;
+    }
+
+    pub fn acknowledged(&mut self, scene: &Scene<'_>, op: OpId) {
+        self.progress_at = scene.world.now();
+        if let Some((chain, created)) = scene.chains.current()
+            && self.voters_of != Some(created.at)
+            && created.at < scene.record.details(op).called.at
+        {
+            self.voters_of = Some(created.at);
+            chain.members.iter().for_each(|&it| self.voters[it.node.index()] = Some(it));
+        }
+    }
+
+    /// To be called every second or so.
+    pub fn check(&mut self, scene: &Scene<'_>) -> Result<(), Violation> {
+        let now = scene.world.now();
+        let quiet_since = self.progress_at.max(scene.chains.upheaval_at());
+        let mut outage = self.longest + Span::secs(1);
+        if now < quiet_since + outage || scene.world.survival() != Survival::Everything {
+            return Ok(());
+        }
+        outage = outage.min(self.outage_max);
+        let sound = steadily_untouched(scene.world, now - outage);
+        let Some(sound) = sound.filter(|sound| self.is_quorum(scene, sound)) else { return Ok(()) };
+        let failed = writes_through(scene, &sound);
+        if failed.len() < WRITES_MIN {
+            return Ok(());
+        }
+        self.longest = outage;
+        if outage < self.outage_max {
+            return Ok(());
+        }
+        let nodes: Vec<_> = (0..NODES as u8).map(NodeId).filter(|it| sound[it.index()]).collect();
+        let summary = format!(
+            "no write has succeeded for {outage}, though no fault touched the quorum {nodes:?}; {}",
+            scene.chains.describe()
+        );
+        let broken = Violation::new(PROPERTY.0, "writes stop though a quorum is well", summary);
+        Err(scene.record.cite(&failed[..WRITES_MIN], broken))
+    }
+
+    fn is_quorum(&self, scene: &Scene<'_>, sound: &Nodes) -> bool {
+        let votes = |voter: &&Member| sound[voter.node.index()] && scene.chains.is_running(**voter);
+        let has_voted = self.voters.iter().any(Option::is_some);
+        self.voters.iter().flatten().filter(votes).count() > NODES / 2
+            || (has_voted && *sound == [true; NODES])
+    }
+}
+
+/// The writes that were sent to these nodes a few seconds ago.
+fn writes_through(scene: &Scene<'_>, nodes: &Nodes) -> Vec<OpId> {
+    let Scene { world, record, .. } = scene;
+    let age = |op: OpId| world.now().saturating_sub(record.details(op).called.at);
+    let recent = record.history.ids().rev().take_while(|&op| age(op) <= SENT_AGO.0);
+    recent
+        .filter(|&op| age(op) >= SENT_AGO.1 && !record.history.input(op).is_read())
+        .filter(|&op| nodes[record.details(op).node.index()])
+        .collect()
+}

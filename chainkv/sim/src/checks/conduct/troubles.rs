@@ -1,0 +1,106 @@
+//! What the injected faults excuse. Asking is slow, so a check asks only once it has a suspicion.
+
+use chainkv_core::{NODES, Settings};
+use reprise_host::{NodeId, Span};
+use reprise_plan::Action;
+use reprise_sim::{Inspector, Setup, Strike};
+
+/// Sites that change how something is done, but hold nothing up. Any other site excuses a delay.
+const HARMLESS_SITES: [&str; 14] = [
+    "chain.reversed",
+    "checkpoint.early",
+    "client.push_back",
+    "client.short_run",
+    "gateway.retry_early",
+    "gateway.send_twice",
+    "gateway.short_request",
+    "lease.",
+    "log.",
+    "member.ignore_probe",
+    "member.resend_early",
+    "member.short_append",
+    "read.",
+    "tick.early",
+];
+
+/// A fault may land a little late, and what it held back is still on its way when it ends.
+const AFTERMATH: Span = Span::secs(1);
+
+/// Which nodes something is true of.
+pub type Nodes = [bool; NODES];
+
+/// Whether the network, the disks and the jobs are so quick that even their worst delays do not
+/// set off the store's timeouts.
+pub fn is_brisk(setup: &Setup<'_>, settings: &Settings) -> bool {
+    let micros = |name: &str| setup.settings[name];
+    // A large checkpoint is a long run of jobs, and one handler may make many reads.
+    let jobs = if settings.background_bytes < 16 << 20 { 256 } else { 8 };
+    let worst = (micros("network_tail_us").max(micros("sync_tail_us")))
+        .max(jobs * micros("job_latency_us"))
+        .max(1_000 * micros("read_latency_us"))
+        .max(10 * micros("network_latency_us").max(micros("sync_latency_us")));
+    // Heartbeats and ticks use up this much of each timeout.
+    let room = (settings.silence_ms - 600).min(settings.stall_ms - 300).min(650);
+    Span::micros(3 * worst) <= Span::millis(room)
+}
+
+/// Whether a site has fired, on any node, from `since` on.
+pub fn has_fired(world: &dyn Inspector, name: &str, since: Span) -> bool {
+    world.strikes().iter().any(|strike| {
+        matches!(strike.action, Action::Buggify { site, .. } if site == name)
+            && strike.last_effect >= Some(since)
+    })
+}
+
+/// Nodes that no fault has touched from `since` on, nor any link between them. `None` if some fault
+/// of that time did not cleanly take nodes away, since the store cannot route round such a one.
+pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
+    let mut untouched = [true; NODES];
+    for strike in world.strikes().iter().filter(|strike| matters(strike, since)) {
+        let taken: &[&[NodeId]] = match strike.action {
+            Action::Partition { clients, .. } if strike.far_side.len() < strike.nodes.len() => {
+                &[&strike.far_side, if *clients { strike.nodes } else { &[] }]
+            }
+            Action::Partition { .. } | Action::Pause | Action::Suspend | Action::DiskStall => {
+                &[strike.nodes]
+            }
+            action if kills(action) => &[strike.nodes],
+            _ => return None,
+        };
+        taken.iter().copied().flatten().for_each(|node| untouched[node.index()] = false);
+    }
+    Some(untouched)
+}
+
+/// The same, but `None` too if any fault has begun or ended from `since` on.
+pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
+    let is_steady = |strike: &Strike<'_>| strike.from < since && strike.until > world.now();
+    let strikes = world.strikes();
+    strikes.iter().filter(|strike| matters(strike, since)).all(is_steady).then_some(())?;
+    untouched(world, since)
+}
+
+/// Whether a fault that could delay running nodes has been in force from `since` on.
+pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
+    world.strikes().iter().any(|strike| matters(strike, since) && !kills(strike.action))
+}
+
+fn kills(action: &Action) -> bool {
+    matches!(action, Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. })
+}
+
+fn matters(strike: &Strike<'_>, since: Span) -> bool {
+    let lingers = match strike.action {
+        Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
+            return false;
+        }
+        Action::Buggify { site, .. } => {
+            let is_harmless = HARMLESS_SITES.iter().any(|harmless| site.starts_with(harmless));
+            return !is_harmless && strike.last_effect.is_some_and(|at| at + AFTERMATH >= since);
+        }
+        Action::Reorder { by, .. } => *by,
+        Action::Duplicate(_) => strike.until.saturating_sub(strike.from),
+        _ => Span::ZERO,
+    };
+    strike.until + lingers + AFTERMATH >= since
+}
