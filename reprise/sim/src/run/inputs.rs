@@ -92,7 +92,7 @@ impl Simulation<'_, '_> {
     #[inline]
     fn reach_process(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
         let (actor, cause) = (Actor::Node(node), Some(parcel.cause));
-        let event = match input {
+        match input {
             Input::Message { from, kind, .. } => {
                 let (label, bytes) = (self.world.vocabulary.label(kind), &*parcel.bytes);
                 self.begin(
@@ -110,7 +110,7 @@ impl Simulation<'_, '_> {
                 if !self.observe(Observation::Delivered { from, to: node, bytes }) {
                     return;
                 }
-                Event::Message { from, bytes }
+                self.handle(node, || Event::Message { from, bytes });
             }
             Input::Upstream { client, conn, flow } => {
                 let Some(flow) = self.world.reaches_process(conn, flow, &mut parcel.bytes) else {
@@ -128,17 +128,20 @@ impl Simulation<'_, '_> {
                     cause,
                 );
                 self.describe_stream(Actor::Client(client), parcel);
+                let bytes = &*parcel.bytes;
                 match flow {
-                    Flow::Open => Event::Opened(conn),
-                    Flow::Bytes | Flow::Backlog => Event::Received { conn, bytes: &parcel.bytes },
-                    Flow::Close => Event::Closed(conn),
+                    Flow::Open => self.handle(node, || Event::Opened(conn)),
+                    Flow::Bytes | Flow::Backlog => {
+                        self.handle(node, || Event::Received { conn, bytes })
+                    }
+                    Flow::Close => self.handle(node, || Event::Closed(conn)),
                 }
             }
             Input::Timer(timer) => {
                 let Some(set_by) = self.world.fire_timer(node, timer) else { return };
                 let label = (self.world.vocabulary.timer_name)(timer);
                 self.begin(actor, EventKind::Timer, label, timer.0.into(), Some(set_by));
-                Event::Timer(timer)
+                self.handle(node, || Event::Timer(timer));
             }
             Input::Synced { token, point, failed, .. } => {
                 let label = if failed { "sync_failed" } else { "synced" };
@@ -149,18 +152,29 @@ impl Simulation<'_, '_> {
                     let verb = if failed { "failed to sync" } else { "synced" };
                     Effect::Disk(format!("{verb} {}", mount.drive().name_of(point)))
                 });
-                Event::Synced { token, result: if failed { Err(sync_error()) } else { Ok(()) } }
+                if failed {
+                    self.handle(node, || Event::Synced { token, result: Err(sync_error()) });
+                } else {
+                    self.handle(node, || Event::Synced { token, result: Ok(()) });
+                }
             }
-            Input::Job { job, .. } => return self.start_job(node, job, parcel),
+            Input::Job { job, .. } => self.start_job(node, job, parcel),
             Input::JobDone { job, .. } => {
                 self.begin(actor, EventKind::JobDone, "job_done", job.into(), cause);
                 let outputs = &mut self.world.machine(node).outputs;
                 let place = outputs.iter().position(|&(id, _)| id == job).expect("the job ran");
-                Event::JobDone(outputs.remove(place).1)
+                let (_, output) = outputs.remove(place);
+                self.handle(node, || Event::JobDone(output));
             }
-        };
+        }
+    }
+
+    /// The event is made last, where the handler will read it. Copying one that has only just been
+    /// written stalls the processor.
+    #[inline]
+    fn handle<'e>(&mut self, node: NodeId, event: impl FnOnce() -> Event<'e>) {
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
-        self.processes.handle(node, &mut host, event);
+        self.processes.running(node).handle(&mut host, event());
         host.leave();
         self.trace_state(node);
     }

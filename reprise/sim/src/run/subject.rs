@@ -1,7 +1,7 @@
 //! A [`System`] with its types erased, in two halves, since its checks watch while a node runs.
 
 use crate::{ClientEvent, Clients, Inspector, Observation, System};
-use reprise_host::{Event, Host, Node, NodeId};
+use reprise_host::{Host, Node, NodeId};
 use reprise_plan::Violation;
 
 /// The clients and the checks.
@@ -34,7 +34,7 @@ impl<S: System> Checks for S {
 pub(super) trait Processes {
     /// Says whether a process started.
     fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
-    fn handle(&mut self, node: NodeId, host: &mut dyn Host, event: Event<'_>);
+    fn running(&mut self, node: NodeId) -> &mut dyn Node;
     fn kill(&mut self, node: NodeId);
     fn has_role(&self, node: NodeId, role: &str) -> bool;
     fn describe(&self, node: NodeId) -> Option<String>;
@@ -57,11 +57,8 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
         self.processes[node.index()].is_some()
     }
 
-    fn handle(&mut self, node: NodeId, host: &mut dyn Host, event: Event<'_>) {
-        self.processes[node.index()]
-            .as_mut()
-            .expect("only live nodes get events")
-            .handle(host, event);
+    fn running(&mut self, node: NodeId) -> &mut dyn Node {
+        self.processes[node.index()].as_mut().expect("only live nodes get events")
     }
 
     fn kill(&mut self, node: NodeId) {
