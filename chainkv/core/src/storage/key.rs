@@ -9,7 +9,9 @@ use hashbrown::Equivalent;
 const SHORT_BYTES: usize = 15;
 
 /// A short key, then zeros, and its length in the last byte.
-type Packed = [u8; SHORT_BYTES + 1];
+#[derive(PartialEq, Eq)]
+#[repr(align(8))]
+pub(super) struct Packed([u8; SHORT_BYTES + 1]);
 
 /// Owns a long key's bytes, unless it is only being looked up.
 #[derive(PartialEq, Eq)]
@@ -19,7 +21,7 @@ pub(super) enum Key<Long = Box<[u8]>> {
 }
 
 impl<'a> Key<&'a [u8]> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(key: &'a [u8]) -> Self {
         // Pieces of a fixed size may overlap, since they agree where they do.
         let length = key.len();
@@ -33,7 +35,7 @@ impl<'a> Key<&'a [u8]> {
             8..=SHORT_BYTES => eight(0) | eight(length - 8),
             _ => return Key::Long(key),
         };
-        Key::Short((bytes | (length as u128) << (8 * SHORT_BYTES)).to_le_bytes())
+        Key::Short(Packed((bytes | (length as u128) << (8 * SHORT_BYTES)).to_le_bytes()))
     }
 
     pub(super) fn into_owned(self) -> Key {
@@ -53,7 +55,7 @@ impl<Long: AsRef<[u8]>> Hash for Key<Long> {
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         match self {
-            Key::Short(packed) => hasher.write_u128(u128::from_le_bytes(*packed)),
+            Key::Short(packed) => hasher.write_u128(u128::from_le_bytes(packed.0)),
             Key::Long(key) => key.as_ref().hash(hasher),
         }
     }
@@ -64,7 +66,7 @@ impl Equivalent<Key> for Key<&[u8]> {
     fn equivalent(&self, held: &Key) -> bool {
         match (self, held) {
             (Key::Short(one), Key::Short(other)) => {
-                u128::from_le_bytes(*one) == u128::from_le_bytes(*other)
+                u128::from_le_bytes(one.0) == u128::from_le_bytes(other.0)
             }
             (Key::Long(one), Key::Long(other)) => **one == **other,
             _ => false,
@@ -77,7 +79,7 @@ impl Deref for Key {
 
     fn deref(&self) -> &[u8] {
         match self {
-            Key::Short(packed) => &packed[..packed[SHORT_BYTES].into()],
+            Key::Short(Packed(packed)) => &packed[..packed[SHORT_BYTES].into()],
             Key::Long(key) => key,
         }
     }
