@@ -1,6 +1,6 @@
 //! The host as the replica's layers see it: with typed messages and named timers.
 
-use crate::Message;
+use crate::{Entry, Epoch, Message, Position};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId, Span, TimerId};
@@ -55,6 +55,18 @@ impl Io<'_> {
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             self.host.send(node, &self.outbox.buffer);
         }
+    }
+
+    /// Sends a [`Message::Append`] without copying the entries into one first.
+    pub(crate) fn send_append(
+        &mut self,
+        to: NodeId,
+        epoch: Epoch,
+        after: Position,
+        entries: &[&Entry],
+    ) {
+        Message::encode_append(epoch, after, entries, &mut self.outbox.buffer);
+        self.host.send(to, &self.outbox.buffer);
     }
 
     pub(crate) fn set_timer(&mut self, timer: Timer, after: Span) {

@@ -1,7 +1,7 @@
 //! What replicas say to each other. On the wire: a version, the message, a checksum.
 
 use crate::chain::NodeSet;
-use crate::codec::layout;
+use crate::codec::{Encode, layout};
 use crate::engine::Change;
 use crate::{BootId, Chain, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec};
 use alloc::vec::Vec;
@@ -198,11 +198,17 @@ impl Message {
 
     /// Replaces `buffer`'s contents with the encoded message.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        buffer.clear();
-        buffer.push(WIRE_VERSION);
-        codec::encode(self, buffer);
-        let checksum = xxh3_64(buffer);
-        buffer.extend_from_slice(&checksum.to_le_bytes());
+        frame(self, buffer);
+    }
+
+    /// Likewise for the [`Message::Append`] that has these fields.
+    pub(crate) fn encode_append(
+        epoch: Epoch,
+        after: Position,
+        entries: &[&Entry],
+        buffer: &mut Vec<u8>,
+    ) {
+        frame(&((2_u8, epoch), (after, entries)), buffer);
     }
 
     /// `None` if the bytes are damaged or of another version.
@@ -219,6 +225,14 @@ impl fmt::Display for ReadMode {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(["auto", "lease", "clockfree"][*self as usize])
     }
+}
+
+fn frame(message: &impl Encode, buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.push(WIRE_VERSION);
+    codec::encode(message, buffer);
+    let checksum = xxh3_64(buffer);
+    buffer.extend_from_slice(&checksum.to_le_bytes());
 }
 
 /// Whether a peer's number can index a table of nodes.

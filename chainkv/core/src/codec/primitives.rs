@@ -99,6 +99,13 @@ encode_as!(i64, u64, |number| (number << 1 ^ number >> 63) as u64, |zigzag| {
     Some((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
 });
 
+impl<T: Encode> Encode for &T {
+    #[inline]
+    fn put(&self, buffer: &mut Vec<u8>) {
+        T::put(self, buffer);
+    }
+}
+
 impl<T: Encode> Encode for &[T] {
     #[inline]
     fn put(&self, buffer: &mut Vec<u8>) {

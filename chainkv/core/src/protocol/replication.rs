@@ -165,10 +165,10 @@ impl Protocol {
                     break;
                 }
                 room = room.saturating_sub(entry.weight());
-                entries.push(entry.clone());
+                entries.push(entry);
                 member.sent += 1;
             }
-            io.send(downstream, Message::Append { epoch: member.chain.epoch, after, entries });
+            io.send_append(downstream, member.chain.epoch, after, &entries);
         }
     }
 
