@@ -29,6 +29,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     let recorder = Recorder::new(&recorder)?;
     sys::silence_standard_streams()?;
     sys::keep_freed_memory();
+    sys::prefer_huge_pages();
 
     let (introduce, introduction) = mpsc::channel();
     let builder = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);

@@ -22,6 +22,7 @@ const CHUNK_BYTES: usize = 16 << 10;
 const GARBAGE_MAX: usize = 16 << 10;
 /// A trial's chunks come from one reservation, so that their order is ours to choose too.
 const ARENA_CHUNKS: usize = (256 << 20) / CHUNK_BYTES;
+const HUGE_PAGED_BYTES: usize = 64 << 20;
 /// Far from both ends of the range, so that counting cannot overflow.
 const UNLIMITED: isize = isize::MAX / 2;
 
@@ -111,6 +112,19 @@ pub fn keep_freed_memory() {
         libc::mallopt(libc::M_ARENA_MAX, 1);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
         libc::mallopt(libc::M_TRIM_THRESHOLD, i32::MAX);
+    }
+}
+
+/// Grows the C library's heap to what most runs need, and asks for huge pages there. A run's data
+/// is scattered over more ordinary pages than the processor can remember. A refusal does no harm.
+pub fn prefer_huge_pages() {
+    // SAFETY: the blocks are freed unused, `sbrk(0)` only asks, and the advice changes no contents.
+    unsafe {
+        let start = libc::sbrk(0);
+        let blocks = [(); 4].map(|()| std::hint::black_box(libc::malloc(HUGE_PAGED_BYTES / 4)));
+        let grown = libc::sbrk(0).addr().saturating_sub(start.addr());
+        blocks.into_iter().for_each(|block| libc::free(block));
+        libc::madvise(start, grown, libc::MADV_HUGEPAGE);
     }
 }
 

@@ -18,7 +18,8 @@ mod signals;
 mod wrappers;
 
 pub use allocator::{
-    allow_memory, begin_trial, keep_freed_memory, prefetch, trial_allocations, vary_heap,
+    allow_memory, begin_trial, keep_freed_memory, prefer_huge_pages, prefetch, trial_allocations,
+    vary_heap,
 };
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{Statics, reprise_stop, walk_stack};
