@@ -76,3 +76,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [A snapshot that follows the checkpoints](moving-snapshots.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [Auditing the store from outside](outside-audit.md)
+- [Auditing every promise](auditing-every-promise.md), the tester's above all

@@ -1,0 +1,64 @@
+"""A build is the source that it was asked for, and its ID says so (docs/determinism.md)."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+from subjects import UNSYNCED_RENAME
+from trial import promise, together, wait_for
+
+
+def id_of(build):
+    return Path(build[1]).name
+
+
+@promise
+def follow_the_source(t):
+    """The same source gives the same ID in any directory; other source never gives a stale one."""
+    clean, common = id_of(t.subjects.build("clean")), id_of(t.subjects.build("common"))
+    package = t.subjects.package("another place")
+
+    def build(*words):
+        return t.reprise("build", *words, cwd=package, status=0, env={"TZ": "Asia/Tokyo"})
+
+    built = build()
+    t.same("the ID elsewhere", built["build_id"], clean)
+    program = t.start("ldd", built["path"])
+    program.wait()
+    t.require("=>" not in program.stdout(), f"it is not static: {program.stdout()}")
+
+    file, old, new = UNSYNCED_RENAME
+    source = (package / file).read_text()
+    (package / file).write_text(source.replace(old, new))
+    doomed = t.start_reprise("build", cwd=package)
+    wait_for("the compiler", lambda: "Compiling" in doomed.stderr())
+    time.sleep(1)
+    doomed.kill_all()
+    t.same("the ID of the edit, after a killed build", build()["build_id"], common)
+    (package / file).write_text("broken")
+    t.reprise("hunt", "--seeds=0..1", cwd=package, status=2)
+    (package / file).write_text(source)
+    t.same("the ID with the edit undone", build()["build_id"], clean)
+
+
+@promise
+def patches_leave_the_tree_alone(t):
+    """Patches are applied to a copy, each to its own, even by several drivers at once."""
+    names = ["common", "half-fixed", "two"]
+    wanted = [id_of(t.subjects.build(it)) for it in names]
+    package = t.subjects.package()
+    before = {it: (it.read_bytes(), os.stat(it).st_mtime_ns) for it in package.glob("src/*")}
+
+    def build(name):
+        # One name for all, so that nothing but their contents tells them apart.
+        (t.directory / name).mkdir()
+        patch = shutil.copy(t.subjects.patch(name), t.directory / name / "bug.patch")
+        return t.reprise("build", "--patch", patch, cwd=package, status=0)["build_id"]
+
+    t.same("IDs", together(build, names, at_once=2), wanted)
+    t.same("distinct IDs", len(set(wanted)), len(names))
+    clash = [word for it in names[:2] for word in ("--patch", t.subjects.patch(it))]
+    for words in clash, ["--patch", t.file("empty.patch", "")], ["--patch", "missing.patch"]:
+        t.reprise("build", *words, cwd=package, status=2)
+    t.same("the tree", {it: (it.read_bytes(), os.stat(it).st_mtime_ns) for it in before}, before)

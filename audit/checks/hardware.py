@@ -1,0 +1,137 @@
+"""Faults of the machine that chainkv/audit cannot make: power cuts, and clocks that disagree."""
+
+import fcntl
+import os
+import random
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from clusters import Machines
+from resp import Writers
+from trial import ROOT, promise, wait_for
+
+FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
+EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+
+class Disk:
+    """A real file system, which can lose all that was not synced."""
+
+    def __init__(self, t, path):
+        self.path, self.image = path, path.with_suffix(".image")
+        path.mkdir()
+        subprocess.run(
+            ["/usr/sbin/mkfs.ext4", "-q", self.image, "128M"], check=True, capture_output=True
+        )
+        self.mount()
+        t.cleanup.callback(self.image.unlink)
+        t.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
+
+    def mount(self):
+        subprocess.run(["mount", "-o", "loop", self.image, self.path], check=True)
+
+    def lose_power(self):
+        """Whether that really lost an unsynced file."""
+        (self.path / "unsynced").write_text("lost")
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_SHUTDOWN, WITHOUT_FLUSHING)
+        os.close(folder)
+        subprocess.run(["umount", self.path], check=True)
+        self.mount()
+        is_lost = not (self.path / "unsynced").exists() or not (self.path / "unsynced").read_text()
+        (self.path / "unsynced").unlink(missing_ok=True)
+        return is_lost
+
+
+@promise
+def power_cuts(t):
+    """An acknowledged write survives a cut of all power, even if four disks are then lost."""
+    five, dice = Machines(t), random.Random(1)
+    disks = [Disk(t, five.folder / f"node{it}/data") for it in range(5)]
+    five.found()
+    writers = Writers(t, five.client)
+
+    def cut_power():
+        writers.progress()
+        time.sleep(dice.random())
+        for node in five.nodes.values():
+            node.signal(9)
+        for node, disk in zip(five.nodes.values(), disks):
+            node.wait()
+            t.require(disk.lose_power(), "the power cut lost nothing")
+
+    for _ in range(5):
+        cut_power()
+        for node in range(5):
+            five.serve(node)
+        five.await_all()
+    t.same("files set aside", list(five.folder.glob("node*/data/aside*")), [])
+    cut_power()
+    for disk in disks[:4]:
+        for file in filter(Path.is_file, disk.path.iterdir()):
+            file.unlink()
+    five.found()
+    writers.progress()
+    writers.judge()
+
+
+@promise
+def skewed_clocks(t):
+    """A lease read is refused while any two clocks are over 500 ms apart. Other reads go on."""
+    # The store reads its clocks without the C library, unless it is compiled like this.
+    target = ROOT / "target/audit-clocks"
+    cargo = t.start(
+        "cargo",
+        "build",
+        "--release",
+        "--bin=chainkv",
+        "--target-dir",
+        target,
+        cwd=ROOT,
+        env={"RUSTFLAGS": "--cfg rustix_use_libc"},
+    )
+    t.same("cargo's exit status", cargo.wait(), 0)
+    five, offsets = Machines(t, target / "release/chainkv"), [
+        t.file(f"clock{it}", "+0") for it in range(5)
+    ]
+    for environment, offset in zip(five.environments, offsets):
+        environment |= {
+            "LD_PRELOAD": FAKETIME,
+            "FAKETIME_TIMESTAMP_FILE": offset,
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+    five.found()
+    writers = Writers(t, five.client)
+    plain, leased = five.client(0), five.client(1)
+    leased("READMODE", "LEASE")
+
+    def set_clocks(*seconds):
+        t.record(clocks=seconds)
+        for offset, it in zip(offsets, seconds):
+            t.file("next", f"{it:+f}").replace(offset)
+
+    # In the third, each clock is within the bound of the tail's.
+    for apart in (2, 0, 0, 0, 0), (0, 0, 0, 0, 0.6), (0, 0.3, 0.6, 0.3, 0.3):
+        set_clocks(0, 0.2, 0, 0, 0)
+        wait_for("a lease", lambda: leased("EXISTS", "count") in (0, 1), patience=60)
+        set_clocks(*apart)
+        time.sleep(1.1)  # A lease that was granted before may run out its second.
+        for _ in range(30):
+            count = wait_for(
+                "a write", lambda: isinstance(it := plain("INCR", "count"), int) and it
+            )
+            t.require(
+                (it := leased("GET", "count")) in ("NOLEASE", "UNAVAILABLE"),
+                f"{apart}: a lease read got {it}",
+            )
+            found = wait_for(
+                "a read", lambda: isinstance(it := plain("GET", "count"), bytes) and it
+            )
+            t.require(int(found) >= count, f"{apart}: a read found {found} after {count}")
+            time.sleep(0.03)
+    set_clocks(0, 0, 0, 0, 0)
+    wait_for("a lease", lambda: leased("EXISTS", "count") == 1, patience=60)
+    writers.judge()

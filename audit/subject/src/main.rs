@@ -1,0 +1,12 @@
+//! The system on which the audit tries the tester: three nodes that hand out tickets.
+//!
+//! The audit lays this over a package from `reprise init`, as any user would. It is correct until
+//! a profile turns on one of the `mistakes`, or a patch plants a bug.
+
+mod mistakes;
+mod node;
+mod system;
+
+fn main() {
+    reprise_kit::main::<system::Tickets>()
+}
