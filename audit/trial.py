@@ -74,11 +74,6 @@ class Trial:
     def reprise(self, *words, status=None, **options):
         return self.start_reprise(*words, **options).answer(status)
 
-    def small_disk(self, name, mebibytes):
-        disk = SmallDisk(self.directory / name, mebibytes)
-        self.cleanup.callback(subprocess.run, ["umount", "--lazy", disk.path])
-        return disk
-
 
 class Process:
     """A program in a process group of its own, which does not outlive the trial."""
@@ -158,25 +153,6 @@ class Process:
             if code >= 2:
                 raise Abandoned("so the check could not go on")
         return answer
-
-
-class SmallDisk:
-    def __init__(self, path, mebibytes):
-        self.path = path
-        path.mkdir(parents=True)
-        subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", f"size={mebibytes}m", "audit", path], check=True
-        )
-
-    def fill(self, leaving=0):
-        with open(self.path / "ballast", "ab", buffering=0) as ballast:
-            with contextlib.suppress(OSError):
-                while True:
-                    ballast.write(bytes(1 << 20))
-            ballast.truncate(max(0, ballast.tell() - leaving))
-
-    def free(self):
-        (self.path / "ballast").unlink()
 
 
 def wait_for(what, condition, patience=PATIENCE):

@@ -12,6 +12,7 @@ from pathlib import Path
 from checks.commands import HUNT, has_fields
 from checks.replay import fingerprint
 from checks.state import results, same_results, undisturbed
+from disks import FragileDisk, SmallDisk
 from trial import descendants, is_alive, promise, send, together, wait_for
 
 
@@ -132,10 +133,31 @@ def crashes_lose_nothing(t):
 
 
 @promise
+def power_cut(t):
+    """A farm whose machine loses power keeps its tokens, and all that it had said was recorded."""
+    words = [*t.subjects.build("two"), "--seeds=0..4000"]
+    wanted, disk = undisturbed(t, *words), FragileDisk(t, t.directory / "farm")
+    farm = Farm(t)
+    hunt = farm.start("hunt", *words)
+    for _ in range(2):
+        farm.progress()
+        recorded, everyone = farm.checked(), descendants(farm.process.pid)
+        farm.kill()
+        t.require(hunt.is_running(), "the hunt ended before the power cut")
+        wait_for("its processes to end", lambda: not any(map(is_alive, everyone)))
+        t.require(disk.lose_power(), "the power cut lost nothing")
+        farm.up("--listen", farm.url.removeprefix("http://"))
+        t.same("the token", farm.said["token"], farm.token)
+        t.require(farm.checked() >= recorded, f"fewer than {recorded} results are left")
+    same_results(t, copied(t, farm, hunt.answer(1)["campaign"], "colleague"), wanted)
+    farm.ask("farm", "audit", status=0)
+
+
+@promise
 def full_disk(t):
     """While the farm's disk is full, clients repeat their requests, and nothing is lost."""
     words = [*t.subjects.build("two"), "--seeds=0..6000"]
-    wanted, disk = undisturbed(t, *words), t.small_disk("farm", 128)
+    wanted, disk = undisturbed(t, *words), SmallDisk(t, "farm", 128)
     farm = Farm(t)
     hunt = farm.start("hunt", *words)
     farm.progress()
@@ -311,7 +333,7 @@ def deployed_by_hand(t):
     )
     serve = ["--listen=127.0.0.1:0", "--canary-every=2", "--tls-certificate=crt", "--tls-key=key"]
     url = t.start_reprise("farm", "serve", database, *serve).ready()["url"]
-    farm, disk = ["--farm", url, "--farm-ca=crt"], t.small_disk("worker", 64)
+    farm, disk = ["--farm", url, "--farm-ca=crt"], SmallDisk(t, "worker", 64)
     stranger = t.start_reprise("campaigns", "--farm", url, env=user)
 
     words = [*t.subjects.build("common"), "--seeds=0..100"]

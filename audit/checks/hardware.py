@@ -1,55 +1,22 @@
 """Faults of the machine that chainkv/audit cannot make: power cuts, and clocks that disagree."""
 
-import fcntl
-import os
 import random
-import struct
-import subprocess
 import time
 from pathlib import Path
 
 from clusters import Machines
+from disks import FragileDisk
 from resp import Writers
 from trial import ROOT, promise, wait_for
 
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
-EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
-
-
-class Disk:
-    """A real file system, which can lose all that was not synced."""
-
-    def __init__(self, t, path):
-        self.path, self.image = path, path.with_suffix(".image")
-        path.mkdir()
-        subprocess.run(
-            ["/usr/sbin/mkfs.ext4", "-q", self.image, "128M"], check=True, capture_output=True
-        )
-        self.mount()
-        t.cleanup.callback(self.image.unlink)
-        t.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
-
-    def mount(self):
-        subprocess.run(["mount", "-o", "loop", self.image, self.path], check=True)
-
-    def lose_power(self):
-        """Whether that really lost an unsynced file."""
-        (self.path / "unsynced").write_text("lost")
-        folder = os.open(self.path, os.O_RDONLY)
-        fcntl.ioctl(folder, EXT4_SHUTDOWN, WITHOUT_FLUSHING)
-        os.close(folder)
-        subprocess.run(["umount", self.path], check=True)
-        self.mount()
-        is_lost = not (self.path / "unsynced").exists() or not (self.path / "unsynced").read_text()
-        (self.path / "unsynced").unlink(missing_ok=True)
-        return is_lost
 
 
 @promise
 def power_cuts(t):
     """An acknowledged write survives a cut of all power, even if four disks are then lost."""
     five, dice = Machines(t), random.Random(1)
-    disks = [Disk(t, five.folder / f"node{it}/data") for it in range(5)]
+    disks = [FragileDisk(t, five.folder / f"node{it}/data") for it in range(5)]
     five.found()
     writers = Writers(t, five.client)
 

@@ -10,6 +10,7 @@ import urllib.error
 import urllib.request
 
 from clusters import CHAINKV, SMALL, Cluster, Machines, free_ports
+from disks import SmallDisk
 from resp import CLOSED, Client, Writers
 from trial import ROOT, is_alive, promise, send, wait_for
 
@@ -66,7 +67,7 @@ def one_machine(t):
 @promise
 def full_disks(t):
     """A node whose disk is full exits, and rejoins when there is room. No write is lost."""
-    disks = [t.small_disk(f"cluster/node{it}", 96) for it in range(5)]
+    disks = [SmallDisk(t, f"cluster/node{it}", 96) for it in range(5)]
     cluster = Cluster(t, *SMALL)
     writers = Writers(t, cluster.client)
     for nodes in [0], [3, 4], range(5):

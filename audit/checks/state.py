@@ -5,6 +5,7 @@ import signal
 import time
 from pathlib import Path
 
+from disks import FragileDisk, SmallDisk
 from trial import descendants, is_alive, promise, together, wait_for
 
 
@@ -75,6 +76,26 @@ def kill_9_guided(t):
 
 
 @promise
+def power_cut(t):
+    """So it does after a power cut, and what a finished hunt reported is still there."""
+    words = [*t.subjects.build("two"), "--seeds=0..3000"]
+    wanted, disk = undisturbed(t, *words), FragileDisk(t, t.directory / "state")
+    hunt = t.start_reprise("hunt", *words, "--jobs=1")
+    for enough in 1, 500, 1000:
+        wait_for("results", lambda: t.reprise("report").get("seeds_checked", 0) >= enough)
+        t.require(hunt.is_running(), "the hunt ended before the power cut")
+        everyone = descendants(hunt.pid)
+        hunt.kill_all()
+        wait_for("its builds to end", lambda: not any(map(is_alive, everyone)))
+        t.require(disk.lose_power(), "the power cut lost nothing")
+        t.reprise("report", "hunt-1", status=0)
+        hunt = t.start_reprise("hunt", "--resume", "--jobs=1")
+    hunt.answer(1)
+    t.require(disk.lose_power(), "the power cut lost nothing")
+    same_results(t, results(t, "hunt-1"), wanted)
+
+
+@promise
 def many_drivers(t):
     """Any number of drivers may use one state directory at once, from its first moment."""
     words = [*t.subjects.build("common"), "--seeds=0..150"]
@@ -109,7 +130,7 @@ def many_drivers(t):
 def full_disk(t):
     """A full disk gives exit status 2 and loses nothing; with room again, the hunt resumes."""
     words = [*t.subjects.build("two"), "--seeds=0..3000"]
-    wanted, disk = undisturbed(t, *words), t.small_disk("state", 64)
+    wanted, disk = undisturbed(t, *words), SmallDisk(t, "state", 64)
     disk.fill(leaving=100_000)
     t.reprise("hunt", *words, "--jobs=2", status=2)
     disk.free()

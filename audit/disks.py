@@ -1,0 +1,60 @@
+"""Real file systems that misbehave on request."""
+
+import contextlib
+import fcntl
+import os
+import struct
+import subprocess
+
+EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+
+class SmallDisk:
+    """One that can be filled."""
+
+    def __init__(self, t, name, mebibytes):
+        self.path = path = t.directory / name
+        t.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
+        path.mkdir(parents=True)
+        subprocess.run(
+            ["mount", "-t", "tmpfs", "-o", f"size={mebibytes}m", "audit", path], check=True
+        )
+
+    def fill(self, leaving=0):
+        with open(self.path / "ballast", "ab", buffering=0) as ballast:
+            with contextlib.suppress(OSError):
+                while True:
+                    ballast.write(bytes(1 << 20))
+            ballast.truncate(max(0, ballast.tell() - leaving))
+
+    def free(self):
+        (self.path / "ballast").unlink()
+
+
+class FragileDisk:
+    """A real file system, which can lose all that was not synced."""
+
+    def __init__(self, t, path):
+        self.path, self.image = path, path.with_suffix(".image")
+        path.mkdir()
+        subprocess.run(
+            ["/usr/sbin/mkfs.ext4", "-q", self.image, "128M"], check=True, capture_output=True
+        )
+        self.mount()
+        t.cleanup.callback(self.image.unlink)
+        t.cleanup.callback(subprocess.run, ["umount", "--lazy", path])
+
+    def mount(self):
+        subprocess.run(["mount", "-o", "loop", self.image, self.path], check=True)
+
+    def lose_power(self):
+        """Whether that really lost an unsynced file."""
+        (self.path / "unsynced").write_text("lost")
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_SHUTDOWN, WITHOUT_FLUSHING)
+        os.close(folder)
+        subprocess.run(["umount", self.path], check=True)
+        self.mount()
+        is_lost = not (self.path / "unsynced").exists() or not (self.path / "unsynced").read_text()
+        (self.path / "unsynced").unlink(missing_ok=True)
+        return is_lost
