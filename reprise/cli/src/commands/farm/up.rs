@@ -93,9 +93,21 @@ fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<Strin
     }
     let token = NewToken::new(name, role);
     record.create_token(&token)?;
-    fs::write(&path, &token.secret.0)
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    write_durably(&path, &token.secret.0)?;
     Ok(token.secret.0)
+}
+
+/// For what people are told, and so must be the same after a power cut.
+fn write_durably(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_extension("draft");
+    let write = || {
+        fs::write(&draft, text)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, path)?;
+        // The farm's folder may be new too.
+        path.ancestors().skip(1).take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns once it is serving, with its URL.
@@ -122,7 +134,7 @@ fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Part,
         bail!("the coordinator did not start: {why}");
     };
     listen.set_port(url.rsplit(':').next().unwrap_or_default().parse()?);
-    fs::write(memo, listen.to_string())?;
+    write_durably(&memo, &listen.to_string())?;
     part.restart_with(serve(folder, listen))?;
     Ok((part, url.into()))
 }
