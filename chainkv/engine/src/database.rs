@@ -70,8 +70,11 @@ impl RedbEngine {
 
 impl Drop for RedbEngine {
     /// Otherwise redb would make what is staged durable, and that is half a checkpoint.
+    /// It would also prepare that commit, in vain, unless it had seen its file fail. The check is
+    /// the cheapest call that goes to the file, and it ends there.
     fn drop(&mut self) {
-        self.pages.stop_writing();
+        self.pages.close();
+        _ = self.database.check_integrity();
     }
 }
 

@@ -28,6 +28,7 @@ pub struct Pages {
     headers: Mutex<Headers>,
     /// redb would also write when dropped, and when a reader finds the cache full.
     writable: AtomicBool,
+    closed: AtomicBool,
     /// A checkpoint syncs whenever it has written `unsynced_max` bytes. One sync of hundreds of
     /// megabytes at its end would keep the log's syncs waiting, and so every client that writes.
     unsynced: AtomicUsize,
@@ -68,6 +69,7 @@ impl Pages {
             headers: Mutex::new(Headers { working: durable.clone(), durable }),
             file,
             writable: AtomicBool::new(false),
+            closed: AtomicBool::new(false),
             unsynced: AtomicUsize::new(0),
             unsynced_max,
             gathers: AtomicBool::new(false),
@@ -93,7 +95,7 @@ impl Pages {
             _ = self.remember_failure(self.write_gathered());
         }
         if result.is_err() || leaves == Leaves::Committed {
-            self.stop_writing();
+            self.writable.store(false, Ordering::SeqCst);
         }
         result.map_err(|error| self.explain(error))?;
         assert_eq!(generation(), expected, "redb's commit was not recognised");
@@ -105,9 +107,10 @@ impl Pages {
         self.gathers.store(true, Ordering::SeqCst);
     }
 
-    /// Refuses redb's writes from now on, until the next transaction.
-    pub fn stop_writing(&self) {
+    /// Refuses all that redb asks from now on.
+    pub fn close(&self) {
         self.writable.store(false, Ordering::SeqCst);
+        self.closed.store(true, Ordering::SeqCst);
     }
 
     /// The length of the file, as redb believes it to be.
@@ -192,6 +195,14 @@ impl Pages {
         })
     }
 
+    fn check_open(&self) -> Result<(), BackendError> {
+        if self.closed.load(Ordering::SeqCst) {
+            Err(BackendError::Other("closed".into()))
+        } else {
+            Ok(())
+        }
+    }
+
     fn check_writable(&self) -> Result<(), BackendError> {
         let writable = self.writable.load(Ordering::SeqCst) && self.failure.get().is_none();
         if writable { Ok(()) } else { Err(BackendError::Other("not writable".into())) }
@@ -219,6 +230,7 @@ pub struct Backend(pub Arc<Pages>);
 
 impl StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {
+        self.0.check_open()?;
         Ok(self.0.virtual_size())
     }
 
@@ -228,6 +240,7 @@ impl StorageBackend for Backend {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.check_open()?;
         if offset == 0 {
             out.copy_from_slice(&lock(&self.0.headers).working.redb[..out.len()]);
             return Ok(());
