@@ -53,6 +53,18 @@ impl Image {
         bytes
     }
 
+    /// Gives the bytes in a range, or `None` if it is empty. The range must be overwritten next,
+    /// because a whole page is taken away and not copied.
+    pub fn give_up(&mut self, range: Range<usize>) -> Option<Rc<[u8]>> {
+        if range.len() == PAGE
+            && range.start.is_multiple_of(PAGE)
+            && let Some(page) = self.pages.get_mut(range.start / PAGE).and_then(Option::take)
+        {
+            return Some(page);
+        }
+        (!range.is_empty()).then(|| self.to_vec(range).into())
+    }
+
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         self.len = self.len.max(offset + bytes.len());
         for (number, inside, outside) in pieces(offset, bytes.len()) {

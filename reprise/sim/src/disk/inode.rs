@@ -5,6 +5,7 @@
 
 use super::image::Image;
 use std::ops::Range;
+use std::rc::Rc;
 
 #[derive(Clone, Default)]
 pub(super) struct Inode {
@@ -20,10 +21,10 @@ pub(super) struct Inode {
 
 #[derive(Clone)]
 enum Undo {
-    /// `old` is what was overwritten, and so is empty for an append.
+    /// `old` is what was overwritten, and so is `None` for an append.
     Write {
         range: Range<usize>,
-        old: Vec<u8>,
+        old: Option<Rc<[u8]>>,
         old_len: usize,
     },
     Resize {
@@ -75,7 +76,7 @@ impl Inode {
             return;
         }
         let (range, old_len) = (offset..offset + bytes.len(), self.cache.len());
-        let old = self.cache.to_vec(offset..range.end.min(old_len));
+        let old = self.cache.give_up(offset..range.end.min(old_len));
         self.unsynced.push(Undo::Write { range, old, old_len });
         self.cache.write(offset, bytes);
     }
@@ -91,7 +92,7 @@ impl Inode {
         let undo = |undo: &Undo| match undo {
             Undo::Write { range, old, old_len } => {
                 let bytes = image.to_vec(range.clone());
-                image.overwrite(range.start, old);
+                old.iter().for_each(|old| image.overwrite(range.start, old));
                 image.resize(*old_len);
                 Change::Write { offset: range.start, bytes }
             }
@@ -181,10 +182,11 @@ impl Inode {
         for undo in &mut self.unsynced {
             match undo {
                 Undo::Resize { before } => before.overwrite(offset, bytes),
-                Undo::Write { range, old, .. } => {
+                Undo::Write { old: None, .. } => {}
+                Undo::Write { range, old: Some(old), .. } => {
                     let end = (range.start + old.len()).min(offset + bytes.len());
                     for position in range.start.max(offset)..end {
-                        old[position - range.start] = bytes[position - offset];
+                        Rc::make_mut(old)[position - range.start] = bytes[position - offset];
                     }
                 }
             }
