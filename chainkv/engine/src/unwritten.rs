@@ -1,7 +1,7 @@
 //! Pages that redb has written and the file has yet to get.
 //!
 //! redb gives up its pages in no useful order, under locks that readers need, and on any thread,
-//! the event loop's too. Gathered here, they go out later in order, as a few long writes.
+//! the event loop's too. Gathered here, they go out later, in order, from the checkpoint's job.
 
 use crate::layout::{PAGE_BYTES, page_offset};
 use crate::pages::lock;
@@ -31,10 +31,9 @@ impl Unwritten {
             all.iter().take(limit / PAGE_BYTES).map(|(&page, it)| (page, it.clone())).collect()
         };
         let pages = first(&lock(&self.0));
-        let adjoin = |a, b| page_offset(a) + PAGE_BYTES as u64 == page_offset(b);
-        for stretch in pages.chunk_by(|a, b| adjoin(a.0, b.0)) {
-            let parts: Vec<&[u8]> = stretch.iter().map(|(_, bytes)| &bytes[..]).collect();
-            file.write(page_offset(stretch[0].0), &parts.concat())?;
+        // The kernel merges neighbours. Given a long write, it would cache them as one from then on.
+        for (page, bytes) in &pages {
+            file.write(page_offset(*page), bytes)?;
         }
         let mut all = lock(&self.0);
         for (page, written) in &pages {
