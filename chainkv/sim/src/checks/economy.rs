@@ -22,8 +22,8 @@ pub const PROPERTY: (&str, &str) = (
 const CHAIN_CHANGES_MAX: usize = 10;
 /// With fewer writes, even the best might have been unlucky.
 const WRITES_MIN: u32 = 16;
-/// A pass is two messages for each node, and half as many again are allowed.
-const MESSAGES_MAX: u64 = 3 * NODES as u64;
+/// A pass is two messages for each node. Through the head or the tail, it is one fewer.
+const MESSAGES_MAX: u64 = 2 * NODES as u64;
 /// Beyond this time for a typical pass, nothing is judged.
 const PASS_MAX: Span = Span::millis(100);
 

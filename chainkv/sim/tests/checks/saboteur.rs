@@ -36,6 +36,11 @@ pub trait Sabotage: Default + 'static {
         Some(message)
     }
 
+    /// How many times to send a message.
+    fn copies(&mut self, _message: &Message) -> usize {
+        1
+    }
+
     fn reply(&mut self, _bytes: &mut Vec<u8>) {}
 
     fn announce(&mut self, fact: Fact) -> Option<Fact> {
@@ -165,7 +170,8 @@ impl<S: Sabotage> Host for Tap<'_, S> {
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
         if let Some(message) = self.sabotage.send(Message::decode(bytes).unwrap()) {
-            self.host.send(to, &encoded(&message));
+            (0..self.sabotage.copies(&message))
+                .for_each(|_| self.host.send(to, &encoded(&message)));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Verifies that a chain change which has nothing to wait for is over at once: when all five nodes
-//! have reported, the old tail among them, and none has more than a few entries to copy.
+//! are in the quorum, the old tail among them, and none has more than a few entries to copy.
 //!
-//! Any one change may meet a slow sync, so only the best of a run is judged.
+//! Any one change may meet a slow sync, so a few slow ones are let pass.
 
 use super::Scene;
 use super::troubles::is_disturbed;
@@ -12,7 +12,7 @@ use reprise_plan::Violation;
 
 /// It takes about five syncs and a few round trips. The shortest wait in the store is 150 ms.
 const PROMPT: Span = Span::millis(140);
-const SLOW_MAX: usize = 5;
+const SLOW_MAX: usize = 4;
 
 /// A node that lacks no more than this has next to nothing to copy.
 pub const LAG_MAX: u64 = 8;
@@ -21,9 +21,8 @@ pub const LAG_MAX: u64 = 8;
 pub struct Handover {
     /// The highest epoch that was proposed, and when its first seal was sent.
     proposed: Option<(Epoch, Span)>,
-    /// The events that ended the slow changes, until one has been prompt.
+    /// The events that ended the slow changes.
     pub slow: Vec<u64>,
-    has_been_prompt: bool,
 }
 
 impl Handover {
@@ -38,8 +37,7 @@ impl Handover {
         let Scene { world, chains, .. } = *scene;
         let Some((_, began)) = self.proposed.filter(|it| it.0 == epoch) else { return Ok(()) };
         let took = world.now().saturating_sub(began);
-        self.has_been_prompt |= took < PROMPT;
-        if self.has_been_prompt || began <= chains.upheaval_at() || is_disturbed(world, began) {
+        if took < PROMPT || began <= chains.upheaval_at() || is_disturbed(world, began) {
             return Ok(());
         }
         self.slow.push(world.event_number());
@@ -47,10 +45,10 @@ impl Handover {
             return Ok(());
         }
         let summary = format!(
-            "{} chain changes had nothing to wait for, and all took over {PROMPT}; the last, {took}",
+            "{} chain changes had nothing to wait for, but took over {PROMPT}; the last, {took}",
             self.slow.len()
         );
-        let broken = Violation::new(PROPERTY.0, "every chain change is slow", summary);
+        let broken = Violation::new(PROPERTY.0, "chain changes are slow", summary);
         Err(Violation { events: self.slow.clone(), ..broken })
     }
 }

@@ -14,11 +14,13 @@ pub struct Lineup {
     lag_max: u64,
     /// Each node's reports for the last epoch that it promised. The proposer may have used any.
     reports: [Vec<Status>; NODES],
+    /// The last epoch whose quorum was all five nodes.
+    unanimous: Option<Epoch>,
 }
 
 impl Lineup {
     pub fn new(lag_max: u64) -> Lineup {
-        Lineup { lag_max, reports: Default::default() }
+        Lineup { lag_max, reports: Default::default(), unanimous: None }
     }
 
     pub fn sealed(&mut self, node: NodeId, status: Status) {
@@ -27,18 +29,23 @@ impl Lineup {
         reports.push(status);
     }
 
-    /// Whether every other node has reported to the epoch's proposer, from this index or later.
+    /// Whether the epoch's quorum is all five nodes, and the other four reported this index or later.
     pub fn all_reported(&self, epoch: Epoch, index: u64) -> bool {
         let is_near = |it: &Status| it.promised == epoch && it.rank.index >= index;
-        self.reports.iter().filter(|it| it.first().is_some_and(is_near)).count() == NODES - 1
+        self.unanimous == Some(epoch)
+            && self.reports.iter().filter(|it| it.first().is_some_and(is_near)).count() == NODES - 1
     }
 
     pub fn picked(
-        &self,
+        &mut self,
         Scene { world, chains, .. }: &Scene<'_>,
         chain: &Chain,
+        quorum: &[Member],
         log: Position,
     ) -> Result<(), Violation> {
+        if quorum.len() == NODES {
+            self.unanimous = Some(chain.epoch);
+        }
         if chain.members.len() <= NODES / 2 + 1 {
             return Ok(());
         }

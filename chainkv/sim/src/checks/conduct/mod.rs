@@ -9,6 +9,7 @@ mod churn;
 mod copying;
 mod files;
 mod handover;
+mod level;
 mod lineup;
 mod patience;
 mod resends;
@@ -27,6 +28,7 @@ use churn::Churn;
 use copying::Copying;
 use files::Files;
 use handover::Handover;
+use level::Level;
 use lineup::Lineup;
 use reprise_host::NodeId;
 use reprise_linearizability::OpId;
@@ -83,6 +85,7 @@ pub struct Conduct {
     storms: Storms,
     copying: Copying,
     files: Files,
+    level: Level,
     lineup: Lineup,
     lapse: Option<Violation>,
 }
@@ -110,15 +113,17 @@ impl Conduct {
             service: Service::new(settings),
             churn: Churn::new(settings),
             handover: Handover::default(),
-            resends: Resends::default(),
+            resends: Resends::new(is_brisk),
             storms: Storms::default(),
             copying: Copying::new(settings, is_brisk),
             files: Files::new(settings),
+            level: Level::new(settings),
             lineup: Lineup::new(settings.join_lag_entries),
             lapse: None,
         }
     }
 
+    #[inline]
     fn note(&mut self, world: &dyn Inspector, verdict: Result<(), Violation>) {
         if let Err(mut lapse) = verdict {
             lapse.events.push(world.event_number());
@@ -138,8 +143,11 @@ impl Conduct {
     }
 
     pub fn every_second(&mut self, scene: &Scene<'_>) {
-        let verdict = if self.is_brisk { self.service.check(scene) } else { Ok(()) };
-        self.note(scene.world, verdict);
+        if self.is_brisk {
+            self.level.every_second(scene);
+            let verdict = self.service.check(scene);
+            self.note(scene.world, verdict);
+        }
     }
 
     pub fn announced(&mut self, scene: &Scene<'_>, node: NodeId, fact: &Fact) {
@@ -174,7 +182,8 @@ impl Conduct {
         let verdict = match self.kinds[kind] {
             Kind::Ack | Kind::Traffic => return,
             Kind::Append => {
-                self.resends.appended(from, bytes);
+                let verdict = self.resends.appended(scene.world, from, bytes);
+                self.note(scene.world, verdict);
                 if bytes.len() as u64 <= self.chunk_bytes {
                     return;
                 }
@@ -197,6 +206,7 @@ impl Conduct {
         match self.kinds[kind] {
             // Each heartbeat goes to every peer, and is counted once.
             Kind::Heartbeat if to.0 == u8::from(from.0 == 0) => {
+                self.level.heartbeat(scene, from, bytes)?;
                 self.resends.heartbeat(from, || {
                     matches!(Message::decode(bytes), Some(Message::Heartbeat(status))
                     if scene.chains.of_epoch(status.promised).is_some_and(|chain| {
@@ -209,8 +219,8 @@ impl Conduct {
                 match Message::decode(bytes) {
                     Some(Message::Seal { epoch }) => self.handover.sealing(world.now(), epoch),
                     Some(Message::Sealed(status)) => self.lineup.sealed(from, status),
-                    Some(Message::Confirm { chain, log, .. }) if self.has_served => {
-                        return self.lineup.picked(scene, &chain, log);
+                    Some(Message::Confirm { chain, quorum, log }) if self.has_served => {
+                        return self.lineup.picked(scene, &chain, &quorum, log);
                     }
                     _ => {}
                 }
@@ -254,6 +264,7 @@ impl Conduct {
         self.resends.settled(node);
         self.copying.interrupted(node);
         self.files.forget(node);
+        self.level.down(node);
     }
 
     /// What a node's disk holds, once the store has come to rest.
@@ -274,6 +285,8 @@ impl Conduct {
             ("needless_chain_changes", self.churn.needless.len() as u64),
             ("members_left_out", self.churn.shortened.len() as u64),
             ("slow_chain_changes", self.handover.slow.len() as u64),
+            ("false_claims_to_be_level", self.level.claims.len() as u64),
+            ("hasty_resends", self.resends.hasty.into()),
             ("repeats_in_a_second", self.storms.most.into()),
             ("slow_requests_in_a_row", self.copying.slowest_streak.into()),
         ];

@@ -177,7 +177,7 @@ fn economy_catches_chain_changes_that_depend_on_retrying() {
                 .filter(|it| !(matches!(it, Message::Confirmed { .. }) && self.0.is_early(it, 2)))
         }
     }
-    fires::<LosesFirstConfirmations>(&restarts(), "economy", "every chain change is slow");
+    fires::<LosesFirstConfirmations>(&restarts(), "economy", "chain changes are slow");
 }
 
 #[test]
@@ -261,4 +261,35 @@ impl<const PROBES: bool> Sabotage for Echoes<PROBES> {
 fn economy_catches_chatter_and_storms() {
     fires::<Echoes<true>>(&idle(), "economy", "an idle store chatters");
     fires::<Echoes<false>>(&absence("3s"), "economy", "a storm of repeated messages");
+}
+
+#[test]
+fn economy_catches_a_laggard_that_claims_to_be_level() {
+    #[derive(Default)]
+    struct Boasts;
+    impl Sabotage for Boasts {
+        fn send(&mut self, mut message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = &mut message {
+                status.level = true;
+            }
+            Some(message)
+        }
+    }
+    let mut plan = restarts();
+    plan.faults.iter_mut().for_each(|fault| fault.lasts = Span::secs(9));
+    fires::<Boasts>(&plan, "economy", "a laggard claims to be level");
+}
+
+#[test]
+fn economy_catches_entries_that_are_resent_at_once() {
+    /// Sends each message of entries twice, in the first seconds.
+    #[derive(Default)]
+    struct Stutters(u32);
+    impl Sabotage for Stutters {
+        fn copies(&mut self, message: &Message) -> usize {
+            self.0 += 1;
+            1 + usize::from(self.0 < 500 && matches!(message, Message::Append { .. }))
+        }
+    }
+    fires::<Stutters>(&quiet(), "economy", "entries are resent at once");
 }
