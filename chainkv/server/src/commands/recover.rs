@@ -62,7 +62,9 @@ fn check(present: &[Status]) -> Result<()> {
 }
 
 fn warning(present: &[Status]) -> String {
-    let mut text = String::from(if present.iter().all(|node| node.is("blank")) {
+    // A disk stays blank until its node has been in a chain, whatever it has copied.
+    let is_empty = |node: &Status| node.is("blank") && node.field("last_index") == "0";
+    let mut text = String::from(if present.iter().all(is_empty) {
         "All of these disks are blank, so the cluster will start with NO DATA. That is right for a\n\
          new cluster. Otherwise, check the nodes' directories first."
     } else {

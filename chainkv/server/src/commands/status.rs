@@ -3,12 +3,13 @@
 use crate::admin::{Nodes, Status};
 use crate::report;
 use anyhow::Result;
+use chainkv_core::NODES;
 use serde_json::{Value, json};
 use std::process::ExitCode;
 
 /// Show each node's state
 ///
-/// The exit status is 0 if every node answers and is serving, and 1 if not.
+/// The exit status is 0 if all five nodes are serving in one chain, and 1 if not.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -25,12 +26,18 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     // A node takes a second or two to notice that its chain has broken.
     let has_chain = answered.iter().any(|status| is_whole(status.field("chain"), &answered));
     let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
+    // A node that is still catching up serves too, but no other may be taken down meanwhile.
+    let members =
+        answered.iter().filter(|status| is_whole(status.field("chain"), &answered)).count();
     if arguments.json {
         let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
             Ok(status) => json!({ "address": address.to_string(), "status": status.fields }),
             Err(error) => json!({ "address": address.to_string(), "error": format!("{error:#}") }),
         });
-        println!("{}", json!({ "serving": serving, "nodes": Value::from_iter(nodes) }));
+        println!(
+            "{}",
+            json!({ "serving": serving, "members": members, "nodes": Value::from_iter(nodes) })
+        );
     } else {
         print!("{}", report::table(&addresses, &statuses));
         if serving == 0 && !answered.is_empty() {
@@ -38,9 +45,11 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
                 "\nNo node is serving. Start any that are down, and a chain forms by itself.\n\
                  If the cluster is new, or nodes are lost for good, see `chainkv recover --help`."
             );
+        } else if serving > 0 && members < NODES {
+            println!("\nOnly {members} nodes are in the chain. Take no other down until all are.");
         }
     }
-    Ok(ExitCode::from(u8::from(serving < addresses.len())))
+    Ok(ExitCode::from(u8::from(serving < addresses.len() || members < NODES)))
 }
 
 /// Whether every member of `chain`, which is written like `n2>n0>n1`, says that it is in it.

@@ -62,6 +62,23 @@ fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
 }
 
 #[test]
+fn status_succeeds_only_once_all_five_are_in_the_chain() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
+    let mut nodes = Vec::from([0, 1, 2].map(start));
+    await_answers(port..port + 3);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    let three = [0, 1, 2].map(|node| format!("127.0.0.1:{}", port + node));
+    eventually("three nodes serve, but are not all", || {
+        let status = feed(chainkv().arg("status").args(&three), "");
+        assert_eq!(status.status.code(), Some(1));
+        text(&status).contains("Only 3 nodes are in the chain")
+    });
+    nodes.extend([3, 4].map(start));
+    eventually("all five are members", || on_ports("status", port, "").status.success());
+}
+
+#[test]
 fn survivors_stop_saying_that_they_serve_and_can_be_recovered_without_a_restart() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
