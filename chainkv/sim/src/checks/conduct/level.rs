@@ -12,7 +12,7 @@ use reprise_plan::Violation;
 use std::collections::VecDeque;
 
 /// How many processes may make a false claim in one run.
-const LIARS_MAX: usize = 3;
+const LIARS_MAX: usize = 4;
 
 pub struct Level {
     /// A node judges by heartbeats of up to `silence_ms` ago, and stays level for a second.
