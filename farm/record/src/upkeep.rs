@@ -1,8 +1,9 @@
 //! Keeps the tables small. None of it changes what they say.
 
-use crate::sql::{Packed, Sql, Value, values};
+use crate::sql::{Later, Packed, Sql, Value, values};
 use crate::{Error, Record, quota, read};
 use reprise_farm_api::FarmId;
+use std::ops::Range;
 
 const EVERY: i64 = 5_000;
 /// The sum is larger than this many of its parts, and is not worth rewriting for fewer.
@@ -12,6 +13,10 @@ const CAMPAIGNS_A_TURN: usize = 8;
 const KEEP_WORKERS: i64 = 3_600_000;
 const KEEP_LAPSED: i64 = 30 * 24 * 3_600_000;
 const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
+
+/// How many a campaign has up to some number, and the number of the last.
+const COUNT_TALLIES: &str = "SELECT count(*), coalesce(max(number), 0) FROM tallies
+                             WHERE campaign = $1 AND number <= $2";
 
 impl Record {
     /// Joins ranges, adds up tallies, and drops old workers and builds. It does nothing if some
@@ -35,9 +40,11 @@ impl Record {
             // can take back the tallies that are older than it.
             let sum = |&id| self.database.read(|sql| Sum::of(sql, id, serial, TALLIES_MIN));
             let sums: Vec<_> = campaigns.iter().map(sum).collect::<Result<_, _>>()?;
-            self.turn(|turn| {
-                sums.into_iter().flatten().try_for_each(|sum| sum.replace_parts(turn.sql))?;
-                campaigns.iter().try_for_each(|&id| join_ranges(turn.sql, id))
+            let ask = |sql: &mut Sql| -> Vec<_> {
+                campaigns.iter().zip(sums).map(|(&id, sum)| Clutter::ask(sql, id, sum)).collect()
+            };
+            self.turn_asking(ask, |turn, all| {
+                all.into_iter().try_for_each(|it| it.clear(turn.sql))
             })?;
         }
         self.database.vacuum()
@@ -46,13 +53,45 @@ impl Record {
 
 /// Joins a campaign's ranges, and adds up its tallies, of which none is later than `serial`.
 pub(crate) fn compact(sql: &mut Sql, campaign: FarmId, serial: u64) -> Result<(), Error> {
-    join_ranges(sql, campaign)?;
-    Sum::of(sql, campaign, serial, 2)?.map_or(Ok(()), |sum| sum.replace_parts(sql))
+    let sum = Sum::of(sql, campaign, serial, 2)?;
+    let clutter = Clutter::ask(sql, campaign, sum);
+    sql.flush()?;
+    clutter.clear(sql)
+}
+
+/// A campaign's rows that could be fewer.
+struct Clutter {
+    campaign: FarmId,
+    ranges: Later<(u64, u64)>,
+    /// With a fresh count of its parts.
+    sum: Option<(Later<(u64, u64)>, Sum)>,
+}
+
+impl Clutter {
+    fn ask(sql: &mut Sql, campaign: FarmId, sum: Option<Sum>) -> Clutter {
+        let ranges = sql.later(read::CHECKED, values![campaign]);
+        let sum = sum.map(|sum| (sql.later(COUNT_TALLIES, values![campaign, sum.last]), sum));
+        Clutter { campaign, ranges, sum }
+    }
+
+    fn clear(self, sql: &mut Sql) -> Result<(), Error> {
+        let campaign = self.campaign;
+        join_ranges(sql, campaign, &read::in_order(self.ranges.rows()?));
+        // New tallies have higher numbers, so the parts are as they were, unless there are fewer
+        // because somebody else has added them up.
+        if let Some((count, Sum { parts, last, tally })) = self.sum
+            && count.one()? == (parts, last)
+        {
+            let delete = "DELETE FROM tallies WHERE campaign = $1 AND number <= $2";
+            sql.change(delete, values![campaign, last]);
+            sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", values![campaign, last, tally]);
+        }
+        Ok(())
+    }
 }
 
 /// A campaign's tallies up to the `last`, added up.
 struct Sum {
-    campaign: FarmId,
     parts: u64,
     last: u64,
     tally: Value,
@@ -66,37 +105,17 @@ impl Sum {
         serial: u64,
         parts_min: u64,
     ) -> Result<Option<Sum>, Error> {
-        let (parts, last) = count_tallies(sql, campaign, serial)?;
+        let (parts, last) = sql.one(COUNT_TALLIES, values![campaign, serial])?;
         if parts < parts_min {
             return Ok(None);
         }
         let tally = Packed(read::tally_up_to(sql, campaign, last)?).into();
-        Ok(Some(Sum { campaign, parts, last, tally }))
+        Ok(Some(Sum { parts, last, tally }))
     }
-
-    /// New tallies have higher numbers, so the parts are as they were, unless there are fewer
-    /// because somebody else has added them up.
-    fn replace_parts(self, sql: &mut Sql) -> Result<(), Error> {
-        let Sum { campaign, parts, last, tally } = self;
-        if count_tallies(sql, campaign, last)? == (parts, last) {
-            let delete = "DELETE FROM tallies WHERE campaign = $1 AND number <= $2";
-            sql.change(delete, values![campaign, last]);
-            sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", values![campaign, last, tally]);
-        }
-        Ok(())
-    }
-}
-
-/// How many there are up to `serial`, and the number of the last.
-fn count_tallies(sql: &mut Sql, campaign: FarmId, serial: u64) -> Result<(u64, u64), Error> {
-    let query = "SELECT count(*), coalesce(max(number), 0) FROM tallies
-                 WHERE campaign = $1 AND number <= $2";
-    sql.one(query, values![campaign, serial])
 }
 
 /// Only ranges that touch exactly are joined. An overlap would be left for the audit to find.
-fn join_ranges(sql: &mut Sql, campaign: FarmId) -> Result<(), Error> {
-    let ranges = read::checked(sql, campaign)?;
+fn join_ranges(sql: &mut Sql, campaign: FarmId, ranges: &[Range<u64>]) {
     let mut absorbed = Vec::new();
     for run in ranges.chunk_by(|a, b| a.end == b.start).filter(|run| run.len() > 1) {
         let row = values![campaign, run[0].start, run[run.len() - 1].end];
@@ -105,5 +124,4 @@ fn join_ranges(sql: &mut Sql, campaign: FarmId) -> Result<(), Error> {
     }
     let delete = "DELETE FROM checked WHERE start = ANY($1) AND campaign = $2";
     sql.change(delete, values![absorbed, campaign]);
-    Ok(())
 }

@@ -66,19 +66,20 @@ pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally,
     Ok(sum)
 }
 
-/// The ranges that closed leases have checked, in order.
-pub(crate) fn checked(sql: &mut Sql, id: FarmId) -> Result<Vec<Range<u64>>, Error> {
-    let rows = sql.rows("SELECT start, until FROM checked WHERE campaign = $1", values![id])?;
+/// The ranges that a campaign's closed leases have checked.
+pub(crate) const CHECKED: &str = "SELECT start, until FROM checked WHERE campaign = $1";
+
+pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
     let mut ranges: Vec<_> = rows.into_iter().map(|(start, until)| start..until).collect();
     ranges.sort_unstable_by_key(|range| range.start);
-    Ok(ranges)
+    ranges
 }
 
 type Ranges = Vec<Range<u64>>;
 
 /// The ranges that have results, open leases' included, and those that are out on lease.
 fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
-    let (mut checked, mut leased) = (checked(sql, id)?, Vec::new());
+    let (mut checked, mut leased) = (in_order(sql.rows(CHECKED, values![id])?), Vec::new());
     let query = "SELECT state FROM leases WHERE campaign = $1";
     for Json(lease) in sql.rows::<Json<Lease>>(query, values![id])? {
         if let Work::Seeds { start, next, until } = lease.work {

@@ -2,12 +2,14 @@
 //!
 //! Statements are in PostgreSQL's dialect, with `NOW_MS` for its clock. Changes are queued, and
 //! travel with the next query or the commit, so a transaction costs a few round trips however
-//! many rows it writes.
+//! many rows it writes. A query whose answer can wait travels the same way.
 
+mod later;
 mod postgres;
 mod sqlite;
 mod value;
 
+pub(crate) use later::Later;
 pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
 use crate::Error;
@@ -38,8 +40,8 @@ impl Statement {
 
 /// One connection. Dropping it rolls back whatever it had begun.
 trait Connection: Send {
-    /// Runs statements in order, and gives the rows of the last.
-    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Row>, Error>;
+    /// Runs statements in order, and gives the rows of each.
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error>;
 
     /// Runs several statements that have no parameters.
     fn script(&mut self, text: &str) -> Result<(), Error>;
@@ -74,6 +76,8 @@ pub(crate) struct Database {
 pub(crate) struct Sql {
     connection: Box<dyn Connection>,
     queued: Vec<Statement>,
+    /// Where to put the rows of the queries among those, by their places.
+    awaited: Vec<(usize, later::Slot)>,
 }
 
 impl Database {
@@ -137,7 +141,7 @@ impl Database {
                 Err(Error::Unavailable(why)) => return Err(Error::Unavailable(why)),
                 Err(_) => sql.change("ROLLBACK", values![]),
             }
-            sql.flush().map(|_| result)
+            sql.flush().map(|()| result)
         })?
     }
 
@@ -145,7 +149,7 @@ impl Database {
         let idle = || self.idle.lock().unwrap_or_else(PoisonError::into_inner);
         let connection = idle().pop();
         let connection = connection.map_or_else(|| self.backend.connect(), Ok)?;
-        let mut sql = Sql { connection, queued: Vec::new() };
+        let mut sql = Sql { connection, queued: Vec::new(), awaited: Vec::new() };
         let result = work(&mut sql);
         match result {
             Ok(_) => idle().push(sql.connection),
@@ -174,13 +178,22 @@ impl Sql {
         }
     }
 
+    /// Queues a query. Its rows are there once something else has been sent, if only the commit.
+    pub fn later<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Later<T> {
+        let (later, slot) = Later::new(text);
+        self.awaited.push((self.queued.len(), slot));
+        self.change(text, values);
+        later
+    }
+
     pub fn rows<T: Columns>(
         &mut self,
         text: &'static str,
         values: Vec<Value>,
     ) -> Result<Vec<T>, Error> {
-        self.change(text, values);
-        self.flush()?.into_iter().map(T::read_row).collect()
+        let later = self.later(text, values);
+        self.flush()?;
+        later.rows()
     }
 
     pub fn maybe<T: Columns>(
@@ -192,11 +205,18 @@ impl Sql {
     }
 
     pub fn one<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Result<T, Error> {
-        self.maybe(text, values)?.ok_or_else(|| Error::Inconsistent(format!("no row for {text}")))
+        let later = self.later(text, values);
+        self.flush()?;
+        later.one()
     }
 
     /// Sends what is queued.
-    pub fn flush(&mut self) -> Result<Vec<Row>, Error> {
-        self.connection.run(&std::mem::take(&mut self.queued))
+    pub fn flush(&mut self) -> Result<(), Error> {
+        let awaited = std::mem::take(&mut self.awaited);
+        let mut answers = self.connection.run(&std::mem::take(&mut self.queued))?;
+        for (place, slot) in awaited {
+            slot.set(Some(std::mem::take(&mut answers[place])));
+        }
+        Ok(())
     }
 }

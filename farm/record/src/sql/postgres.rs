@@ -122,7 +122,7 @@ impl Backend for Postgres {
         &Dialect {
             begin_reading: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
             begin_writing: "BEGIN ISOLATION LEVEL READ COMMITTED",
-            lock_schema: "SELECT pg_advisory_xact_lock(7700)",
+            lock_schema: "SELECT 1 FROM pg_advisory_xact_lock(7700)",
             count_farm_tables: "SELECT count(*) FROM pg_tables
                                 WHERE tablename = 'farm' AND schemaname = current_schema()",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
@@ -132,10 +132,10 @@ impl Backend for Postgres {
 }
 
 impl Connection for Open {
-    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Row>, Error> {
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
         let Open { runtime, client, prepared, unreplicated } = self;
         unreplicated.store(false, Ordering::Relaxed);
-        let rows = runtime.as_ref().expect("it is open").block_on(async {
+        let answers = runtime.as_ref().expect("it is open").block_on(async {
             for it in statements {
                 if let Entry::Vacant(vacant) = prepared.entry(it.shape()) {
                     let now = "CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
@@ -154,20 +154,21 @@ impl Connection for Open {
                 call.as_mut().now_or_never();
                 calls.push(call);
             }
-            let mut rows = Vec::new();
+            let mut answers = Vec::new();
             for mut call in calls {
                 let answer = async {
                     call.as_mut().await;
                     call.as_mut().take_output().expect("it is done")
                 };
-                rows = in_time(answer).await?;
+                answers.push(in_time(answer).await?);
             }
-            Ok::<_, Error>(rows)
+            Ok::<_, Error>(answers)
         })?;
         if unreplicated.load(Ordering::Relaxed) {
             return Err(Error::Unavailable("a commit may not have reached the standby".into()));
         }
-        rows.iter().map(|row| (0..row.len()).map(|index| column(row, index)).collect()).collect()
+        let read = |row: &tokio_postgres::Row| (0..row.len()).map(|it| column(row, it)).collect();
+        answers.iter().map(|rows| rows.iter().map(read).collect()).collect()
     }
 
     fn script(&mut self, text: &str) -> Result<(), Error> {

@@ -59,8 +59,8 @@ fn translate(text: &str) -> String {
 }
 
 impl Connection for Open {
-    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Row>, Error> {
-        let mut rows = Vec::new();
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
+        let mut answers = Vec::new();
         for it in statements {
             let text =
                 self.translations.entry(it.shape()).or_insert_with(|| translate(&it.expanded()));
@@ -75,9 +75,9 @@ impl Connection for Open {
             }
             let columns = statement.column_count();
             let read = |row: &rusqlite::Row<'_>| (0..columns).map(|it| column(row, it)).collect();
-            rows = statement.raw_query().mapped(read).collect::<Result<_, _>>()?;
+            answers.push(statement.raw_query().mapped(read).collect::<Result<_, _>>()?);
         }
-        Ok(rows)
+        Ok(answers)
     }
 
     fn script(&mut self, text: &str) -> Result<(), Error> {

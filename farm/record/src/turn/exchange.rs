@@ -1,14 +1,10 @@
 //! Serves many workers' exchanges in one turn.
 
 use super::Turn;
-use crate::sql::{Json, values};
-use crate::state::{Chore, Work, Worker, digest, millis, span};
+use crate::sql::{Json, Later, Sql, values};
+use crate::state::{Lease, Work, Worker, digest, millis, span};
 use crate::{Error, Record};
-use reprise_campaign::{Goal, SeedRange};
-use reprise_farm_api::{Assignment, Exchange, FarmId, LeaseId, Orders, Priority, Task};
-use reprise_runner::Limits;
-use reprise_triage::Class;
-use std::collections::{BTreeMap, BTreeSet};
+use reprise_farm_api::{Exchange, LeaseId, Orders};
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
@@ -24,8 +20,9 @@ impl Record {
             |(token, it): &(u32, &Exchange)| digest(format!("{token} {}", it.key.0).as_bytes());
         let ids: Vec<_> = exchanges.iter().map(identity).collect();
         let callers = || ids.iter().copied().zip(exchanges.iter().map(|&(_, exchange)| exchange));
-        self.turn(|turn| {
-            turn.load_workers(&ids)?;
+        let ask = |sql: &mut Sql| Callers::ask(sql, &ids);
+        let (answers, briefs) = self.turn_asking(ask, |turn, known| {
+            turn.load_workers(known)?;
             let were_open = turn.leases.keys().copied().collect();
             // All results come first, since they may end a campaign or make new work.
             let workers: Vec<_> = callers().map(|(id, exchange)| turn.hear(id, exchange)).collect();
@@ -37,31 +34,44 @@ impl Record {
             for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
                 answers.push((turn.renew(worker, exchange), turn.supply(worker, exchange)));
             }
-            let briefs = turn.briefs(answers.iter().flat_map(|(_, leases)| leases))?;
-            let complete = |(mut orders, leases): (Orders, Vec<LeaseId>)| {
-                for lease in leases {
-                    orders.assignments.push(turn.assignment(lease, &briefs)?);
-                }
-                Ok(orders)
-            };
-            answers.into_iter().map(complete).collect()
-        })
+            let briefs = turn.ask_for_briefs(answers.iter().flat_map(|(_, leases)| leases));
+            Ok((answers, briefs))
+        })?;
+        let briefs = briefs.read()?;
+        let complete = |(orders, leases): (Orders, Vec<LeaseId>)| {
+            let assignments = leases.into_iter().map(|lease| briefs.assignment(lease));
+            Ok(Orders { assignments: assignments.collect::<Result<_, Error>>()?, ..orders })
+        };
+        answers.into_iter().map(complete).collect()
     }
 }
 
-/// Each campaign's whole goal, and its classes of failure.
-type Briefs = BTreeMap<FarmId, (Goal, Vec<Class>)>;
+/// What is on record about the workers that a turn serves.
+struct Callers {
+    workers: Later<(i64, i64, String, String, u32, u64, String)>,
+    leases: Later<(LeaseId, Json<Lease>)>,
+}
+
+impl Callers {
+    fn ask(sql: &mut Sql, ids: &[i64]) -> Callers {
+        let workers = "SELECT id, seen, name, machine, cores, seeds, trouble FROM workers
+                       WHERE id = ANY($1)";
+        let leases = "SELECT id, state FROM leases WHERE worker = ANY($1)";
+        Callers {
+            workers: sql.later(workers, values![ids.to_vec()]),
+            leases: sql.later(leases, values![ids.to_vec()]),
+        }
+    }
+}
 
 impl Turn<'_> {
-    fn load_workers(&mut self, ids: &[i64]) -> Result<(), Error> {
-        let query = "SELECT id, seen, name, machine, cores, seeds, trouble FROM workers
-                     WHERE id = ANY($1)";
+    fn load_workers(&mut self, Callers { workers, leases }: Callers) -> Result<(), Error> {
         let worker = |(id, seen, name, machine, cores, seeds_checked, trouble)| {
             (id, Worker { id, seen, name, machine, cores, seeds_checked, trouble })
         };
-        self.workers.load(self.sql.rows(query, values![ids.to_vec()])?.into_iter().map(worker));
-        let query = "SELECT id, state FROM leases WHERE worker = ANY($1)";
-        self.load_leases(query, values![ids.to_vec()]).map(drop)
+        self.workers.load(workers.rows()?.into_iter().map(worker));
+        self.leases.load(leases.rows()?.into_iter().map(|(id, Json(lease))| (id, lease)));
+        Ok(())
     }
 
     fn is_due(&self, written: i64) -> bool {
@@ -89,8 +99,8 @@ impl Turn<'_> {
     }
 
     fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> Orders {
-        // A small farm answers at once, and a large one hears about a thousand workers a second.
-        let pause = (self.farm.census.workers as i64).clamp(200, 2_000);
+        // A small farm answers at once, and a large one hears from each worker every two seconds.
+        let pause = (4 * self.farm.census.workers as i64).clamp(200, 2_000);
         let pause = pause.min(millis(self.settings.lease_life) / RENEWALS);
         let mut orders = Orders { again_in: span(pause), ..Orders::default() };
         for &id in &exchange.holding {
@@ -129,63 +139,5 @@ impl Turn<'_> {
             leases.push(lease);
         }
         leases
-    }
-
-    fn briefs<'a>(&mut self, leases: impl Iterator<Item = &'a LeaseId>) -> Result<Briefs, Error> {
-        let campaigns: BTreeSet<_> = leases.map(|id| self.leases[id].campaign).collect();
-        let ids: Vec<_> = campaigns.iter().map(|id| i64::from(id.0)).collect();
-        let mut briefs = Briefs::new();
-        if !ids.is_empty() {
-            let query = "SELECT id, goal FROM campaigns WHERE id = ANY($1)";
-            let goals = self.sql.rows(query, values![ids.clone()])?.into_iter();
-            briefs.extend(goals.map(|(id, Json(goal))| (id, (goal, Vec::new()))));
-        }
-        if campaigns.iter().any(|id| !self.campaigns[id].classes.is_empty()) {
-            let query = "SELECT campaign, class FROM classes WHERE campaign = ANY($1)";
-            for (id, Json(class)) in self.sql.rows(query, values![ids])? {
-                briefs.entry(id).and_modify(|(_, classes)| classes.push(class));
-            }
-        }
-        Ok(briefs)
-    }
-
-    fn assignment(&mut self, id: LeaseId, briefs: &Briefs) -> Result<Assignment, Error> {
-        let lease = self.leases[&id].clone();
-        let (goal, known) = &briefs[&lease.campaign];
-        let task = match lease.work {
-            Work::Seeds { next, until, .. } => {
-                let seeds = SeedRange::new(next, until).expect("a lease without pieces has seeds");
-                Task::Seeds { seeds, known: known.clone() }
-            }
-            Work::Job(job) => match self.jobs[&job].chore {
-                Chore::Shrink(seed) => Task::Shrink(seed),
-                Chore::Compare(witness, _) => Task::Repeat { witness, plan: None },
-                Chore::Confirm(witness, _) => Task::Repeat { witness, plan: self.subject(job)? },
-                Chore::Recheck(..) => Task::Recheck(self.subject(job)?),
-                Chore::Diagram(_) => Task::Diagram(self.subject(job)?),
-            },
-        };
-        let progress = &self.campaigns[&lease.campaign];
-        let mut limits = Limits::default();
-        if progress.priority == Priority::Canary {
-            limits.memory_bytes = 1;
-        }
-        Ok(Assignment {
-            lease: id,
-            campaign: lease.campaign,
-            build_id: progress.build.clone(),
-            goal: goal.clone(),
-            limits,
-            task,
-            expected: match lease.work {
-                Work::Seeds { next, until, .. } => progress.time_for(until - next),
-                Work::Job(_) => span(lease.prepaid),
-            },
-        })
-    }
-
-    fn subject<T: serde::de::DeserializeOwned>(&mut self, job: u64) -> Result<T, Error> {
-        let query = "SELECT subject FROM jobs WHERE id = $1";
-        self.sql.one(query, values![job]).map(|Json(subject)| subject)
     }
 }

@@ -3,7 +3,11 @@
 //! Every turn writes the `farm` row, even one that finds nothing to do. So its commit waits for
 //! the standby, and a repeated request is never acknowledged on the strength of a first attempt
 //! that only the primary has seen.
+//!
+//! Every round trip to the database within a turn holds up the whole farm. So what a turn is sure
+//! to need is asked for along with the lock, and what only its caller needs, along with the commit.
 
+mod briefs;
 mod campaigns;
 mod exchange;
 mod jobs;
@@ -15,7 +19,7 @@ mod sweep;
 mod table;
 
 use crate::sql::{Json, Packed, Row, Sql, values};
-use crate::state::{Farm, Job, Lease, Progress, Worker, millis};
+use crate::state::{Farm, Job, Lease, Progress, Worker, millis, span};
 use crate::{Error, Record, Settings};
 use reprise_campaign::Tally;
 use reprise_farm_api::{FarmId, Interval, LeaseId, Priority};
@@ -67,13 +71,29 @@ impl Record {
         &self,
         work: impl FnOnce(&mut Turn<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.turn_asking(|_| (), |turn, ()| work(turn))
+    }
+
+    /// A turn whose `work` is given the answers to the queries that `ask` queues.
+    pub(crate) fn turn_asking<A, T>(
+        &self,
+        ask: impl FnOnce(&mut Sql) -> A,
+        work: impl FnOnce(&mut Turn<'_>, A) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let (start, mut waited, mut worked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
         let result = self.database.write(|sql| {
             let lock = "UPDATE farm SET turns = turns + 1 RETURNING state, NOW_MS";
-            let (Json(farm), clock) = sql.one(lock, values![])?;
-            waited = start.elapsed();
-            let mut turn = Turn::begin(sql, farm, clock, self.settings)?;
-            let result = work(&mut turn)?;
+            let farm = sql.later(lock, values![]);
+            // Each of these is run once the lock is held, and sees all that earlier turns did.
+            let open = sql.later("SELECT campaign, state FROM progress WHERE open = 1", values![]);
+            let jobs = sql.later("SELECT id, state FROM jobs", values![]);
+            let asked = ask(sql);
+            let all_read: i64 = sql.one("SELECT NOW_MS", values![])?;
+            let (Json(farm), clock) = farm.one()?;
+            waited = start.elapsed().saturating_sub(span(all_read - clock));
+            let mut turn = Turn::begin(sql, farm, clock, self.settings);
+            turn.load(open.rows()?, jobs.rows()?);
+            let result = work(&mut turn, asked)?;
             turn.save();
             worked = start.elapsed() - waited;
             Ok(result)
@@ -92,33 +112,28 @@ impl Record {
 }
 
 impl Turn<'_> {
-    fn begin(
-        sql: &mut Sql,
-        mut farm: Farm,
-        clock: i64,
-        settings: Settings,
-    ) -> Result<Turn<'_>, Error> {
-        let (mut campaigns, mut jobs) = (Table::new(), Table::new());
-        let open = sql.rows("SELECT campaign, state FROM progress WHERE open = 1", values![])?;
-        campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
-        let all = sql.rows("SELECT id, state FROM jobs", values![])?;
-        jobs.load(all.into_iter().map(|(id, Json(job))| (id, job)));
-        let searching = campaigns.values().filter(|it: &&Progress| it.ending.is_none());
-        let users = searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64;
-        Ok(Turn {
+    fn begin(sql: &mut Sql, mut farm: Farm, clock: i64, settings: Settings) -> Turn<'_> {
+        Turn {
             sql,
             now: farm.tick(clock),
             farm,
             settings,
-            campaigns,
-            jobs,
+            campaigns: Table::new(),
+            jobs: Table::new(),
             leases: Table::new(),
             workers: Table::new(),
             tallies: BTreeMap::new(),
             checked: Vec::new(),
             failures: Vec::new(),
-            users,
-        })
+            users: 1,
+        }
+    }
+
+    fn load(&mut self, open: Vec<(FarmId, Json<Progress>)>, jobs: Vec<(u64, Json<Job>)>) {
+        self.campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
+        self.jobs.load(jobs.into_iter().map(|(id, Json(job))| (id, job)));
+        let searching = self.campaigns.values().filter(|it| it.ending.is_none());
+        self.users = searching.map(|it| &it.owner).collect::<BTreeSet<_>>().len().max(1) as u64;
     }
 
     /// Charges a campaign and its owner for some core time, or refunds it.

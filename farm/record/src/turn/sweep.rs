@@ -1,7 +1,7 @@
 //! What the passing of time calls for.
 
 use super::Turn;
-use crate::sql::{Json, values};
+use crate::sql::{Json, Later, values};
 use crate::state::{Census, Work, millis};
 use crate::{Error, Record};
 use reprise_campaign::{Goal, SeedRange};
@@ -20,11 +20,14 @@ impl Record {
     pub fn sweep(&self) -> Result<(), Error> {
         self.turn(|turn| {
             let life = millis(self.settings.lease_life);
+            let census = turn.count_workers(turn.now - life);
             // After an outage, workers get a lease's life to come back.
             if turn.now - turn.farm.resumed >= life {
                 turn.expire(turn.now - life)?;
             }
-            turn.count_workers(turn.now - life)?;
+            turn.sql.flush()?;
+            let (workers, machines, cores) = census.one()?;
+            turn.farm.census = Census { workers, machines, cores };
             turn.judge_builds(turn.now - life)?;
             turn.judge_canary()?;
             turn.start_canary()
@@ -55,13 +58,11 @@ impl Turn<'_> {
         Ok(())
     }
 
-    fn count_workers(&mut self, since: i64) -> Result<(), Error> {
+    fn count_workers(&mut self, since: i64) -> Later<(u64, u64, u64)> {
         let query =
             "SELECT count(*), count(DISTINCT machine), CAST(coalesce(sum(cores), 0) AS BIGINT)
                      FROM workers WHERE seen >= $1";
-        let (workers, machines, cores) = self.sql.one(query, values![since])?;
-        self.farm.census = Census { workers, machines, cores };
-        Ok(())
+        self.sql.later(query, values![since])
     }
 
     /// A build is to blame once all workers have failed at it, or several that can run others.

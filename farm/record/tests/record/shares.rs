@@ -73,6 +73,9 @@ fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd(datab
     let mut at_hand: Vec<_> = workers.iter().map(|_| builds.to_vec()).collect();
     let (mut changes, mut seeds) = (0, 0);
     for _ in 0..6 {
+        // Or else the same users would be served in the same order by chance.
+        workers.rotate_left(1);
+        at_hand.rotate_left(1);
         let exchanges: Vec<_> = (workers.iter().zip(&at_hand))
             .map(|(worker, builds)| Exchange { builds: builds.clone(), ..worker.exchange() })
             .collect();
