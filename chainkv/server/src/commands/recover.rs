@@ -104,3 +104,19 @@ fn await_chain(confirmed: &[Status], wait: Duration) -> Result<()> {
     }
     bail!("no chain is serving yet, though one may still form; see the nodes' logs")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_blank_disk_that_holds_a_copy_is_not_called_empty() {
+        let blank = |last_index: &str| {
+            let fields = [("blank", "1"), ("last_index", last_index)];
+            let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
+            Status { address: admin::Address::local(6379).remove(0), fields }
+        };
+        assert!(warning(&["0", "0", "0"].map(blank)).contains("NO DATA"));
+        assert!(warning(&["0", "942", "0"].map(blank)).contains("the highest rank"));
+    }
+}
