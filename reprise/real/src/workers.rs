@@ -7,6 +7,11 @@ use reprise_host::Event;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+
+/// After a job this long, its thread makes way for a new one. An allocator keeps what a thread has
+/// allocated for that thread, even once others have freed it, until the thread runs again or ends.
+const LONG_JOB: Duration = Duration::from_millis(2);
 
 type Task = Box<dyn FnOnce() -> Event<'static> + Send>;
 
@@ -40,16 +45,34 @@ impl Workers {
         let (assign, tasks) = channel::<Task>();
         let (thread, finish, waker) = (self.threads.len(), self.finish.clone(), self.waker.clone());
         self.threads.push(assign);
+        Worker { thread, tasks, finish, waker }.start();
+        thread
+    }
+}
+
+struct Worker {
+    thread: usize,
+    tasks: Receiver<Task>,
+    finish: Sender<(usize, Event<'static>)>,
+    waker: Arc<Waker>,
+}
+
+impl Worker {
+    fn start(self) {
         std::thread::spawn(move || {
-            for task in tasks {
+            while let Ok(task) = self.tasks.recv() {
+                let began = Instant::now();
                 // A node that outlived its job would wait for the answer for ever.
                 let answer = catch_unwind(AssertUnwindSafe(task))
                     .unwrap_or_else(|_| std::process::exit(EXIT_TO_RESTART));
+                let is_spent = matches!(answer, Event::JobDone(_)) && began.elapsed() >= LONG_JOB;
                 // Sending fails only while the process ends, and the loop also wakes by itself.
-                let _ = finish.send((thread, answer));
-                let _ = waker.wake();
+                let _ = self.finish.send((self.thread, answer));
+                let _ = self.waker.wake();
+                if is_spent {
+                    return self.start();
+                }
             }
         });
-        thread
     }
 }
