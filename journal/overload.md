@@ -51,5 +51,7 @@ reference seed completed 31,500 operations instead of 32,300.
 - *Slowing clients for a node that is catching up.* One bad disk outside the chain would then hold back all writes.
 - *Pausing a loan while the lender's checkpoint is late.* The borrower gives up on a source that is mute for three seconds.
 
-**One story was wrong as first written.** It demanded no change of chain, with jobs that could take 2.4 s against a
-`stall_ms` of 2 s, and a member was rightly dropped. `f2014d5` keeps the checkpoints as long, with more and shorter jobs.
+**One story was wrong twice.** As first written it demanded no change of chain, with jobs that could take 2.4 s against a
+`stall_ms` of 2 s, and a member was rightly dropped. Its replacement (`f2014d5`) had more and shorter jobs. An independent check
+found that it passed with the pacing removed, since memory no longer filled for long. The third form writes half as fast again.
+It passes under 40 seeds of 40, and fails under 25 of them without the pacing.

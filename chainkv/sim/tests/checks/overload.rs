@@ -23,11 +23,12 @@ const SOON_FULL: &str = "
     settings.job_latency_us = 1000
 ";
 
-/// Checkpoints take up to ten seconds, and cannot keep up. The slowest job takes eight times the usual,
-/// which is less than the stall for which a member is rightly dropped.
+/// Checkpoints take up to ten seconds, and a node's memory fills in half of that. The slowest job takes
+/// 1.6 s, which is less than a client waits, and than the stall for which a member is rightly dropped.
 const TOO_SLOW: &str = "
     workload.keys = 20000
-    workload.rate = 800
+    workload.clients = 4
+    workload.rate = 1200
     workload.value_bytes_max = 16
     settings.checkpoint_keys = 1536
     settings.checkpoint_bytes = 1000000
