@@ -18,7 +18,10 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Where a reference seed's operations come from](reference-load.md)
 - [How builds are compiled, and what they allocate with](build-profile-and-allocator.md)
 - [Cheaper seeds](cheaper-seeds.md), step by step, and the bar that was missed
+- [What bounds the cost of a seed](what-bounds-a-seed.md): a second pass, layer by layer
 - [Letting counts guide the compiler](tuning.md)
+- [From an edit to a checked seed](rebuilds.md)
+- [The seed that took 300 MiB](offer-storm.md)
 
 ## Hunting
 

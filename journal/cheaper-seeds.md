@@ -57,6 +57,4 @@ fresh processes for the sampled reruns 0.7%.
 handlers are 47% with the host calls that they make, clients and their checks 16%, checkpoints 10%,
 the queue 7% and the final checks 4%. Six floors on the EPYC would need some 420 million
 instructions, or 1,800 an event. We see no way there that keeps the seed, both runs and a
-readable store. Two leads remain, each worth about 1%: decoding batches without copying their
-commands, and the commit that redb prepares, in vain, whenever it is dropped. The second is a tenth
-of a guided run, which boots often and does little; redb has no way to close without it.
+readable store. [A second pass](what-bounds-a-seed.md), with finer measurements, corrects some of this.
