@@ -6,6 +6,8 @@ import os
 import struct
 import subprocess
 
+from trial import wait_for
+
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
@@ -53,7 +55,9 @@ class FragileDisk:
         folder = os.open(self.path, os.O_RDONLY)
         fcntl.ioctl(folder, EXT4_SHUTDOWN, WITHOUT_FLUSHING)
         os.close(folder)
-        subprocess.run(["umount", self.path], check=True)
+        # The threads of a killed process hold their files for a little longer.
+        umount = ["umount", "--quiet", self.path]
+        wait_for("the disk to be let go", lambda: not subprocess.run(umount).returncode, 30)
         self.mount()
         is_lost = not (self.path / "unsynced").exists() or not (self.path / "unsynced").read_text()
         (self.path / "unsynced").unlink(missing_ok=True)
