@@ -90,6 +90,18 @@ fn a_guided_hunt_that_is_killed_ends_like_an_undisturbed_one() {
 }
 
 #[test]
+fn standings_steer_a_long_expedition_the_same_way_every_time() {
+    let desk = Desk::new();
+    desk.write("with.toml", "guided = { events = 5000000, signals = ['standings'] }");
+    desk.write("without.toml", "guided = { events = 5000000, signals = [] }");
+    let words = "hunt --guided --build CLEAN --seeds 0..1 -j1 --json --profile";
+    let hunts = ["with", "with", "without"].map(|it| desk.start(&format!("{words} {it}.toml")));
+    let [first, second, unsteered] = hunts.map(|hunt| hunt.finish().json(0)["stats"].clone());
+    assert_eq!(first, second);
+    assert_ne!(first, unsteered);
+}
+
+#[test]
 fn a_budget_calls_expeditions_off_and_does_not_count_them_as_checked() {
     let desk = Desk::new();
     desk.write("long.toml", ENDLESS);

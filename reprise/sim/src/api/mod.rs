@@ -10,4 +10,4 @@ pub use clients::{Arrival, ClientEvent, Clients, Dice};
 pub use inspector::{Damage, DamageKind, Inspector, Observation, Strike};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};
-pub use watcher::{Condition, Handler, LogSource, Watcher};
+pub use watcher::{Condition, Describe, Handler, LogSource, Watcher};

@@ -69,7 +69,8 @@ pub trait System: Sized {
         "timer"
     }
 
-    /// A node's state in a few short `name: value` lines, for traces.
+    /// A node's state in a few short `name: value` lines, for traces. A guided search compares the
+    /// numbers in them from node to node.
     fn describe_node(_node: &Self::Node) -> String {
         String::new()
     }

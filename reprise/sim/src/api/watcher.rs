@@ -39,7 +39,7 @@ pub trait Watcher {
     }
 
     /// Called between handlers: after each fault and boot, and otherwise now and then.
-    fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival) {}
+    fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
 }
 
 /// How a node stands, in terms that mean the same for every system.
@@ -58,6 +58,16 @@ pub struct Condition {
     /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
     pub scar: u32,
 }
+
+impl Condition {
+    /// Whether the others must do without it.
+    pub fn is_away(self) -> bool {
+        self.down || self.stopped || self.cut_off
+    }
+}
+
+/// Asks a node for its [state in words](crate::System::describe_node), if it has a process.
+pub type Describe<'a> = &'a dyn Fn(NodeId) -> Option<String>;
 
 /// Gives the lines that were logged since it was last called.
 pub type LogSource = fn() -> Vec<String>;

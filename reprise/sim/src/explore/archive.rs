@@ -75,9 +75,8 @@ impl Archive {
 
 fn weight(signal: Signal) -> usize {
     match signal {
-        Signal::Probes => 4,
-        Signal::Sequences => 3,
-        Signal::Disks => 2,
+        Signal::Probes | Signal::Standings => 4,
+        Signal::Sequences | Signal::Disks => 3,
         Signal::States => 1,
     }
 }

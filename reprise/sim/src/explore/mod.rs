@@ -1,15 +1,16 @@
 //! Guided search: a seed stands for an *expedition* of thousands of short runs, some of them fresh
 //! and the rest branches off the rarest moments of earlier ones. See `docs/guided-search.md`.
 //!
-//! `scout` says what a run showed, `archive` remembers it and chooses where to go back to, and
-//! `expand::breed` makes the plans.
+//! `scout` says what a run showed, with `gauges` to compare the nodes. `archive` remembers it and
+//! chooses where to go back to, and `expand::breed` makes the plans.
 
 mod archive;
+mod gauges;
 mod scout;
 
 use crate::expand::{Breeder, beat};
 use crate::luck::{Purpose, mix};
-use crate::profile::Rules;
+use crate::profile::{Rules, Signal};
 use crate::run::run_in;
 use crate::{Dice, Profile, System, Watcher, catalog};
 use archive::{Archive, OVERHEAD};
@@ -18,6 +19,8 @@ use scout::Scout;
 
 /// So many runs are fresh before any is a branch, so that what is rare can be told from what is not.
 const FRESH_AT_FIRST: u64 = 100;
+/// Standings are many and dear to read. They would only delay the bugs that so few runs can find.
+const RUNS_BEFORE_STANDINGS: u64 = 1_000;
 /// One run in so many is given the whole calm at once, in case the harm shows only late in it.
 const RUNS_PER_WHOLE_CALM: u64 = 32;
 
@@ -71,8 +74,9 @@ impl Expedition {
     /// If the system does.
     pub fn advance<S: System>(&mut self, watcher: &mut dyn Watcher) -> Result<(), PlanError> {
         let Some(plan) = self.next.take() else { return Ok(()) };
-        let (signals, lull) = (&self.rules.guided.signals, beat(&self.rules) / 8);
-        let mut scout = Scout::new(watcher, &self.catalog, signals, &plan, lull);
+        let mut signals = self.rules.guided.signals.clone();
+        signals.retain(|&it| it != Signal::Standings || self.logbook.runs >= RUNS_BEFORE_STANDINGS);
+        let mut scout = Scout::new(watcher, &self.catalog, &signals, &plan, beat(&self.rules) / 8);
         let outcome = run_in::<S>(&self.catalog, &plan, &mut scout)?;
         let sightings = scout.sightings;
         self.logbook.add(&outcome);

@@ -1,12 +1,16 @@
 //! Follows one run, and lists the features that it shows. A feature is a hash of something that
 //! happened, free of times and node numbers, so that runs can be compared by them.
 
+use super::gauges::Gauges;
 use crate::digest::hash_bytes;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Condition, Handler, StandIn, Survival, Watcher};
+use crate::{Condition, Describe, Handler, StandIn, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
+
+/// A run remembers this many of its features, so as to list each about once.
+const REMEMBERED: usize = 8_192;
 
 /// A feature, and where a run showed it.
 pub(super) struct Sighting {
@@ -47,6 +51,10 @@ pub(super) struct Scout<'a> {
     lulls: (u64, u64, Span),
     nodes: Vec<Node>,
     state: u64,
+    gauges: Gauges,
+    /// The present handler's probes that were news. Its node can be described only once it returns.
+    news: Vec<usize>,
+    listed: Vec<u64>,
     pub sightings: Vec<Sighting>,
 }
 
@@ -71,12 +79,22 @@ impl<'a> Scout<'a> {
             lulls: (0, 0, Span::ZERO),
             nodes: vec![node; catalog.nodes.into()],
             state: 0,
+            gauges: Gauges::new(catalog.nodes),
+            news: Vec::new(),
+            listed: vec![0; REMEMBERED],
             sightings: Vec::new(),
         }
     }
 
+    fn counts(&self, signal: Signal) -> bool {
+        self.is_serving && !self.may_stop && self.signals.contains(&signal)
+    }
+
     fn sight(&mut self, signal: Signal, feature: u64) {
-        if self.is_serving && !self.may_stop && self.signals.contains(&signal) {
+        let key = mix(signal as u64, feature);
+        if self.counts(signal)
+            && std::mem::replace(&mut self.listed[key as usize % REMEMBERED], key) != key
+        {
             let (moment, events) = (self.present, self.events);
             self.sightings.push(Sighting { signal, feature, moment, events });
         }
@@ -104,17 +122,38 @@ impl<'a> Scout<'a> {
         }
     }
 
+    /// The same code is another matter on a node that is behind the others, or ahead of them.
+    fn compare_nodes(&mut self, conditions: &[Condition], describe: Describe<'_>) {
+        let (probes, Moment { at, node, .. }) = (std::mem::take(&mut self.news), self.present);
+        if probes.is_empty() || !self.counts(Signal::Standings) || conditions[node.index()].down {
+            return;
+        }
+        for other in (0..conditions.len() as u8).map(NodeId) {
+            let is_due = other == node || self.gauges.read_at(other) + self.lull <= at;
+            if is_due
+                && !conditions[other.index()].down
+                && let Some(description) = describe(other)
+            {
+                self.gauges.read(other, at, &description);
+            }
+        }
+        let standings = self.gauges.standings(node);
+        for probe in probes {
+            self.present.probe = Some(probe);
+            standings
+                .iter()
+                .for_each(|it| self.sight(Signal::Standings, mix(probe as u64, it.key())));
+        }
+        self.present.probe = None;
+    }
+
     /// A node's abstract state. What one that is away believes makes no difference to the others.
     fn key(&self, node: usize) -> u64 {
         let condition @ Condition { roles, damage, .. } = self.present.conditions[node];
         let damage = damage.map_or(0, |kind| 1 + kind as u64);
-        let roles = if is_away(condition) { u64::MAX } else { roles.into() };
+        let roles = if condition.is_away() { u64::MAX } else { roles.into() };
         mix(roles, damage << 1 | u64::from(self.nodes[node].missed_a_change))
     }
-}
-
-fn is_away(condition: Condition) -> bool {
-    condition.down || condition.stopped || condition.cut_off
 }
 
 impl Watcher for Scout<'_> {
@@ -176,12 +215,14 @@ impl Watcher for Scout<'_> {
             self.sight(Signal::Probes, mix(probe as u64, count.into()));
         }
         self.happened(probe as u64);
+        self.news.push(probe);
         self.present.probe = None;
         true
     }
 
-    fn surveyed(&mut self, conditions: &[Condition], survival: Survival) {
+    fn surveyed(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
         self.may_stop |= survival != Survival::Everything;
+        self.compare_nodes(conditions, describe);
         let before = self.present.conditions;
         let changed = |&node: &usize| before[node] != conditions[node];
         let Some(changed) = (0..conditions.len()).find(changed) else { return };
@@ -189,11 +230,11 @@ impl Watcher for Scout<'_> {
 
         let took_a_role = |node: usize| {
             let (before, now) = (before[node], conditions[node]);
-            now.roles & !before.roles != 0 && !before.down && !is_away(now)
+            now.roles & !before.roles != 0 && !before.down && !now.is_away()
         };
         let any_did = (0..conditions.len()).any(took_a_role);
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            node.missed_a_change |= any_did && is_away(conditions[index]);
+            node.missed_a_change |= any_did && conditions[index].is_away();
             node.missed_a_change &= !took_a_role(index);
         }
         // A sum is the same whichever node is which.

@@ -125,6 +125,8 @@ pub(crate) enum Signal {
     Disks,
     /// The nodes had some combination of roles, absences and damage.
     States,
+    /// A node hit a probe while it was behind so many others, by some number in its description.
+    Standings,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -123,7 +123,8 @@ impl Simulation<'_, '_> {
             }
             if self.world.now >= self.world.next_survey {
                 let processes = &*self.processes;
-                self.world.survey(&|node, role| processes.has_role(node, role));
+                let has_role = |node, role: &str| processes.has_role(node, role);
+                self.world.survey(&has_role, &|node| processes.describe(node));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Telling a watcher how the nodes stand. Nothing here may feed the hash or the run.
 
 use super::{NEVER, Power, World};
-use crate::Condition;
+use crate::{Condition, Describe};
 use reprise_host::NodeId;
 use reprise_plan::Action;
 
@@ -18,7 +18,7 @@ impl World<'_> {
     }
 
     #[cold]
-    pub fn survey(&mut self, has_role: &dyn Fn(NodeId, &str) -> bool) {
+    pub fn survey(&mut self, has_role: &dyn Fn(NodeId, &str) -> bool, describe: Describe<'_>) {
         self.next_survey = self.now + SURVEY_EVERY;
         let mut nodes = [Condition::default(); 16];
         for (node, condition) in self.nodes().zip(&mut nodes) {
@@ -39,6 +39,6 @@ impl World<'_> {
         for damage in &self.damage {
             nodes[damage.node.index()].damage = Some(damage.kind);
         }
-        self.recorder.watcher.surveyed(&nodes[..self.machines.len()], self.survival);
+        self.recorder.watcher.surveyed(&nodes[..self.machines.len()], self.survival, describe);
     }
 }

@@ -1,12 +1,13 @@
 //! Short plans that are dense with faults, for a guided search.
 //!
-//! `patterns` has the figures that they are made of, `mutation` makes a plan's children, and `draws`
-//! has the small choices. All times are shares of a *beat*, the profile's longest gap within an
-//! episode, which stands for the time that the system takes to react to a fault.
+//! `patterns` and `relay` have the figures that they are made of, `mutation` makes a plan's
+//! children, and `draws` has the small choices. All times are shares of a *beat*, the profile's
+//! longest gap within an episode, which stands for the time that the system takes to react to a fault.
 
 mod draws;
 mod mutation;
 mod patterns;
+mod relay;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};
@@ -73,6 +74,9 @@ impl<'a> Breeder<'a> {
         // The very first start is a state that never comes back.
         let at = if self.dice.percent(4) { self.beats(0, 40) } else { self.beats(40, 120) };
         let moment = Moment::plain(at, self.any_node());
+        if self.dice.percent(15) {
+            self.use_smallest_sizes();
+        }
         let count = self.dice.log_uniform(4, 40);
         self.add_patterns(&moment, count);
         let sites = if self.dice.percent(35) { self.dice.log_uniform(1, 8) } else { 0 };
@@ -94,6 +98,13 @@ impl<'a> Breeder<'a> {
 
     fn beat(&self) -> Span {
         beat(self.swarm.rules)
+    }
+
+    /// Some paths are taken in a short run only if several sizes are tiny at once.
+    fn use_smallest_sizes(&mut self) {
+        let settings = self.swarm.rules.settings.iter();
+        let smallest = settings.filter_map(|(name, rule)| Some((name.clone(), rule.guided?.low)));
+        self.plan.settings.extend(smallest);
     }
 
     /// Sets a setting afresh. Limits are where bugs live, so nearly half of the draws are at one.

@@ -9,6 +9,17 @@ impl Breeder<'_> {
     /// A plan that is likely to come to its parent's `moment` again, and to go on differently.
     pub fn branch(mut self, moment: &Moment) -> Plan {
         self.cut_back(moment.at);
+        if !moment.on_disk && self.dice.percent(30) {
+            self.add_blow(moment);
+            if self.dice.percent(30) {
+                let count = self.dice.log_uniform(1, 5);
+                self.add_patterns(&Moment { probe: None, ..*moment }, count);
+            }
+            return self.close(moment.at);
+        }
+        if self.dice.percent(30) {
+            self.thin_out();
+        }
         if moment.on_disk && self.dice.percent(70) {
             self.add_ambush(moment);
             if self.dice.percent(70) {
@@ -36,7 +47,7 @@ impl Breeder<'_> {
         self.close(moment.at)
     }
 
-    /// Drops some of the parent, and perhaps changes its luck from `at` on.
+    /// Perhaps drops what the parent did after `at`, and perhaps changes its luck from then on.
     fn cut_back(&mut self, at: Span) {
         let (plan, dice) = (&mut self.plan, &mut self.dice);
         for fault in plan.faults.iter_mut().filter(|fault| is_event(fault)) {
@@ -52,12 +63,13 @@ impl Breeder<'_> {
             let change = LuckChange { at: at + Span::micros(1), luck: Seed(dice.roll()) };
             plan.luck_changes.push(change);
         }
-        // A child that gets there with less takes its parent's place, so plans stay lean.
-        let count = plan.faults.len() as u64;
-        if count > 0 && dice.percent(50) {
-            for left in (1..=count).rev().take(dice.log_uniform(1, count / 2 + 1) as usize) {
-                plan.faults.remove(dice.below(left) as usize);
-            }
+    }
+
+    /// Drops some faults. A child that gets there with less takes its parent's place, so plans stay lean.
+    fn thin_out(&mut self) {
+        let count = self.plan.faults.len() as u64;
+        for left in (1..=count).rev().take(self.dice.log_uniform(1, count / 2 + 1) as usize) {
+            self.plan.faults.remove(self.dice.below(left) as usize);
         }
     }
 

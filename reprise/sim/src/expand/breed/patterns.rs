@@ -13,6 +13,8 @@ impl Breeder<'_> {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
+            } else if self.dice.percent(30) && self.minority() > 0 {
+                self.add_relay(&moment)
             } else if self.dice.percent(25) {
                 self.add_hold(&moment)
             } else if self.dice.percent(40) {
@@ -90,10 +92,7 @@ impl Breeder<'_> {
             let Some(action) = self.plain(&kinds) else { break };
             let target = if self.dice.percent(60) { node.clone() } else { self.target(moment) };
             let at = at + self.share_of(lasts, 5, 95);
-            let lasts = match action {
-                Action::Crash | Action::PowerLoss => self.beats(0, 50),
-                _ => self.beats(20, 150),
-            };
+            let lasts = self.time_away(&action);
             self.add(at, lasts, target, action);
             self.add_load(at, 1);
             latest = latest.max(at);
@@ -132,6 +131,32 @@ impl Breeder<'_> {
             let (at, lasts) = (moment.at.saturating_sub(Span::micros(1)), self.beats(0, 10));
             self.add(at, lasts, Target::Nodes(vec![moment.node]), action);
             self.add_load(at + lasts, 2);
+        }
+    }
+
+    /// Stops the moment's node in its tracks.
+    pub(super) fn add_blow(&mut self, moment: &Moment) {
+        let kinds = [
+            "power_loss",
+            "power_loss",
+            "power_loss",
+            "crash",
+            "crash",
+            "pause",
+            "suspend",
+            "partition",
+        ];
+        let Some(action) = self.plain(&kinds) else { return };
+        let lasts = self.time_away(&action);
+        self.add_at_moment(moment, lasts, action);
+        self.add_load(moment.at, 1);
+    }
+
+    /// A node that is killed may as well be back at once. Any other must be away for long enough to be missed.
+    fn time_away(&mut self, action: &Action) -> Span {
+        match action {
+            Action::Crash | Action::PowerLoss => self.beats(0, 50),
+            _ => self.beats(20, 150),
         }
     }
 
