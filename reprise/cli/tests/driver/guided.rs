@@ -92,8 +92,9 @@ fn a_guided_hunt_that_is_killed_ends_like_an_undisturbed_one() {
 #[test]
 fn standings_steer_a_long_expedition_the_same_way_every_time() {
     let desk = Desk::new();
-    desk.write("with.toml", "guided = { events = 5000000, signals = ['standings'] }");
-    desk.write("without.toml", "guided = { events = 5000000, signals = [] }");
+    let long = "[guided]\nevents = 5000000\npointed_percent = 100";
+    desk.write("with.toml", &format!("{long}\nsignals = ['standings']"));
+    desk.write("without.toml", &format!("{long}\nsignals = []"));
     let words = "hunt --guided --build CLEAN --seeds 0..1 -j1 --json --profile";
     let hunts = ["with", "with", "without"].map(|it| desk.start(&format!("{words} {it}.toml")));
     let [first, second, unsteered] = hunts.map(|hunt| hunt.finish().json(0)["stats"].clone());

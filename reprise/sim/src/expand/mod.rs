@@ -9,7 +9,7 @@ mod load;
 mod schedule;
 mod siege;
 
-pub(crate) use breed::{Breeder, Moment, beat};
+pub(crate) use breed::{Breeder, Moment, Style, beat};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};

@@ -8,7 +8,7 @@ mod archive;
 mod gauges;
 mod scout;
 
-use crate::expand::{Breeder, beat};
+use crate::expand::{Breeder, Style, beat};
 use crate::luck::{Purpose, mix};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
@@ -29,6 +29,7 @@ pub struct Expedition {
     rules: Rules,
     catalog: Catalog,
     dice: Dice,
+    style: Style,
     archive: Archive,
     logbook: Logbook,
     /// The events that it may use in all.
@@ -45,6 +46,11 @@ impl Expedition {
         let mut dice = Dice::new(mix(seed.0, Purpose::Expansion.of(0)));
         let mut expedition = Expedition {
             allowance: rules.guided.events.log_uniform(&mut dice),
+            style: if dice.percent(rules.guided.pointed_percent) {
+                Style::Pointed
+            } else {
+                Style::Broad
+            },
             short_calm: rules.calm / 8,
             rules,
             catalog: catalog::<S>(),
@@ -75,7 +81,9 @@ impl Expedition {
     pub fn advance<S: System>(&mut self, watcher: &mut dyn Watcher) -> Result<(), PlanError> {
         let Some(plan) = self.next.take() else { return Ok(()) };
         let mut signals = self.rules.guided.signals.clone();
-        signals.retain(|&it| it != Signal::Standings || self.logbook.runs >= RUNS_BEFORE_STANDINGS);
+        if self.style == Style::Broad || self.logbook.runs < RUNS_BEFORE_STANDINGS {
+            signals.retain(|&it| it != Signal::Standings);
+        }
         let mut scout = Scout::new(watcher, &self.catalog, &signals, &plan, beat(&self.rules) / 8);
         let outcome = run_in::<S>(&self.catalog, &plan, &mut scout)?;
         let sightings = scout.sightings;
@@ -99,12 +107,14 @@ impl Expedition {
     }
 
     fn breed(&mut self) -> Plan {
-        let Expedition { rules, catalog, dice, archive, logbook, .. } = self;
+        let Expedition { rules, catalog, dice, style, archive, logbook, .. } = self;
         let is_fresh = logbook.runs < FRESH_AT_FIRST || dice.percent(rules.guided.fresh_percent);
         let seed = Seed(dice.roll());
         let plan = match (!is_fresh).then(|| archive.choose(dice)).flatten() {
-            Some(cell) => Breeder::new(rules, catalog, seed, Some(&cell.plan)).branch(&cell.moment),
-            None => Breeder::new(rules, catalog, seed, None).fresh(),
+            Some(cell) => {
+                Breeder::new(rules, catalog, seed, *style, Some(&cell.plan)).branch(&cell.moment)
+            }
+            None => Breeder::new(rules, catalog, seed, *style, None).fresh(),
         };
         let is_whole = dice.below(RUNS_PER_WHOLE_CALM) == 0;
         Plan { calm_for: if is_whole { rules.calm } else { self.short_calm }, ..plan }

@@ -38,6 +38,7 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     span("siege.lasts", rules.siege.lasts)?;
     rules.guided.events.check("guided.events", 1, MAX_EXPEDITION_EVENTS)?;
     percent("guided.fresh_percent", rules.guided.fresh_percent)?;
+    percent("guided.pointed_percent", rules.guided.pointed_percent)?;
     for (name, rule) in &rules.settings {
         let limits = setting(name, catalog)?;
         rule.range.check(format_args!("settings.{name}"), limits.min, limits.max)?;

@@ -110,6 +110,7 @@ pub(crate) struct SiegeRules {
 pub(crate) struct GuidedRules {
     pub events: Range<u64>,
     pub fresh_percent: u32,
+    pub pointed_percent: u32,
     pub signals: Vec<Signal>,
 }
 

@@ -38,10 +38,20 @@ impl Moment {
     }
 }
 
+/// How an expedition makes its plans. Each style finds some bugs several times sooner than the other.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Style {
+    /// Many faults of all kinds, loosely around the moment.
+    Broad,
+    /// Also blows at the very moment, relays and the smallest sizes, with more of the parent kept.
+    Pointed,
+}
+
 /// Makes one plan.
 pub(crate) struct Breeder<'a> {
     swarm: Expansion<'a>,
     dice: Dice,
+    style: Style,
     /// The kinds of fault that it may use.
     kinds: Vec<&'a str>,
     plan: Plan,
@@ -54,7 +64,13 @@ pub(crate) fn beat(rules: &Rules) -> Span {
 
 impl<'a> Breeder<'a> {
     /// Starts from `parent`, or from new settings and a new workload.
-    pub fn new(rules: &'a Rules, catalog: &'a Catalog, seed: Seed, parent: Option<&Plan>) -> Self {
+    pub fn new(
+        rules: &'a Rules,
+        catalog: &'a Catalog,
+        seed: Seed,
+        style: Style,
+        parent: Option<&Plan>,
+    ) -> Self {
         let swarm = Expansion { rules, catalog, seed };
         let allowed = |kind: &str, percent| match &rules.only_faults {
             Some(kinds) => kinds.iter().any(|only| only == kind),
@@ -62,7 +78,7 @@ impl<'a> Breeder<'a> {
         };
         let kinds = swarm.kinds_where(allowed);
         let plan = parent.cloned().unwrap_or_else(|| swarm.empty_plan());
-        let mut breeder = Breeder { dice: swarm.dice("breed", ""), swarm, kinds, plan };
+        let mut breeder = Breeder { dice: swarm.dice("breed", ""), swarm, style, kinds, plan };
         if parent.is_none() {
             rules.settings.keys().for_each(|name| breeder.vary_setting(name));
         }
@@ -74,7 +90,7 @@ impl<'a> Breeder<'a> {
         // The very first start is a state that never comes back.
         let at = if self.dice.percent(4) { self.beats(0, 40) } else { self.beats(40, 120) };
         let moment = Moment::plain(at, self.any_node());
-        if self.dice.percent(15) {
+        if self.if_pointed(15) {
             self.use_smallest_sizes();
         }
         let count = self.dice.log_uniform(4, 40);
@@ -94,6 +110,11 @@ impl<'a> Breeder<'a> {
         let latest = self.plan.faults.last().map_or(earliest, |fault| fault.at.max(earliest));
         self.plan.calm_at = latest + self.beats(25, 100);
         self.plan
+    }
+
+    /// True with this chance in a hundred, but only in the pointed style.
+    fn if_pointed(&mut self, percent: u32) -> bool {
+        self.style == Style::Pointed && self.dice.percent(percent)
     }
 
     fn beat(&self) -> Span {
@@ -130,7 +151,8 @@ impl<'a> Expansion<'a> {
         let kinds = self.kinds_where(|kind, percent| self.uses(kind, percent));
         for _ in 0..rules.aim.patterns.uniform(&mut dice) {
             let (swarm, kinds, dice) = (*self, kinds.clone(), Dice::new(dice.roll()));
-            let mut breeder = Breeder { swarm, dice, kinds, plan: self.empty_plan() };
+            let mut breeder =
+                Breeder { swarm, dice, style: Style::Broad, kinds, plan: self.empty_plan() };
             let last = rules.duration.as_micros() - 1;
             let at = super::rounded(Span::micros(breeder.dice.between(last / 100, last)));
             let moment = Moment::plain(at, breeder.any_node());

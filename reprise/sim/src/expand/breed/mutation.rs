@@ -9,7 +9,7 @@ impl Breeder<'_> {
     /// A plan that is likely to come to its parent's `moment` again, and to go on differently.
     pub fn branch(mut self, moment: &Moment) -> Plan {
         self.cut_back(moment.at);
-        if !moment.on_disk && self.dice.percent(30) {
+        if !moment.on_disk && self.if_pointed(30) {
             self.add_blow(moment);
             if self.dice.percent(30) {
                 let count = self.dice.log_uniform(1, 5);
@@ -17,7 +17,7 @@ impl Breeder<'_> {
             }
             return self.close(moment.at);
         }
-        if self.dice.percent(30) {
+        if !self.if_pointed(40) && self.dice.percent(50) {
             self.thin_out();
         }
         if moment.on_disk && self.dice.percent(70) {

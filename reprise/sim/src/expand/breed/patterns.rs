@@ -13,7 +13,7 @@ impl Breeder<'_> {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
-            } else if self.dice.percent(30) && self.minority() > 0 {
+            } else if self.if_pointed(30) && self.minority() > 0 {
                 self.add_relay(&moment)
             } else if self.dice.percent(25) {
                 self.add_hold(&moment)
