@@ -96,14 +96,12 @@ impl Runs {
         for table in self.open(transaction)? {
             last = last.max(table.last()?.map(|(key, _)| Bytes::copy_from_slice(key.value())));
         }
-        let beyond = changes.split_off(changes.partition_point(|it| Some(&it.0) <= last.as_ref()));
-        if !changes.is_empty() {
-            self.add(transaction, &changes)?;
+        let within = changes.partition_point(|(key, _)| Some(key) <= last.as_ref());
+        if within > 0 {
+            self.add(transaction, changes.drain(..within).as_slice())?;
         }
-        drop(changes);
-        let mut due = self.sweep(transaction, file_bytes)?;
-        due.extend(beyond);
-        Ok(due)
+        changes.splice(..0, self.sweep(transaction, file_bytes)?);
+        Ok(changes)
     }
 
     fn add(&mut self, transaction: &WriteTransaction, changes: &[Change]) -> Result<(), Error> {
