@@ -27,8 +27,8 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let has_chain = answered.iter().any(|status| is_whole(status.field("chain"), &answered));
     let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
     // A node that is still catching up serves too, but no other may be taken down meanwhile.
-    let members =
-        answered.iter().filter(|status| is_whole(status.field("chain"), &answered)).count();
+    let voters = answered.iter().filter(|status| status.is("voter"));
+    let members = voters.filter(|status| is_whole(status.field("chain"), &answered)).count();
     if arguments.json {
         let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
             Ok(status) => json!({ "address": address.to_string(), "status": status.fields }),

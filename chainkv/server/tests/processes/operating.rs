@@ -76,6 +76,7 @@ fn status_succeeds_only_once_all_five_are_in_the_chain() {
     });
     nodes.extend([3, 4].map(start));
     eventually("all five are members", || on_ports("status", port, "").status.success());
+    assert!((port..port + 5).all(|port| field(port, "voter") == "1"));
 }
 
 #[test]
