@@ -53,6 +53,20 @@ Pages now wait in a sorted map, and only the checkpoint's job writes and syncs t
 costs 30 to 70 MiB. **The merging was mostly a wrong guess.** It gave 17,000 writes for uniform keys, but
 with Zipf's it decayed from 21,000 to 34,000 as the free space broke up.
 
+## Under load
+
+With a quarter of the keys and five nodes on one disk, p99 went from between 2.1 and 5.2 s to between 13 and
+17 ms ([the figures](../docs/chainkv-performance.md#with-sorted-runs)). We did not time the two changes apart.
+
+Two things got worse, and were mended after that measurement.
+
+- Neighbouring pages went out in one `write`, and each node dirtied 4.4 GB of page cache, nearly the 4.7 of
+  before. Page by page it is 1.45 GB, in a run on a busier machine. We take it that the kernel caches a long
+  write as one piece, and counts all of it when a page changes.
+- A preload peaked at 420 to 475 MiB, where it had at 245. Telling mimalloc to purge at once gave 300, so
+  most was not in use: what a job allocates stays with its thread for as long as that is idle. A thread now
+  ends after a job of 2 ms, which gave 245 again. At full size it did less: 590 to 715 MiB, from 620 to 770.
+
 ## Reads that take time
 
 None of this could show in a seed, since simulated reads were instant. A drive now has a page cache of
@@ -60,7 +74,8 @@ None of this could show in a seed, since simulated reads were instant. A drive n
 seeds in ten have that. A fixed chance of a miss would have been simpler, but then fetching
 ahead could not help, and a restart would be no colder than any other time.
 
-Over 600 seeds the median did 31,900 operations with it and 32,000 without.
+Over 500 seeds run side by side, the median did 32,100 operations with it and without, at 420 and 416 ms
+a checked seed. 1,500 seeds passed with slow reads and small caches in all of them.
 
 It found a fault at once, in a story of slow checkpoints. One lookup of half a millisecond sent all
 reads through jobs for five seconds, though a job there took 200 ms, and keys could not be read back
