@@ -22,6 +22,9 @@ pub trait Inspector {
     /// How long a node's monotonic clock has stood still, in all, since the run began.
     fn suspended_for(&self, node: NodeId) -> Span;
 
+    /// How many jobs a node has started, in all, since the run began.
+    fn jobs_spawned(&self, node: NodeId) -> u32;
+
     /// The faults that have struck so far, for checks that excuse what a fault can explain.
     fn strikes(&self) -> Vec<Strike<'_>>;
 
@@ -47,7 +50,7 @@ pub trait Inspector {
     fn durable_generation(&self, node: NodeId) -> u64;
 
     /// A number that changes whenever anything on a node's disk may have. It costs almost nothing,
-    /// so ask it before the other questions.
+    /// so ask it before the other questions. Tracing changes it too, so no verdict may rest on it.
     fn disk_version(&self, node: NodeId) -> u64;
 
     /// A private, faultless copy of a node's disk with every unsynced change lost.

@@ -37,6 +37,10 @@ impl Inspector for World<'_> {
         Span::micros(self.machines[node.index()].monotonic.suspended_for(self.present()))
     }
 
+    fn jobs_spawned(&self, node: NodeId) -> u32 {
+        self.machines[node.index()].jobs_spawned
+    }
+
     fn strikes(&self) -> Vec<Strike<'_>> {
         let struck = self.faults.iter().filter(|state| state.effect.struck.is_some());
         struck

@@ -30,8 +30,8 @@ struct Copier {
     slow: (u32, Span),
     /// The size of the last part of a snapshot that it was sent.
     part: Size,
-    /// What it has taken in while its disk stood at this version, and the largest part of that.
-    unwritten: (u64, Size, Size),
+    /// What it has taken in since it had started so many jobs, and the largest part of that.
+    unwritten: (u32, Size, Size),
 }
 
 /// Bytes, and keys.
@@ -85,11 +85,11 @@ impl Copying {
         self.check_pace(world, node)
     }
 
-    /// One lot may be with a job that has not run yet, while the next is gathered.
+    /// Only a job writes. One lot may be with it, while the next is gathered.
     fn check_memory(&mut self, world: &dyn Inspector, node: NodeId) -> Result<(), Violation> {
         let Copier { part, unwritten, .. } = &mut self.copiers[node.index()];
-        if unwritten.0 != world.disk_version(node) {
-            *unwritten = (world.disk_version(node), [0, 0], unwritten.2);
+        if unwritten.0 != world.jobs_spawned(node) {
+            *unwritten = (world.jobs_spawned(node), [0, 0], unwritten.2);
         }
         let (_, held, largest) = unwritten;
         let limits = [self.settings.checkpoint_bytes, self.settings.checkpoint_keys];

@@ -53,10 +53,13 @@ fn settings_catches_log_files_of_the_wrong_size() {
 
 #[test]
 fn settings_catches_a_snapshot_that_is_gathered_without_limit() {
-    let mut plan = plan(json!([{ "at": "15s", "target": { "nodes": [4] }, "do": "wipe" }]));
+    let mut plan = plan(json!([
+        { "at": "15s", "target": { "nodes": [4] }, "do": "wipe" },
+        { "at": "15.1s", "lasts": "2s", "target": { "nodes": [4] }, "do": "job_stall" },
+    ]));
     (plan.workload.keys, plan.workload.mix) = (4_000, [("increment".into(), 1)].into());
     let sizes = [("segment_bytes", 1_024), ("log_retain_bytes", 0), ("chunk_bytes", 256)];
-    let plan = with(with(plan, &sizes), &[("checkpoint_bytes", 4_096), ("job_latency_us", 30_000)]);
+    let plan = with(with(plan, &sizes), &[("checkpoint_bytes", 4_096)]);
     ignoring!(plan, "checkpoint_keys" = 16 => 10_000, "a snapshot piles up in memory");
 }
 
