@@ -15,7 +15,8 @@ that is hidden, and on busy or slow ones it is not.
 | **The linker does the LTO, and keeps a cache** | 35, 36 | 0.999 |
 
 With the cache, a whole rebuild took 12.8 and 13.5 s at a load of 49. Builds with patches gain as well.
-[The measurements](../docs/measurements.md#speed) have the figures on a quiet machine. The same commit gave the same ID
+On a quiet machine with 32 cores **it gains no time**: six edits took 12.0 to 13.3 s, against 11.1 to 13.4, with 44% of the CPU.
+There the wait is for three crates in turn and then for the largest module, which an edit always touches. The same commit gave the same ID
 with a used cache in one directory and an empty one in another. Only the linker that comes with the compiler is sure
 to read its bitcode, so with any other the compiler does the work as before.
 
