@@ -211,7 +211,12 @@ impl Hunt<'_> {
         let ledger = self.crew.ledger();
         let search = &ledger.search;
         !search.at_limit()
-            && self.grouping.can_spare(search.cpu, search.shrink_cpu, ledger.shrinkers)
+            && self.grouping.can_spare(
+                search.cpu,
+                search.shrink_cpu,
+                ledger.shrinkers,
+                search.seeds_checked,
+            )
     }
 
     fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {
