@@ -91,18 +91,10 @@ impl Grouping {
     }
 
     /// Whether a campaign that has spent `cpu`, and `shrink_cpu` of that on shrinking, can afford
-    /// another unusual seed beside those `under_way`. A short one always affords the few samples
-    /// that may show two findings to be one.
-    pub fn can_spare(
-        &self,
-        cpu: Duration,
-        shrink_cpu: Duration,
-        under_way: usize,
-        seeds_checked: u64,
-    ) -> bool {
+    /// another unusual seed beside those `under_way`.
+    pub fn can_spare(&self, cpu: Duration, shrink_cpu: Duration, under_way: usize) -> bool {
         (shrink_cpu.checked_div(self.samples))
             .is_some_and(|each| shrink_cpu + each * (under_way as u32) < cpu.mul_f64(SPARE_SHARE))
-            || self.groups.is_in_doubt(seeds_checked)
     }
 
     /// Whether anything that bears on the findings has come since they were last asked for.

@@ -141,12 +141,7 @@ impl Sorter {
             let spare = under_way < room
                 && grouping.samples() < SAMPLES_MAX
                 && matches!(progress.ending, None | Some(Ending::Complete))
-                && grouping.can_spare(
-                    progress.cpu,
-                    progress.shrink_cpu,
-                    under_way,
-                    progress.seeds_checked,
-                );
+                && grouping.can_spare(progress.cpu, progress.shrink_cpu, under_way);
             let first = (under_way < 2 * room).then(|| grouping.next_to_shrink(false)).flatten();
             let choose = || grouping.next_to_shrink(true);
             let unusual = || self.choosing.run(snapshot.is_quiet, rest, choose).flatten();

@@ -211,12 +211,7 @@ impl Hunt<'_> {
         let ledger = self.crew.ledger();
         let search = &ledger.search;
         !search.at_limit()
-            && self.grouping.can_spare(
-                search.cpu,
-                search.shrink_cpu,
-                ledger.shrinkers,
-                search.seeds_checked,
-            )
+            && self.grouping.can_spare(search.cpu, search.shrink_cpu, ledger.shrinkers)
     }
 
     fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {

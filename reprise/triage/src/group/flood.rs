@@ -50,11 +50,6 @@ impl Flood {
         self.taken.len() == self.given_up.len() && self.taken.len() < ATTEMPTS_MAX
     }
 
-    /// Whether it has members to spare, and fewer samples than any class should.
-    pub fn wants_samples(&self) -> bool {
-        self.taken.len() < SAMPLES_MIN.min(self.members.len())
-    }
-
     /// The member that is furthest from both the flood and those already taken, with its novelty.
     ///
     /// Having a rare mark is surprising, and so is lacking a usual one, above all one of the

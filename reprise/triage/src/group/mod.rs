@@ -92,25 +92,6 @@ impl Groups {
         Some(seed)
     }
 
-    /// Whether a few more samples might join two findings: a plan of one has been seen to fail as
-    /// the other, and its class has had too few samples to say how often.
-    pub fn is_in_doubt(&self, seeds_checked: u64) -> bool {
-        let class = |sample: usize| Class::of(&self.samples[sample].1.failure);
-        let is_thin = |sample| self.floods.get(&class(sample)).is_some_and(Flood::wants_samples);
-        if !(0..self.samples.len()).any(is_thin) {
-            return false;
-        }
-        cluster(&self.samples, &self.floods, seeds_checked).iter().any(|members| {
-            let members = || members.iter().map(|&(sample, _)| sample);
-            let is_outside = |other: &Class| {
-                self.floods.contains_key(other) && members().all(|it| class(it) != *other)
-            };
-            let ends = members().filter(|&it| is_thin(it));
-            ends.flat_map(|it| &self.samples[it].1.variations.failed)
-                .any(|(end, _)| is_outside(end))
-        })
-    }
-
     /// Notes that a seed is being examined, so that it is not offered.
     pub fn take(&mut self, seed: Seed) {
         self.floods.values_mut().for_each(|flood| flood.take(seed));

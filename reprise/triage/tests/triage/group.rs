@@ -151,10 +151,6 @@ type Turns<'a> = &'a [(&'a str, usize)];
 
 /// The sizes of the findings among 10,000 seeds, given how many seeds have each symptom.
 fn sizes(symptoms: &[(&str, u64, Turns<'_>)]) -> Vec<usize> {
-    sampled_once(symptoms).findings(10_000).iter().map(|finding| finding.seeds.len()).collect()
-}
-
-fn sampled_once(symptoms: &[(&str, u64, Turns<'_>)]) -> Groups {
     let toy = Toy::with(&[Bug::BadSnapshot]);
     let model = examine(&toy, &wipe_then_crash(1)).unwrap();
     let class = |name: &str| Class { symptom: name.into(), ..Class::of(&model.failure) };
@@ -171,7 +167,7 @@ fn sampled_once(symptoms: &[(&str, u64, Turns<'_>)]) -> Groups {
         groups.add_sample(Seed(first), sample);
         first += seeds;
     }
-    groups
+    groups.findings(10_000).iter().map(|finding| finding.seeds.len()).collect()
 }
 
 #[test]
@@ -194,18 +190,4 @@ fn a_symptom_whose_plan_wakes_two_bugs_joins_the_likelier_and_leaves_them_apart(
 #[test]
 fn a_symptom_that_shows_no_more_often_than_in_seeds_is_not_joined() {
     assert_eq!(sizes(&[("one", 500, &[]), ("two", 400, &[("one", 10)])]), [500, 400]);
-}
-
-#[test]
-fn a_sign_of_kinship_that_is_too_weak_to_join_two_findings_asks_for_a_few_more_samples() {
-    let with = |seeds, turns| sampled_once(&[("one", 500, &[]), ("two", seeds, turns)]);
-    assert!(!with(400, &[]).is_in_doubt(10_000), "there is no sign");
-    assert!(!with(400, &[("one", 90)]).is_in_doubt(10_000), "they are joined already");
-    assert!(!with(1, &[("one", 1)]).is_in_doubt(10_000), "there is no other seed");
-
-    let mut groups = with(400, &[("one", 10)]);
-    let more =
-        std::iter::from_fn(|| groups.is_in_doubt(10_000).then(|| groups.next_to_shrink(true))?);
-    assert!((2..=4).contains(&more.count()));
-    assert_eq!(groups.findings(10_000).len(), 2);
 }
