@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 
 /// A strain turns into another if this share of its variations do, and at least two.
 const TURNING_MIN: f64 = 0.01;
+/// With this many samples, that must hold without the one that turns most.
+const SAMPLES_TO_SPARE_ONE: usize = 3;
 /// A variation is allowed the chances of this much of a seed, and of so many times its own length.
 /// It has had all the dull parts cut out.
 const WORTH: (f64, f64) = (0.75, 3.0);
@@ -77,15 +79,26 @@ impl Evidence<'_> {
     /// How many variations of one strain's plans failed as another, if that is enough to count.
     fn turned(&self, from: usize, to: usize) -> Option<usize> {
         let (strain, class) = (&self.strains[from], &self.strains[to].class);
-        let variations = || strain.samples.iter().map(|sample| &sample.variations);
-        let tried: usize = variations().map(|it| it.tried).sum();
-        let failed = variations().flat_map(|it| &it.failed);
-        let turned: usize = failed.filter(|(its, _)| its == class).map(|(_, count)| count).sum();
+        let tally = |sample: &&Sample| {
+            let ends = sample.variations.failed.iter().filter(|(its, _)| its == class);
+            (ends.map(|(_, count)| count).sum::<usize>(), sample.variations.tried)
+        };
+        let sum = |tallies: &[(usize, usize)]| {
+            tallies.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
+        };
+        let mut tallies: Vec<_> = strain.samples.iter().map(tally).collect();
+        let (all_turned, _) = sum(&tallies);
+        // Two bugs can share a class. One sample of the other's must not take the whole class with it.
+        if tallies.len() >= SAMPLES_TO_SPARE_ONE {
+            tallies.sort_unstable();
+            tallies.pop();
+        }
+        let (turned, tried) = sum(&tallies);
         let counts = strain.class != *class
             && turned as f64 >= (tried as f64 * TURNING_MIN).max(2.0)
             && self.heir(class, &strain.cause) == Some(to)
             && self.laws.get(class).is_none_or(|laws| strain.approaches(laws));
-        counts.then_some(turned)
+        counts.then_some(all_turned)
     }
 
     /// The strain to which a variation that fails in this way is put down. It is far likelier the

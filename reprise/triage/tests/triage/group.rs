@@ -191,3 +191,31 @@ fn a_symptom_whose_plan_wakes_two_bugs_joins_the_likelier_and_leaves_them_apart(
 fn a_symptom_that_shows_no_more_often_than_in_seeds_is_not_joined() {
     assert_eq!(sizes(&[("one", 500, &[]), ("two", 400, &[("one", 10)])]), [500, 400]);
 }
+
+#[test]
+fn one_sample_of_another_bug_with_the_same_symptom_does_not_take_its_class_along() {
+    let sizes = |turns_of_each: [usize; 3]| {
+        let toy = Toy::with(&[Bug::BadSnapshot]);
+        let model = examine(&toy, &wipe_then_crash(1)).unwrap();
+        let class = |name: &str| Class { symptom: name.into(), ..Class::of(&model.failure) };
+        let symptom = |seed| if seed < 50 { "shared" } else { "other" };
+        let mut groups = Groups::new(Vec::new());
+        for seed in 0..60 {
+            groups.add(
+                Seed(seed),
+                Signature { class: class(symptom(seed)), marks: Marks::default() },
+            );
+        }
+        for (seed, turns) in (0..).zip(turns_of_each).chain([(50, 0)]) {
+            let failed = vec![(class("other"), turns)];
+            let variations = Variations { tried: 300, failed, length_percent: 1 };
+            let mut sample = Sample { variations, ..model.clone() };
+            sample.failure.symptom = symptom(seed).into();
+            sample.cause.faults = ["crash".into()].into();
+            groups.add_sample(Seed(seed), sample);
+        }
+        Vec::from_iter(groups.findings(1_000).iter().map(|finding| finding.seeds.len()))
+    };
+    assert_eq!(sizes([0, 60, 0]), [50, 10]);
+    assert_eq!(sizes([0, 40, 20]), [60]);
+}
