@@ -94,3 +94,9 @@ to exhaust memory. Candidates now run with an eighth of the memory and events an
 time, and the result is confirmed under the real limits, stepping back if need be. A spin went from
 3 faults in 82 core-seconds to 1 in 29, and two more seeds took 26 and 25. The storm, whose shrink had
 timed out, went from 47 faults to 2 in 65.
+
+## On a later store
+
+135 failing reference seeds of six common bugs shrank to a median of 1 fault, and at most 5, in a median of
+1.7 core-seconds and at most 37. Two were not minimal. The shrinker had not changed, and the store and the
+profile had, so there was no large plan to work on. That does not show that none is left.

@@ -88,3 +88,27 @@ their IDs. `forward-unsynced-entries` showed another symptom first, which was ca
 Bugs with the same words too, such as the three that make logs diverge, still share an ID. Running the
 known finding's plan might tell them apart, and all four of those plans did still fail. But an edit
 can also make a plan pass, and then a known bug would be called new. That was not built.
+
+## More samples in a short hunt
+
+On a later store, six common bugs were hunted alone for 200 seeds, and gave 4, 2, 1, 1, 1 and 1 findings.
+A hunt that short affords one sample of each class. So we let it take three whenever a plan of one
+finding had been seen to fail as another (`b96903e`).
+
+| Hunts | Findings before | After | Core-seconds |
+|---|--:|--:|---|
+| Two bugs, each alone, three hunts of 100 seeds each | 10 | 7 | 558, and then 627 |
+| Four bugs together, 200 seeds | 6 | 5, **one of them mixed** | 161, and then 184 |
+
+The four were `boot-commits-whole-log`, `snapshot-keeps-recent-changes`, `lost-probe-never-repeated` and
+`boot-trusts-page-cache`, told apart by their known symptoms. The first two can both make replies differ.
+The third sample of that class seems to have been the first bug's: 60 of its 256 variations executed a request
+twice, against none of the other two's 256. Pooled, that was enough to merge the class with the wrong bug.
+
+Any long hunt could have done the same. So from three samples on, **the 1% must hold without the sample that
+turns most.** On the same records that undid the mixed finding, split off three seeds of another, and
+changed none of the eight hunts of single bugs. That left 7 findings for the four bugs, against 6 with
+fewer samples, so the extra samples were taken out again. With one or two samples the danger remains.
+
+Longer hunts do better. The four together gave four findings in 1,000 new seeds, under either rule, and
+the two alone gave two each in 1,500, the second of a single seed. The flood of 50,000 was not run again.
