@@ -32,6 +32,8 @@ struct Copier {
     part: Size,
     /// What it has taken in since it had started so many jobs, and the largest part of that.
     unwritten: (u32, Size, Size),
+    /// The loan that this is of. What it had of an earlier one is given up.
+    loan: u64,
 }
 
 /// Bytes, and keys.
@@ -72,7 +74,11 @@ impl Copying {
         let Some((sent_at, next)) = copier.owed else { return Ok(()) };
         match Message::decode(bytes) {
             Some(Message::Fetch { last, .. }) if last.index == next => {}
-            Some(Message::SnapshotFetch { number, .. }) if number == next => {}
+            Some(Message::SnapshotFetch { loan, number }) if number == next => {
+                if std::mem::replace(&mut copier.loan, loan) != loan {
+                    copier.unwritten.1 = [0, 0];
+                }
+            }
             _ => return Ok(()),
         }
         copier.owed = None;
