@@ -32,8 +32,8 @@ struct Copier {
     part: Size,
     /// What it has taken in since it had started so many jobs, and the largest part of that.
     unwritten: (u32, Size, Size),
-    /// The loan that this is of. What it had of an earlier one is given up.
-    loan: u64,
+    /// The loan that this is of, and the chunk that it last asked for.
+    asked: (u64, u64),
 }
 
 /// Bytes, and keys.
@@ -73,9 +73,11 @@ impl Copying {
         let copier = &mut self.copiers[node.index()];
         let Some((sent_at, next)) = copier.owed else { return Ok(()) };
         match Message::decode(bytes) {
-            Some(Message::Fetch { last, .. }) if last.index == next => {}
+            Some(Message::Fetch { last, .. }) if last.index == next => copier.part = [0, 0],
             Some(Message::SnapshotFetch { loan, number }) if number == next => {
-                if std::mem::replace(&mut copier.loan, loan) != loan {
+                // What it had of an earlier copy is given up, and a repeated request adds nothing.
+                let before = std::mem::replace(&mut copier.asked, (loan, number));
+                if before.0 != loan || before.1 >= number {
                     copier.unwritten.1 = [0, 0];
                 }
             }

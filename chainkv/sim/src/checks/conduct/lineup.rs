@@ -51,10 +51,11 @@ impl Lineup {
         }
         let last_members = chains.of_epoch(log.epoch).map_or(&[][..], |last| &last.members);
         for member @ &Member { node, .. } in &chain.members[1..] {
-            let reports = &self.reports[node.index()];
+            // A later process on the machine may have reported too, but it is not the one picked.
+            let is_its = |it: &&Status| (it.boot, it.promised) == (member.boot, chain.epoch);
+            let reports = || self.reports[node.index()].iter().filter(is_its);
             let always = |is_so: &dyn Fn(&Status) -> bool| {
-                reports.first().is_some_and(|it| it.promised == chain.epoch)
-                    && reports.iter().all(is_so)
+                reports().next().is_some() && reports().all(is_so)
             };
             let mut others = chain.members.iter().map(|it| it.node).filter(|&other| other != node);
             let lags = |it: &Status| !it.level && it.rank.index + self.lag_max < log.index;
