@@ -31,6 +31,7 @@ def await_whole(t, ask):
         t.require(
             code != 0 or is_whole(status), "status exits with 0 while a node is out of the chain"
         )
+        t.require(code == 0 or not is_whole(status), f"status exits with {code} for a whole chain")
         return is_whole(status)
 
     wait_for("a chain of five", is_over, patience=180)

@@ -137,6 +137,10 @@ def in_odd_places(t):
     t.same(
         "an address in a log line", kinds("stack_address", "log", "0..10000"), {"nondeterminism"}
     )
+    # The promised rate gives fewer than eight once in a thousand builds.
+    caught = t.reprise("seeds", state="log", status=0)["failing"]
+    t.require(len(caught) >= 8, f"only {len(caught)} seeds in 10,000 had their words compared")
+    t.note(f"a leak in a log line showed in {len(caught)} seeds of 10,000")
 
     # A node's state is described only on request, so a hunt need not notice. A story must survive.
     profile = t.file("odd.toml", "settings = { panic = 1, in_state = 1 }")
