@@ -5,6 +5,7 @@ import itertools
 import socket
 import ssl
 import threading
+from collections import defaultdict
 
 from trial import wait_for
 
@@ -87,9 +88,12 @@ class Writers:
                 client = client or self.connect(node)
             except OSError:
                 continue
-            key = f"{node}:{nth}:"
-            self.outcomes[key] = outcome = client("SET", key, key * 100)
-            client = None if outcome in (CLOSED, SILENT) else client
+            client = None if self.turn(client, node, nth) in (CLOSED, SILENT) else client
+
+    def turn(self, client, node, nth):
+        key = f"{node}:{nth}:"
+        self.outcomes[key] = outcome = client("SET", key, key * 100)
+        return outcome
 
     def acknowledged(self):
         return list(self.outcomes.values()).count("OK")
@@ -124,3 +128,37 @@ class Writers:
                 allowed += [None] * (outcome in ("UNAVAILABLE", *IN_DOUBT))
                 wrong += [(key, outcome)] * (value not in allowed)
         return wrong
+
+
+class Rewriters(Writers):
+    """Each also overwrites and deletes 101 keys of its own, reading each one first."""
+
+    def __init__(self, t, connect):
+        self.settled, self.in_doubt = {}, defaultdict(list)
+        super().__init__(t, connect)
+
+    def turn(self, client, node, nth):
+        key = f"{node}:again:{nth % 101}"
+        self.check(key, client("GET", key))
+        value = None if nth % 3 == 0 else b"%d:" % nth * 50
+        outcome = client("SET", key, value) if value else client("DEL", key)
+        if outcome in ("OK", 0, 1):
+            self.settled[key] = value
+        elif outcome in IN_DOUBT:
+            # It may take effect at any later time.
+            self.in_doubt[key].append(value)
+        return outcome if outcome in (CLOSED, SILENT) else super().turn(client, node, nth)
+
+    def check(self, key, found):
+        """Whether that was an answer. If so, it must be a right one."""
+        if isinstance(found, str):
+            return False
+        allowed = [self.settled.get(key), *self.in_doubt[key]]
+        self.t.require(found in allowed, f"{key} holds {found!r:.20}, not {allowed[0]!r:.20}")
+        return True
+
+    def judge(self):
+        super().judge()
+        client = self.connect(0)
+        for key in self.settled:
+            wait_for("a read", lambda: self.check(key, client("GET", key)))

@@ -180,6 +180,7 @@ ACTIONS = [
     "swizzle",
     "break_connections",
     "disk_stall",
+    "job_stall",
     "sync_failure",
     "disk_full",
     "bit_rot",

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from clusters import Machines
 from disks import FragileDisk
-from resp import Writers
+from resp import Rewriters, Writers
 from trial import ROOT, promise, wait_for
 
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
@@ -15,10 +15,21 @@ FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
 @promise
 def power_cuts(t):
     """An acknowledged write survives a cut of all power, even if four disks are then lost."""
-    five, dice = Machines(t), random.Random(1)
+    through_power_cuts(t, Machines(t), Writers)
+
+
+@promise
+def power_cuts_in_runs(t):
+    """So do overwrites and deletions, in a state that is checkpointed as a large one is."""
+    five = Machines(t, "background_bytes=0", "cache_bytes=65536", "checkpoint_keys=64")
+    through_power_cuts(t, five, Rewriters)
+
+
+def through_power_cuts(t, five, workload):
+    dice = random.Random(1)
     disks = [FragileDisk(t, five.folder / f"node{it}/data") for it in range(5)]
     five.found()
-    writers = Writers(t, five.client)
+    writers = workload(t, five.client)
 
     def cut_power():
         writers.progress()
@@ -60,7 +71,7 @@ def skewed_clocks(t):
         env={"RUSTFLAGS": "--cfg rustix_use_libc"},
     )
     t.same("cargo's exit status", cargo.wait(), 0)
-    five, offsets = Machines(t, target / "release/chainkv"), [
+    five, offsets = Machines(t, program=target / "release/chainkv"), [
         t.file(f"clock{it}", "+0") for it in range(5)
     ]
     for environment, offset in zip(five.environments, offsets):
