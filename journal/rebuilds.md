@@ -20,6 +20,9 @@ There the wait is for three crates in turn and then for the largest module, whic
 with a used cache in one directory and an empty one in another. Only the linker that comes with the compiler is sure
 to read its bitcode, so with any other the compiler does the work as before.
 
+The final build took 14.8 to 15.8 s there, and 19.8 s while other tenants slowed the machine. So the
+limit is met, but **not safely**. More codegen units should shorten the wait, at some cost to every seed; we did not try it.
+
 **What failed.** We first turned the profile's LTO off and gave every crate the linker's flag. Runs took 19% longer,
 probably because a change of profile renames every function in [the tuning](tuning.md). Now only the last step gets
 the flag.

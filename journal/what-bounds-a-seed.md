@@ -1,7 +1,9 @@
 # What bounds the cost of a seed
 
 **Problem.** After [the first pass](cheaper-seeds.md) a checked seed cost 10 floors, against a bar of 6.
-This pass took about 9% off, and **the bar is still missed**. It also found out why the usual remedies fail.
+The steps below add up to 9%, but the store, its faults and its checks grew meanwhile, and most of that is gone.
+On 240 seeds, `0fb31cb` costs 0.97 of what `94d4e64` did; on a quiet EPYC it is [still 10 floors](../docs/measurements.md#speed), and
+no gain can be told from the noise. **The bar is missed.** The steps were measured on a Xeon only.
 
 **Method.** The first pass could not see a difference under 3%. Here each build was tuned afresh, and
 the builds took turns, seed by seed, on one core, in processes that lasted. The median of 96 to 192
@@ -89,5 +91,5 @@ thread would have needed another way to be safe.
   latency could be reordered, and even a burst has few of each kind in that time. Event numbers and causes would no
   longer follow time.
 
-Six floors need a third off what is left, and the largest layer is a sixth. We see no way there but a
+Six floors need two fifths off what is left, and the largest layer is a sixth. We see no way there but a
 smaller store or a thinner seed.
