@@ -32,6 +32,39 @@ The checks are in Python, so that they cannot share a type or a parser with what
 - A thread-local that keeps the first run's luck does no harm in a hunt of one seed.
 - At a million operations a second, the subject really does run out of memory.
 
+## A second look at those corrections
+
+By someone who made none of them. Each old check was wrong, but two of the new ones were weaker.
+
+- **Waiting for a whole chain: weaker.** Promise 1 needs a survivor from the chain, so the old wait did test
+  more than is promised. But it was also the only thing that required `status` ever to exit with 0. The
+  exit status must now be 0 exactly when the chain is whole (`cfd1f71`).
+- **10,000 seeds for a leak in a log line: weaker.** The first seed to be compared is 2,830, and a true rate of one in
+  512 leaves 2,048 seeds empty for one build in 55. But one hit in 10,000 asks a fifth as much: with a quarter of the
+  rate planted, 3 seeds showed the leak, which would have passed. It now takes 8, which the true rate misses
+  once in a thousand builds (`cfd1f71`).
+- **Waiting to unmount (`af73674`): as strict.** A killed process looks dead while its other threads still hold
+  files. With a stand-in for it, the disk was busy 6 times in 30. The wait begins after the file system is shut down, so
+  it saves nothing: a file that was held for 8 s was still lost. A disk that is never let go still fails the check.
+- **The thread-local and the memory: right,** by reading. A process that runs one seed has only that seed's luck to keep, and
+  only `memory` is excused, and only for the workload's rate.
+
+Three corrections to the simulation's own checks (`d1910aa`, `44f6749`) were looked at too. Each kept plan fails on the old
+check and passes on the new, with the same trace: copies that were given up were added together, one chunk was counted three
+times, and a later process's report was taken for an earlier one's. A repeated request now sets the count to zero, which
+excuses a little more than it must. With bugs planted, in the same 500 short seeds with small settings:
+
+| Bug | Seeds that fail the old checks | And the new |
+|---|--:|--:|
+| A snapshot is gathered without limit | 210 | 209 |
+| A laggard is put in the chain | 256 | 256 |
+| A node that is cut off is put in the chain | 187 | 187 |
+| None | 0 | 0 |
+
+**What a passing run had not met.** Sorted runs begin at 128 MiB, so no real power cut here had met one, and the store's
+audit did only when its seed was odd. Workers reach their slowest pace only in a farm of 500. Both now have
+checks, and both held. The audit freezes no disk: a process that waits for one cannot be killed, so an interrupted run would leave it behind.
+
 ## What was learned
 
 Kills, full disks, rival drivers and hundreds of spoiled plans and profiles broke nothing. The failures were at
