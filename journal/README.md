@@ -43,7 +43,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Judging durability and leases without the store's word](checks-from-disks-and-wire.md)
 - [Planting leaks and bugs](planting-leaks-and-bugs.md)
 - [Thirteen bugs written without reading the fault generator](zoo-bugs-written-blind.md)
-- [What 150 mechanical mutants showed](mutants.md)
+- [What mechanical mutants showed](mutants.md)
 
 ## Other teams' systems
 

@@ -1,7 +1,9 @@
-# What 150 mechanical mutants showed
+# What mechanical mutants showed
 
 **Problem.** The zoo's bugs were all chosen by people who knew the store. A random sample of
-cargo-mutants' edits is chosen by nobody. The figures are in [docs/mutants.md](../docs/mutants.md).
+cargo-mutants' edits is chosen by nobody. The latest figures are in [docs/mutants.md](../docs/mutants.md).
+
+## The first sample: 150, at `d3054d5`
 
 **Cost.** We expected compiling to dominate. A cold build took 96 core-seconds, but with only the
 store's crates compiled incrementally, the next two took 11 and 3 (at `opt-level=2`; the run itself
@@ -20,7 +22,7 @@ of the operations, and passed every check.
 | Compare the log's size with the settings | Taken. Catches 2. |
 | Check that a status fits itself | Taken. Catches 2. |
 | Fail a START during a lease, even if nobody reads | Taken. It catches the skipped lease wait in 47 and 12 core-seconds of guided search; the old check missed it in 60 and in 300. |
-| Demand service in quiet gaps between faults, or while a minority is down | Not built. Four seeds in five use `buggify!`, and 14% of the real store's operations end unknown, so a bound that raises no false alarm needs more study. It is the largest gap left. |
+| Demand service in quiet gaps between faults, or while a minority is down | Not built. Four seeds in five use `buggify!`, and 14% of the real store's operations end unknown, so a bound that raises no false alarm needs more study. It was the largest gap left. |
 | Compare a mutant's totals with the real store's | Not counted as catching: a user has no second store to compare with. |
 
 With the new checks the store passed 1,000 fresh reference seeds, 8,086 guided runs, and 500 short
@@ -35,3 +37,38 @@ skew". We first took it for the false alarm that `2094629` had fixed, but it sta
 and its plan fails without the mutant too. The tail measures each member against its own wall clock.
 That ran 1% slow during a round of 317 ms, so two members 502.5 ms apart seemed to be within 500. No
 read is wrong for it, since the lease rests on monotonic clocks. The mutant counts as a survivor.
+
+## Closing classes of gap
+
+**Problem.** That sample ended at 72.9%, or 78.5% with checks written for its survivors, against a goal
+of 90%. A second sample, of 250 at `94d4e64` with 25 seeds each, left 52 survivors with other traces.
+They ignored a setting, left to a timeout what could be done at once, or served badly during a fault.
+
+| Option | Outcome |
+|---|---|
+| Judge every stretch of a run by the faults in force | Taken. A check asks `Inspector::strikes` only once it has a suspicion, so the new checks take about 1% of a run's CPU. |
+| A siege: one long fault in the plan's longest lull | Taken. A safe bound on an outage is 18 s or more, and other faults last 20 s at most. Lengthening them all would have changed every seed's work. |
+| Measure a node's heap in the allocator | Not built. A handler's allocations mix with the simulator's, and the engine's fixed costs would hide limits of 32 KiB. We bound the queues instead, by the wire and the synced log. That leaves out the lender's, and three mutants survive for it. |
+| Tell a natural delay from a needless one, on the wire | Not built. Timing is judged only where the settings make every delay short, which is four seeds in ten. |
+| Fail at the first lapse | No. It would hide the wrong answer that often follows, so the lapse waits for the end of the run. |
+| Spell `MSET` and `MGET` as transactions | Taken. It tests `MULTI` with no change to the model. |
+
+**Real bugs.** One of the first 240 seeds showed that a head with a stuck disk stopped all writes, and
+three of 5,000 more that a deaf head did. We had believed that any one node could fail in any way. Every
+earlier seed passed, because those faults ended before the calm. Three of two million seeds then showed a
+chain being picked again and again around a node that heard only its head.
+
+**Margins.** Each limit that allows for luck is also a stat. In 10,100 reference seeds and 30,000 short
+ones with a siege, no count of lapses went above 1, where 3 to 12 are let pass, and the longest outage
+was 7 s. A few needless changes came from heartbeats that were older than the chain, and are now excused.
+
+**Our wrong guess** was that those limits were the risk. Every false alarm came from a rule that we took
+for exact: three from the count of a snapshot's memory, and one from a report by a later process. Over
+15,000 reference seeds had passed them. A profile dense with reordering showed one in 414 of 3,000 short
+seeds, in seconds. Try a new check under such profiles, and not only on more seeds. That count also
+rested at first on `disk_version`, which tracing changes, so a catch was reported as nondeterminism.
+
+**Result.** A fresh sample of 250 gave 78.1%, and 72.1% with the new checks off. From the second sample's
+survivors we had expected some 87%; the mutants that it had not held gave 75.8%. Of the 51 that survive, 33
+break no promise. To catch those, a check would have to repeat the store's tuning, and would fail at each
+change of it. The other 18 are worth closing: a lender's memory, and steady load far from any fault, come first.
