@@ -73,7 +73,15 @@ impl Protocol {
             sometimes!(io.host, "write.sent_to_wrong_node");
             return;
         };
-        if !matches!(entry, Entry::Start(_)) && !buggify!(io.host, "head.turn_away") {
+        // A slow chain makes gateways retry, and logging each try would make it slower still. The tail
+        // answers only for what follows the START, so a request from before that is logged again.
+        let mut under_way =
+            self.store.log.unapplied_after(self.store.applied().index.max(head.start));
+        let is_retry =
+            entry.request().is_some_and(|it| under_way.any(|logged| logged.request() == Some(it)));
+        if is_retry && !buggify!(io.host, "head.log_again") {
+            sometimes!(io.host, "write.already_under_way");
+        } else if !matches!(entry, Entry::Start(_)) && !buggify!(io.host, "head.turn_away") {
             sometimes!(io.host, !head.submissions.is_empty(), "write.waits_for_window");
             head.submissions.push(entry);
         }

@@ -61,6 +61,11 @@ impl<Commands> Entry<Commands> {
         let epoch = if let Entry::Start(chain) = self { chain.epoch } else { previous.epoch };
         Position { epoch, index: previous.index + 1 }
     }
+
+    /// The request that it carries, if any.
+    pub(crate) fn request(&self) -> Option<RequestId> {
+        if let Entry::Request { request, .. } = self { Some(*request) } else { None }
+    }
 }
 
 impl Entry {
