@@ -2,7 +2,7 @@
 //! how soon the chain starts and how long it lasts.
 
 use super::peers::are_linked;
-use crate::chain::MAJORITY;
+use crate::chain::{MAJORITY, NodeSet};
 use crate::io::Io;
 use crate::{Chain, Member, NODES, Status};
 use alloc::vec::Vec;
@@ -16,7 +16,7 @@ pub(super) fn member(&(node, status): &Report) -> Member {
     Member { node, boot: status.boot }
 }
 
-/// This node as head, then every node that `is_ready` and is linked to the others.
+/// This node as head, then as many as possible of those that are ready and linked to each other.
 /// With `take_all`, or to reach the shortest length, nodes are taken regardless.
 pub(super) fn line_up(
     io: &mut Io<'_>,
@@ -30,11 +30,12 @@ pub(super) fn line_up(
         quorum.iter().partition(|&&(node, _)| node == io.me);
     candidates.sort_by_key(|&(node, status)| (Reverse(status.rank), node));
 
+    let is_eligible = |it: &&Report| is_ready(it) && picked.iter().all(|head| is_linked(head, it));
+    let best = largest_linked(&candidates.iter().filter(is_eligible).collect::<Vec<_>>());
+
     let mut spare = Vec::new();
     for (node, status) in candidates {
-        let is_linked =
-            picked.iter().all(|(other, its)| are_linked((node, &status), (*other, its)));
-        let fits = picked.len() < longest && (take_all || (is_ready(&(node, status)) && is_linked));
+        let fits = picked.len() < longest && (take_all || best.contains(node));
         if fits { &mut picked } else { &mut spare }.push((node, status));
     }
     let lacking = MAJORITY.saturating_sub(picked.len());
@@ -44,6 +45,22 @@ pub(super) fn line_up(
         picked[1..].reverse();
     }
     picked.iter().map(member).collect()
+}
+
+fn is_linked((one, its): &Report, (other, others): &Report) -> bool {
+    one == other || are_linked((*one, its), (*other, others))
+}
+
+/// Taking nodes one by one would not do: the first might hear only the head, and shut out all the
+/// rest. There are at most sixteen sets to try, and a tie goes to the one with the earlier nodes.
+fn largest_linked(nodes: &[&Report]) -> NodeSet {
+    let set = |bits: u32| {
+        let places = nodes.iter().rev().enumerate();
+        places.filter(move |(place, _)| bits >> place & 1 == 1).map(|(_, report)| *report)
+    };
+    let is_whole = |bits: &u32| set(*bits).all(|one| set(*bits).all(|other| is_linked(one, other)));
+    let best = (0..1 << nodes.len()).filter(is_whole).max_by_key(|bits| bits.count_ones());
+    set(best.expect("the empty set is whole")).map(|&(node, _)| node).collect()
 }
 
 /// Gives the tail's place to whichever process was nearest to it in the `last` chain. A newcomer
