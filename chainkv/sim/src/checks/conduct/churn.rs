@@ -4,7 +4,7 @@
 //! A late heartbeat or a slow sync may cause either now and then, so a few are let pass.
 
 use super::Scene;
-use super::troubles::{steadily_untouched, untouched};
+use super::troubles::{Nodes, steadily_untouched, untouched};
 use crate::checks::economy::PROPERTY;
 use chainkv_core::{Chain, Member, NODES, Settings};
 use reprise_host::Span;
@@ -49,7 +49,9 @@ impl Churn {
         let stale = if old.members.len() == NODES { Span::ZERO } else { self.heartbeat_life };
         let since = created.at.min(world.now().saturating_sub(stale));
         let was_sound = || steady(since).is_some_and(|sound| are_among(&old.members, sound));
-        if !has_grown && (was_sound() || steady(lately).is_some()) {
+        // With fewer than three sound nodes there may be no chain that works, and trying is no fault.
+        let could_settle = |sound: Nodes| sound.iter().filter(|&&it| it).count() > NODES / 2;
+        if !has_grown && (was_sound() || steady(lately).is_some_and(could_settle)) {
             self.needless.push(world.event_number());
         }
         let mut dropped = old.members.iter().filter(|member| !new.members.contains(member));
