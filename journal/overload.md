@@ -51,6 +51,19 @@ reference seed completed 31,500 operations instead of 32,300.
 - *Slowing clients for a node that is catching up.* One bad disk outside the chain would then hold back all writes.
 - *Pausing a loan while the lender's checkpoint is late.* The borrower gives up on a source that is mute for three seconds.
 
+## Retries
+
+Later a guided run failed with the same look: tiny checkpoints, slow jobs, and writes that still timed out after 40 s. We took
+it for plain overload and put the refusal of overdue commands back. That changed nothing: 2 of 60 lucks failed either way. The
+trace's probes gave the cause. Of some 165 entries, 122 repeated a request that was already in the log, and each counted
+toward the next checkpoint. Now the head drops a retry whose request is still on its way (`01ede06`). The plan makes 77
+checkpoints instead of 271, and 60 lucks of 60 pass.
+
+That has a price for the tester. Three planted bugs' plans relied on retries to lengthen a deposed head's log, and sessions
+now meet fewer repeats. The buggify site `head.log_again` keeps the old path in use. Those bugs' blind rates were not measured again.
+
+## The stories
+
 **One story was wrong twice.** As first written it demanded no change of chain, with jobs that could take 2.4 s against a
 `stall_ms` of 2 s, and a member was rightly dropped. Its replacement (`f2014d5`) had more and shorter jobs. An independent check
 found that it passed with the pacing removed, since memory no longer filled for long. The third form writes half as fast again.
