@@ -109,7 +109,8 @@ impl Simulation<'_, '_> {
         if self.world.machine(node).power == Power::Idle {
             self.world.reset_connections(node);
         }
-        self.restart_at(node, self.world.fault_end(index, self.world.now));
+        let restart = self.world.take_hold(index, self.world.now);
+        self.restart_at(node, restart);
 
         // Checks hear of damage first, so that they never judge a ruined disk as an intact one.
         if let Some(kind) = damage {

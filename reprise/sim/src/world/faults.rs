@@ -139,6 +139,13 @@ impl World<'_> {
         (from + self.faults[fault].fault.lasts.as_micros()).min(self.calm_at).max(from)
     }
 
+    /// A kill or a pause takes hold at `from`, perhaps long after its strike. Gives its true end.
+    pub fn take_hold(&mut self, fault: usize, from: u64) -> u64 {
+        let end = self.fault_end(fault, from);
+        self.faults[fault].until = self.faults[fault].until.max(end);
+        end
+    }
+
     /// Records that a fault made a difference.
     pub fn took_effect(&mut self, index: usize, what: impl FnOnce() -> String) {
         let now = crate::Inspector::now(self);
@@ -247,7 +254,7 @@ impl World<'_> {
 
     /// Pauses or suspends a process, and returns when it wakes.
     pub(super) fn freeze(&mut self, fault: usize, node: NodeId, from: u64) -> Option<u64> {
-        let until = self.fault_end(fault, from);
+        let until = self.take_hold(fault, from);
         let suspend = self.faults[fault].fault.action == Action::Suspend;
         let still_from = self.machine(node).local_time.max(from);
         if self.machine(node).power != Power::Running || until == from {
