@@ -1,5 +1,7 @@
 # Finding deep bugs
 
+This is the first design. [Bugs of many steps](multi-step-bugs.md) carries on from it.
+
 **Problem.** Seven planted bugs were unfound in 800 blind seeds. A seed costs about half a second,
 most of it load, idle time and a second run, and has some forty faults in ten minutes.
 
