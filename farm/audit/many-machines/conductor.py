@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import resource
 import ssl
 import subprocess
 import time
@@ -196,6 +197,8 @@ def wait_for(condition, seconds):
 def users(args):
     """Be the users and the tap, and lead the run. The tap's record is left in --data"""
     diary.begin(args.out, "users", 2)
+    # The tap holds two connections for each worker.
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     conductor = Conductor(args)
     conductor.mark("ready")
     conductor.clean()

@@ -77,7 +77,7 @@ def clean(run):
     for what, them in [("the clean campaign", first), ("all clean campaigns", farmed), ("alone", run.alone.values())]:
         slowest = max(them, key=lambda it: it["slowest_run_ms"])
         print(f"  {what}: {sum(it['seeds_checked'] for it in them)} seeds, {sum(it['seeds_failed'] for it in them)} failed;"
-              f" slowest run {slowest['slowest_run_ms']} ms, seed {slowest['slowest_seed']};"
+              f" slowest run {slowest['slowest_run_ms']:.0f} ms, seed {slowest['slowest_seed']};"
               f" largest process {max(it['peak_memory_bytes'] for it in them) >> 20} MiB")
     return {"workers": len(after), "alone": alone, "farm": speed, "worst": min(stretches), "best": max(stretches)}
 
