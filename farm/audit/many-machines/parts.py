@@ -70,7 +70,7 @@ def worker(args):
     (args.out / "alone.json").write_text(json.dumps({"name": args.name, **hunt}))
 
     def work(name, farm):
-        command = [kit.program, "farm", "work", "--name", name, "--machine", args.name, "--token-file", kit.secret,
+        command = [kit.program, "farm", "work", "--name", name, "--machine", args.machine, "--token-file", kit.secret,
                    "--farm-ca", kit.authority, "--farm", urls(farm)]
         # All the builds of the whole farm would swamp the tap's one link.
         command += ["--builds-from", urls(args.coordinators)] if farm != args.coordinators else []
