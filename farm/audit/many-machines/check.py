@@ -46,7 +46,9 @@ def users_folder(run):
 def hunts(users):
     """Each campaign's summary, and its failing seeds."""
     for path in sorted((users / "results").glob("*.json")):
-        yield tuple(map(json.loads, path.read_text().splitlines()))
+        # One may be half written, while the run goes on.
+        if len(lines := diary.read(path)) == 2:
+            yield lines
 
 
 def check(args):

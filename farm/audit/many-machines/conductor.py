@@ -24,8 +24,6 @@ class Farm:
 
     def __init__(self, args, token):
         self.addresses, self.token = list(args.coordinators), token
-        # The users who have had a campaign finish.
-        self.served = set()
         self.tls = ssl.create_default_context(cafile=args.kit.authority)
 
     def ask_one(self, address, path, body=None):
@@ -54,9 +52,7 @@ class Farm:
 
     def progress(self):
         counts = "seeds_checked", "seeds_failed", "leases", "findings", "findings_shrunk", "finished"
-        statuses = self.ask("/campaigns")
-        self.served |= {it["owner"] for it in statuses if it["finished"]}
-        return {it["id"]: [it["owner"], it["cpu"]["secs"], *map(it.get, counts)] for it in statuses}
+        return {it["id"]: [it["owner"], it["cpu"]["secs"], *map(it.get, counts)] for it in self.ask("/campaigns")}
 
     def metrics(self, address):
         lines = self.ask_one(address, "/metrics").splitlines()
@@ -148,9 +144,11 @@ class Conductor:
         def reach(part):
             time.sleep(max(0, start + part * args.flood - time.time()))
 
-        flooders = {f"flood-{number}" for number in range(args.floods)}
-        for user in flooders:
-            self.hunt(user, self.kit.flood, [f"0..{args.flood_seeds}"] * 20, taps(args), "flood-over")
+        def whole_floods():
+            return sum(hunt["first_seed"] == "0" for hunt, _ in check.hunts(self.out))
+
+        for number in range(args.floods):
+            self.hunt(f"flood-{number}", self.kit.flood, [f"0..{args.flood_seeds}"] * 20, taps(args), "flood-over")
         for number in range(args.users):
             user, ranges = f"user-{number}", [self.fresh(SEEDS_EACH * args.workers) for _ in range(100)]
             build = self.build_of(user)
@@ -161,7 +159,7 @@ class Conductor:
         self.photograph("crowd-over")
         self.stop("crowd-over")
         reach(1)
-        wait_for(lambda: flooders <= self.farm.served, 120)
+        wait_for(lambda: whole_floods() >= args.floods, 120)
         self.photograph("flood-over")
         self.stop("flood-over")
 
@@ -170,8 +168,7 @@ class Conductor:
         wait_for(lambda: all(process.poll() is not None for _, process in self.processes), 90)
         diary.note(self.out / "exits.jsonl", statuses={user: process.poll() for user, process in self.processes})
         findings = []
-        for path in sorted((self.out / "results").glob("*.json")):
-            hunt = json.loads(path.read_text().splitlines()[0])
+        for hunt, _ in check.hunts(self.out):
             diary.note(self.out / "audits.jsonl", **self.farm.ask(f"/campaigns/{hunt['campaign']}/audit"))
             if hunt["findings"]:
                 results = self.farm.ask(f"/campaigns/{hunt['campaign']}/results")
