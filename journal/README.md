@@ -56,6 +56,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 
 - [One writer at a time, and what a late report is worth](farm-record.md)
 - [A coordinator under 2,000 failing workers](farm-under-load.md)
+- [Getting ready for a thousand workers](a-thousand-workers.md), and a lock that a network filled
 - [The shape of a worker](farm-worker.md)
 - [Confining an uploaded build](farm-sandbox.md)
 - [The dashboard](dashboard.md)

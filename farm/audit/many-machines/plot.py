@@ -29,8 +29,8 @@ def draw(name, speeds, timeline, marks):
                label="the same machines, each alone")
     sizes.plot(runs["workers"], runs["farm"], "o", color=BLUE, markersize=5, label="recorded by the farm")
     for workers, alone, farm in zip(runs["workers"], runs["alone"], runs["farm"]):
-        sizes.annotate(f"{workers:.0f}: {farm / alone:.0%}", (workers, farm), (9, -9), textcoords="offset points")
-    each, ends = speeds["alone"] / speeds["workers"], [10, 3000]
+        sizes.annotate(f"{workers:,.0f}: {farm / alone:.0%}", (workers, farm), (9, -9), textcoords="offset points")
+    each, ends = speeds["alone"] / speeds["workers"], [10, 5000]
     sizes.plot(ends, [each * it for it in ends], ":", color=GREY, label="linear", zorder=0)
     sizes.set(xscale="log", yscale="log", xlim=ends, xlabel="one-core workers", ylabel="checked seeds a second")
     for axis in [sizes.xaxis, sizes.yaxis]:
@@ -46,9 +46,9 @@ def draw(name, speeds, timeline, marks):
         course.axvline(minutes(marks[phase]), color=GREY, linewidth=0.8)
         course.annotate(phase, (minutes(marks[phase]), 1), (3, -11), ("data", "axes fraction"), "offset points")
     course.margins(y=0.12)
-    course.set(ylim=0, xlabel=f"minutes, with {speeds['workers']} workers", ylabel="seeds recorded a second")
+    course.set(ylim=0, xlabel=f"minutes, with {speeds['workers']:,} workers", ylabel="seeds recorded a second")
     course.yaxis.set_major_formatter("{x:,.0f}")
-    for axes, corner in [(sizes, "upper left"), (course, "center left")]:
+    for axes, corner in [(sizes, "upper left"), (course, (0.08, 0.15))]:
         axes.grid(color="#dfe3e8")
         axes.legend(loc=corner)
     figure.savefig(PICTURE, metadata={"Date": None})
