@@ -61,6 +61,20 @@ excuses a little more than it must. With bugs planted, in the same 500 short see
 | A node that is cut off is put in the chain | 187 | 187 |
 | None | 0 | 0 |
 
+Later changes to checks were tried in the same way.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `1faaeb4`: no chain change is blamed while fewer than three nodes are sound | Yes. In its plan no three nodes hear each other. | In 1,500 random layouts of cuts and crashes, the two differed only in 2 where no three were linked. With the real bug put back, both caught it in 2 others, and in the large run's three plans. It counts a whole side of a cut as unsound, so it could excuse more. |
+| `c707636`: a late crash's end | Yes. The trace has the node down until 246 s, by a crash that was said to end at 210 s. | With `147842e` undone, both failed 8 of 1,200 reference seeds. The crash's other victims are excused for as long. |
+| `9133537`: a snapshot's memory goes by jobs | Yes. It reported a planted bug as nondeterminism, in 188 of 500 seeds. | It names that bug, in 205. |
+| `5715e8d`: slow chain changes | It was too lax: one prompt change excused all. | Stricter, by reading, except that all five must now be in the quorum. |
+| `a35fb8c`: three planted bugs' plans log retries | Not tried. | Each fails under 13 to 16 of 16 lucks, and under none without its bug. How rare those bugs now are was not measured. |
+| `1435f6c`: four false claims to be level are let pass, not three | **No failure is on record.** | **No.** With that bug planted, 4 of 600 reference seeds fail, and 13 at the old limit. |
+
+The last was left as it is. The large run's clean campaign had 1,235 such claims in 1,223 of two million seeds. If each
+further claim is a hundred times rarer, the old limit would blame a correct store about once in 16 million seeds.
+
 **What a passing run had not met.** Sorted runs begin at 128 MiB, so no real power cut here had met one, and the store's
 audit did only when its seed was odd. Workers reach their slowest pace only in a farm of 500. Both now have
 checks, and both held. The audit freezes no disk: a process that waits for one cannot be killed, so an interrupted run would leave it behind.
