@@ -35,6 +35,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Shrinking](shrinking.md) without changing bugs on the way
 - [Grouping](grouping-by-cause.md): split on contradiction, merge on experiment
 - [Finding a rare bug inside a flood with its very symptom](laws-of-a-flood.md)
+- [When one bug has several symptoms](symptoms-of-one-bug.md)
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
 
