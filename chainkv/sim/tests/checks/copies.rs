@@ -1,7 +1,7 @@
 //! A copy of a large state takes minutes, and must not be begun again without need.
 
 use crate::saboteur::{Sabotage, Sabotaged};
-use crate::{plan, run};
+use crate::{run, slow_copies};
 use chainkv_core::Message;
 use reprise_host::{Host, NodeId, Span};
 use serde_json::json;
@@ -35,22 +35,12 @@ fn a_node_that_is_put_in_a_chain_goes_on_with_the_copy_that_it_has_begun() {
         json!({ "buggify": { "site": "chain.take_laggards", "per_million": 1_000_000 } });
     let mut lenders_that_stayed_up = 0;
     for crashed in 0..4 {
-        let mut plan = plan(json!([
+        let faults = json!([
             { "at": "20s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" },
             { "at": "26s", "lasts": "30s", "target": "all", "do": takes_all },
             { "at": "26s", "lasts": "1s", "target": { "nodes": [crashed] }, "do": "crash" },
-        ]));
-        plan.calm_at = Span::secs(60);
-        (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) =
-            (2_000, 1, 200);
-        let settings = [
-            ("checkpoint_bytes", 4_096),
-            ("segment_bytes", 4_096),
-            ("log_retain_bytes", 0),
-            ("chunk_bytes", 256),
-            ("network_latency_us", 30_000),
-        ];
-        plan.settings.extend(settings.map(|(name, value)| (name.into(), value)));
+        ]);
+        let plan = slow_copies(faults, Span::secs(60));
         assert_eq!(run::<Sabotaged<Counts>>(&plan).violation, None);
         let loans = std::mem::take(&mut *LOANS.lock().unwrap());
         if loans.iter().all(|&(lender, _)| lender != NodeId(crashed)) {

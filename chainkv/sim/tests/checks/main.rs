@@ -32,3 +32,19 @@ fn plan(faults: Value) -> Plan {
 fn run<S: System>(plan: &Plan) -> Outcome {
     reprise_sim::run::<S>(plan, &mut ()).unwrap()
 }
+
+/// A plan in which a returning node needs a snapshot, and copying it outlasts many checkpoints.
+fn slow_copies(faults: Value, calm_at: reprise_host::Span) -> Plan {
+    let mut plan = plan(faults);
+    plan.calm_at = calm_at;
+    (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) = (2_000, 1, 200);
+    let settings = [
+        ("checkpoint_bytes", 4_096),
+        ("segment_bytes", 4_096),
+        ("log_retain_bytes", 0),
+        ("chunk_bytes", 256),
+        ("network_latency_us", 30_000),
+    ];
+    plan.settings.extend(settings.map(|(name, value)| (name.into(), value)));
+    plan
+}

@@ -1,7 +1,7 @@
 //! A node that lends its state must not run out of disk for it.
 
 use crate::saboteur::{Sabotage, Sabotaged};
-use crate::{plan, run};
+use crate::{run, slow_copies};
 use chainkv_core::Message;
 use reprise_host::{Host, NodeId};
 use serde_json::{Value, json};
@@ -32,17 +32,8 @@ impl Sabotage for Weighs {
 /// The percentage by which the lender's file grows, over a rebuild that outlasts many checkpoints.
 fn growth(more_faults: &[Value]) -> u64 {
     let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
-    let mut plan = plan([&[wipe], more_faults].concat().into());
-    plan.calm_at = reprise_host::Span::secs(120);
-    (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) = (2_000, 1, 200);
-    let settings = [
-        ("checkpoint_bytes", 4_096),
-        ("segment_bytes", 4_096),
-        ("log_retain_bytes", 0),
-        ("chunk_bytes", 256),
-        ("network_latency_us", 30_000),
-    ];
-    plan.settings.extend(settings.map(|(name, value)| (name.into(), value)));
+    let faults = [&[wipe], more_faults].concat().into();
+    let plan = slow_copies(faults, reprise_host::Span::secs(120));
     assert_eq!(run::<Sabotaged<Weighs>>(&plan).violation, None);
     let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
     println!("the lender's file went from {first} to {last} bytes");
