@@ -180,6 +180,7 @@ ACTIONS = [
     "swizzle",
     "break_connections",
     "disk_stall",
+    {"disk_slow": {"by": "300ms"}},
     "job_stall",
     "sync_failure",
     "disk_full",

@@ -133,6 +133,11 @@ pub enum Action {
 
     /// The target's disk completes no sync, and no job runs.
     DiskStall,
+    /// The target's disk works, but slowly.
+    DiskSlow {
+        /// How much longer each sync takes.
+        by: Span,
+    },
     /// None of the target's jobs starts, though its disk works: its background threads are starved.
     JobStall,
     /// The target's next sync fails, and its dirty pages are marked clean without being written.
@@ -193,7 +198,7 @@ macro_rules! pick_in {
 
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 24] = [
+    pub const KINDS: [&str; 25] = [
         "crash",
         "power_loss",
         "pause",
@@ -207,6 +212,7 @@ impl Action {
         "swizzle",
         "break_connections",
         "disk_stall",
+        "disk_slow",
         "job_stall",
         "sync_failure",
         "disk_full",
@@ -236,6 +242,7 @@ impl Action {
             Action::Swizzle => "swizzle",
             Action::BreakConnections => "break_connections",
             Action::DiskStall => "disk_stall",
+            Action::DiskSlow { .. } => "disk_slow",
             Action::JobStall => "job_stall",
             Action::SyncFailure => "sync_failure",
             Action::DiskFull => "disk_full",

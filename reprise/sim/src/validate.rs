@@ -159,7 +159,7 @@ impl FaultCheck<'_> {
             | Action::Corrupt(pick)
             | Action::Clog(pick) => self.pick("", pick),
             Action::Reorder { pick, by } => self.pick("pick.", pick).and(span("by", *by)),
-            Action::Rollback { by } => span("by", *by),
+            Action::Rollback { by } | Action::DiskSlow { by } => span("by", *by),
             Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
                 let limit = MAX_SPAN.as_micros() as i64;
                 within("micros", *micros, -limit, limit)

@@ -120,6 +120,9 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
         Action::Swizzle => format!("links of {who} clogged and freed in turn over {lasts}"),
         Action::BreakConnections => format!("connections of {who} broken"),
         Action::DiskStall => format!("disk of {who} stalled {during}"),
+        Action::DiskSlow { by } => {
+            format!("each sync of {who} takes {} longer {during}", roughly(*by))
+        }
         Action::JobStall => format!("jobs of {who} stalled {during}"),
         Action::SyncFailure => format!("next sync of {who} fails and drops its dirty pages"),
         Action::DiskFull => format!("disk of {who} full {during}"),

@@ -37,9 +37,17 @@ pub(crate) struct Condition {
     pub page_cache: PageCache,
     /// The fault, and when it ends.
     pub stall: Option<(usize, u64)>,
+    pub slowdowns: Vec<Slowdown>,
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
     pub misdirecting: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Slowdown {
+    fault: usize,
+    until: u64,
+    by: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -140,13 +148,29 @@ impl Drive {
         self.condition.stall.filter(|&(_, until)| now < until)
     }
 
+    pub fn slow_down(&mut self, fault: usize, until: u64, by: u64) {
+        self.condition.slowdowns.push(Slowdown { fault, until, by });
+    }
+
+    /// How much longer than usual a sync takes that begins now, and which fault is to blame. The
+    /// worst slowdown alone counts, and holds nothing up beyond its own end.
+    #[inline]
+    pub fn drag(&self, now: u64) -> Option<(u64, usize)> {
+        let in_force = self.condition.slowdowns.iter().filter(|it| now < it.until);
+        in_force.map(|it| (it.by.min(it.until - now), it.fault)).max()
+    }
+
     /// Waits for a sync, and returns the time afterwards.
     pub(super) fn block(&mut self, now: u64) -> u64 {
         if self.is_cut() {
             return now;
         }
         let Condition { luck, latency, draws, .. } = &mut self.condition;
-        let takes = latency.draw(draws.next(*luck, now));
+        let mut takes = latency.draw(draws.next(*luck, now));
+        if let Some((longer, fault)) = self.drag(now) {
+            takes += longer;
+            self.report.effects.push((fault, "a sync was slow"));
+        }
         self.wait(now, takes, "a sync stalled")
     }
 

@@ -34,6 +34,7 @@ impl Expansion<'_> {
             "suspend" => (2, Action::Suspend),
             "break_connections" => (20, Action::BreakConnections),
             "disk_stall" => (5, Action::DiskStall),
+            "disk_slow" => (35, slow_disk(rule, dice)),
             "job_stall" => (15, Action::JobStall),
             "sync_failure" => (5, Action::SyncFailure),
             "disk_full" => (10, Action::DiskFull),
@@ -117,6 +118,10 @@ impl Expansion<'_> {
         };
         (from, action(Pick { per_million: Chance(chance), to, kind }))
     }
+}
+
+pub(super) fn slow_disk(rule: &FaultRule, dice: &mut Dice) -> Action {
+    Action::DiskSlow { by: super::rounded(rule.by.log_uniform(dice)) }
 }
 
 fn clock_error(any: Range<Span>, edge: Range<Span>, dice: &mut Dice) -> i64 {

@@ -1,13 +1,14 @@
-//! One long fault on a minority of the nodes, while little else goes wrong.
+//! One long fault that a system should be able to live with, while little else goes wrong.
 //!
 //! Other faults are short and crowded, so a system that merely waits for each to end would pass.
 //! A siege gives checks the time to demand that it serves meanwhile.
 
+use super::actions::slow_disk;
 use super::{Expansion, rounded};
 use reprise_plan::{Action, Fault, NodeId, Plan, Span, Target};
 
-/// The faults that take a node away for as long as they last.
-const KINDS: [&str; 4] = ["crash", "pause", "partition", "disk_stall"];
+/// The faults that take a minority away, or slow any nodes down, for as long as they last.
+const KINDS: [&str; 5] = ["crash", "pause", "partition", "disk_stall", "disk_slow"];
 
 /// How often it strikes a second node, if two are a minority.
 const PAIR_PERCENT: u32 = 35;
@@ -35,6 +36,10 @@ impl Expansion<'_> {
             "crash" => (victim, Action::Crash),
             "pause" => (victim, Action::Pause),
             "disk_stall" => (victim, Action::DiskStall),
+            "disk_slow" => {
+                let target = if dice.percent(50) { Target::All } else { victim };
+                (target, slow_disk(&self.rules.faults[kind], &mut dice))
+            }
             _ => self.partition(victim, &mut dice),
         };
         let lasts = rounded(rules.lasts.uniform(&mut dice).min(room));

@@ -228,6 +228,7 @@ impl World<'_> {
                     drive.condition.stall = Some((index, until));
                 }
             }
+            Action::DiskSlow { by } => mount.drive().slow_down(index, until, by.as_micros()),
             Action::JobStall => {
                 let stall = &mut self.machine(node).job_stall;
                 *stall = Some(stall.filter(|it| it.1 > until).unwrap_or((index, until)));
@@ -310,6 +311,7 @@ fn lasts_a_while(action: &Action) -> bool {
             Action::Partition { .. }
                 | Action::Swizzle
                 | Action::DiskStall
+                | Action::DiskSlow { .. }
                 | Action::JobStall
                 | Action::DiskFull
                 | Action::ClockOffset { .. }

@@ -244,11 +244,16 @@ impl Host for Context<'_, '_> {
         let key = !world.key(Purpose::Sync, node.0.into());
         let machine = &mut world.machines[node.index()];
         let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
-        let ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        let mut ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        let drag = machine.mount.inspect().drag(now);
         world.recorder.digest.add(token ^ point.digest());
         world.recorder.note(|| {
             Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
         });
+        if let Some((longer, fault)) = drag {
+            ends += longer;
+            world.took_effect(fault, || "a sync was slow".into());
+        }
         world.schedule(ends, Due::SyncEnds { node, life, token, point });
     }
 

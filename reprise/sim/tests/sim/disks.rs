@@ -34,6 +34,14 @@ fn a_stalled_disk_finishes_no_sync_and_no_job_while_the_node_runs_on() {
 }
 
 #[test]
+fn a_slow_disk_finishes_every_sync_late() {
+    let story = tell::<Ticker>(&one_fault(json!({ "disk_slow": { "by": "400ms" } })));
+    assert_eq!(story.count(0, "synced", 1100, 1400), 0);
+    assert!(story.count(0, "synced", 1400, 1900) > 0);
+    assert!(story.count(0, "synced", 2100, 3000) > 40);
+}
+
+#[test]
 fn stalled_jobs_wait_while_syncs_go_on() {
     let story = tell::<Ticker>(&one_fault(json!("job_stall")));
     assert_eq!(story.count(0, "job done", 1100, 2000), 0);

@@ -212,7 +212,9 @@ fn certain(struck: &Struck<'_>) -> Vec<Fault> {
 
 fn strength(action: &Action) -> u64 {
     match action {
-        Action::Reorder { by, .. } | Action::Rollback { by } => by.as_micros(),
+        Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } => {
+            by.as_micros()
+        }
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => micros.unsigned_abs(),
         Action::ClockDrift { per_million } => per_million.unsigned_abs().into(),
         _ => 0,
@@ -222,7 +224,9 @@ fn strength(action: &Action) -> u64 {
 /// `strength` must be less than the action's own.
 fn set_strength(action: &mut Action, strength: u64) {
     match action {
-        Action::Reorder { by, .. } | Action::Rollback { by } => *by = Span::micros(strength),
+        Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } => {
+            *by = Span::micros(strength)
+        }
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
             *micros = micros.signum() * strength as i64;
         }

@@ -209,7 +209,7 @@ impl<'a> Breeder<'a> {
 }
 
 fn conform(action: &mut Action, rule: &FaultRule) {
-    if let Action::Reorder { by, .. } | Action::Rollback { by } = action {
+    if let Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } = action {
         *by = rule.by.clamp(*by);
     }
     if let Action::Loss(pick)
