@@ -100,3 +100,18 @@ timed out, went from 47 faults to 2 in 65.
 135 failing reference seeds of six common bugs shrank to a median of 1 fault, and at most 5, in a median of
 1.7 core-seconds and at most 37. Two were not minimal. The shrinker had not changed, and the store and the
 profile had, so there was no large plan to work on. That does not show that none is left.
+
+## Plans that are short already
+
+A guided finding in the testbed kept five faults where one would do. Retries and improvised endings were paid for in whole
+runs, so a plan that was short to begin with got next to none. We shrank the findings of the same 228 expeditions each way.
+
+| | Kept over 1 fault | Over 2 |
+|---|--:|--:|
+| As it was | 35 | 14 |
+| A whole run counts as at least 20,000 events | 21 | 7 |
+| That, and improvising down to 3 faults | 21 | 7 |
+| At least 100,000 events (chosen) | 20 | 5 |
+
+Our first guess was the improvising. Alone, it mended the one plan that we had looked at and none of 111 others, so it was dropped.
+The floor is under half of a reference run, so it changes nothing for a whole seed of chainkv.

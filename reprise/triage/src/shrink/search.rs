@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The work that a shrink may do, in runs of the whole original plan. Work is counted in events,
 /// not in time, so that every machine stops at the same place.
 const BUDGET_RUNS: u64 = 150;
+/// A plan that is short to begin with, as a guided search's are, still deserves a thorough shrink.
+const WHOLE_RUN_EVENTS_MIN: u64 = 100_000;
 /// What a run costs apart from its events, as a share of a whole run.
 const OVERHEAD_SHARE: u64 = 100;
 /// How much later than the best plan's a candidate's failure may come, and still be noticed.
@@ -41,7 +43,7 @@ pub(super) struct Search<'a> {
     unproven: Vec<(Plan, Run)>,
     /// Whether each rejected plan failed in some other way.
     rejected: HashMap<u64, bool>,
-    /// The events in a whole run of the original plan.
+    /// The events in a whole run of the original plan, which is the unit of work.
     whole_run: u64,
     work: u64,
     pub runs: usize,
@@ -64,7 +66,7 @@ impl<'a> Search<'a> {
             limits: if is_runaway(&incident.class()) { Limits::Tight } else { Limits::Real },
             unproven: Vec::new(),
             rejected: HashMap::new(),
-            whole_run: (run.events * share).max(OVERHEAD_SHARE),
+            whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
             work: 0,
             runs: 1,
             cpu: run.cpu,
