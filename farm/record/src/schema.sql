@@ -44,7 +44,8 @@ CREATE TABLE campaigns (
 );
 CREATE INDEX campaigns_by_build ON campaigns (build);
 
--- What does. It is open until it is finished and has no jobs left.
+-- What does. It is open until it is finished and has no jobs left. `open` is 1 until then, and
+-- afterwards minus the time at which it closed, so that one index also finds the latest to close.
 CREATE TABLE progress (
     campaign BIGINT PRIMARY KEY,
     open     BIGINT NOT NULL,

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 const HOUR: i64 = 3_600_000;
 
 impl Record {
-    /// Every unfinished campaign and the latest finished ones, the latest first. No canaries.
+    /// Every unfinished campaign and the last hundred to finish, the newest first. No canaries.
     pub fn campaigns(&self) -> Result<Vec<Status>, Error> {
         self.database.read(|sql| farm(sql).and_then(|(_, now)| campaigns(sql, now)))
     }
@@ -46,8 +46,9 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     let query = "SELECT id, state, goal FROM campaigns JOIN progress ON campaign = id
                  WHERE system <> '' AND id IN (
                      SELECT campaign FROM progress WHERE open = 1 UNION
-                     SELECT id FROM (SELECT id FROM campaigns WHERE system <> ''
-                                     ORDER BY id DESC LIMIT 100) AS latest)
+                     SELECT id FROM (SELECT id FROM progress JOIN campaigns ON campaign = id
+                                     WHERE open < 1 AND system <> ''
+                                     ORDER BY open, id DESC LIMIT 100) AS latest)
                  ORDER BY id DESC";
     let status =
         |(id, Json(progress), Json(goal)): (_, Json<Progress>, _)| progress.status(id, goal, now);

@@ -196,7 +196,7 @@ impl Turn<'_> {
                 self.sql.change(
                     "INSERT INTO progress VALUES ($1, $2, $3)
                      ON CONFLICT (campaign) DO UPDATE SET open = $2, state = $3",
-                    values![id, open, Json(progress)],
+                    values![id, if open { 1 } else { -self.now }, Json(progress)],
                 );
             }
         }

@@ -11,6 +11,7 @@ on_both_databases!(
     workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd,
     a_background_soak_gets_only_idle_time,
     shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most,
+    an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones,
 );
 
 const ENDLESS: &str = "0..100000000";
@@ -132,4 +133,23 @@ fn shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most(database: Datab
     assert_eq!(workers.iter().filter(is_shrinking).count(), 3);
     assert!(farm.status(flood).shrinking > 3);
     assert!(farm.status(other).cpu >= farm.status(flood).cpu);
+}
+
+fn an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones(database: Database) {
+    let mut farm = Farm::on(database);
+    let finish = |farm: &mut Farm, owner, ids: &[FarmId]| {
+        ids.iter().for_each(|&id| drop(farm.record.cancel(&user(owner), id).unwrap()));
+        ids.iter().for_each(|&id| drop(farm.finish(id, &mut [])));
+        farm.pass(Duration::from_secs(1));
+    };
+    let old = farm.submit("ann", ENDLESS);
+    for _ in 0..11 {
+        let newer: Vec<FarmId> = (0..10).map(|_| farm.submit("bob", ENDLESS)).collect();
+        finish(&mut farm, "bob", &newer);
+    }
+    finish(&mut farm, "ann", &[old]);
+    let running = farm.submit("ann", ENDLESS);
+
+    let listed: Vec<FarmId> = farm.record.campaigns().unwrap().iter().map(|it| it.id).collect();
+    assert_eq!((listed.len(), listed[0], listed[100]), (101, running, old));
 }
