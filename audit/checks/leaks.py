@@ -45,21 +45,16 @@ CRASHES = {
 HANGS = {"spin": "spin", "deadlock": "blocked", "standstill": "standstill"}
 
 
-def hunt_mistake(t, mistake, *words, seeds="0..4", **options):
-    """Its one finding. Every one of these seeds restarts a node, and so meets the mistake."""
-    profile = t.file(f"{mistake}.toml", f"settings.{mistake} = 1")
-    hunt = t.reprise(
-        "hunt",
-        *t.subjects.build("clean"),
-        "--profile",
-        profile,
-        "--seeds",
-        seeds,
-        "--jobs=2",
-        *words,
-        status=1,
-        **options,
-    )
+def hunt_with(t, switches, seeds, **options):
+    """Every seed from 0 to 4 restarts a node, and so meets the mistake that is switched on."""
+    profile = t.file("-".join(switches) + ".toml", "".join(f"settings.{it} = 1\n" for it in switches))
+    words = *t.subjects.build("clean"), "--profile", profile, "--seeds", seeds, "--jobs=2"
+    return t.reprise("hunt", *words, **options)
+
+
+def hunt_mistake(t, mistake, seeds="0..4"):
+    """Its one finding."""
+    hunt = hunt_with(t, [mistake], seeds, status=1)
     t.same(f"{mistake}: findings", len(hunt["findings"]), 1)
     return hunt["findings"][0]
 
@@ -105,17 +100,7 @@ def in_odd_places(t):
     """A leak or a death outside a node's handlers is a finding too, and never the driver's end."""
 
     def kinds(mistake, place, seeds="0..4"):
-        profile = t.file(f"{place}.toml", f"settings = {{ {mistake} = 1, in_{place} = 1 }}")
-        hunt = t.reprise(
-            "hunt",
-            *t.subjects.build("clean"),
-            "--profile",
-            profile,
-            "--seeds",
-            seeds,
-            "--jobs=2",
-            state=place,
-        )
+        hunt = hunt_with(t, [mistake, f"in_{place}"], seeds, state=place)
         for found in hunt.get("findings", []):
             t.reprise("replay", found["id"], status=1, state=place)
             t.reprise("explain", found["id"], "--jobs=2", status=1, state=place)
