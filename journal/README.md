@@ -21,6 +21,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [What bounds the cost of a seed](what-bounds-a-seed.md): a second pass, layer by layer
 - [Letting counts guide the compiler](tuning.md)
 - [From an edit to a checked seed](rebuilds.md)
+- [A build must follow contents, not dates](stale-builds.md)
 - [The seed that took 300 MiB](offer-storm.md)
 
 ## Hunting

@@ -43,6 +43,28 @@ def follow_the_source(t):
 
 
 @promise
+def whatever_the_dates(t):
+    """A file that is put back with an older date is noticed, so `verify` judges the real source."""
+    clean, common = id_of(t.subjects.build("clean")), id_of(t.subjects.build("common"))
+    package = t.subjects.package("old dates")
+    file, old, new = UNSYNCED_RENAME
+    source = (package / file).read_text()
+
+    def put_back(text):
+        (package / file).write_text(text)
+        os.utime(package / file, (1e9, 1e9))
+        return t.reprise("build", cwd=package, status=0)["build_id"]
+
+    hunt = t.reprise("hunt", *t.subjects.build("common"), "--first", "--jobs=2", status=1)
+    verify = "verify", hunt["findings"][0]["id"], "--jobs=2"
+    t.same("the ID at first", put_back(source), clean)
+    t.same("the ID with the bug put back", put_back(source.replace(old, new)), common)
+    t.same("fixed, with the bug", t.reprise(*verify, cwd=package, status=1)["fixed"], False)
+    t.same("the ID with the fix put back", put_back(source), clean)
+    t.same("fixed, with the fix", t.reprise(*verify, cwd=package, status=0)["fixed"], True)
+
+
+@promise
 def patches_leave_the_tree_alone(t):
     """Patches are applied to a copy, each to its own, even by several drivers at once."""
     names = ["common", "half-fixed", "two"]

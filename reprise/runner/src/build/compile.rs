@@ -4,6 +4,7 @@
 //! compiled dependencies: one for the working tree, one for tuning it, and a few for patched copies.
 
 use super::error::At;
+use super::freshness::Watch;
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Source, generators, patched, tuning};
 use cargo_config2::Config;
@@ -92,7 +93,9 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
         cargo.stderr(Stdio::inherit());
     }
 
+    let watch = Watch::begin(&workspace, &tree, &output_directory)?;
     let output = cargo.output().at("cargo")?;
+    watch.end()?;
     if !output.status.success() {
         let messages = String::from_utf8_lossy(&output.stderr);
         let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");

@@ -3,9 +3,11 @@
 mod cache;
 mod compile;
 mod error;
+mod freshness;
 mod generators;
 mod id;
 mod patched;
+mod steps;
 mod symbols;
 mod tuning;
 mod workspace;

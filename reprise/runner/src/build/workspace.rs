@@ -2,7 +2,7 @@
 
 use super::{BuildError, Source, tuning};
 use cargo_metadata::{Metadata, MetadataCommand, Package, Target};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// The one platform that builds run on.
@@ -25,6 +25,8 @@ pub struct Workspace {
     pub downloads: BTreeSet<PathBuf>,
     /// The folders of path dependencies that lie outside the workspace.
     pub neighbours: Vec<PathBuf>,
+    /// The folders of the local packages that have a build script, by name.
+    pub scripted: BTreeMap<String, PathBuf>,
 }
 
 impl Workspace {
@@ -53,7 +55,9 @@ impl Workspace {
         let (downloaded, local): (Vec<_>, Vec<_>) =
             metadata.packages.iter().partition(|package| package.source.is_some());
         let downloads = downloaded.into_iter().filter_map(|p| Some(folder(p).parent()?.into()));
+        let scripted = local.iter().filter(|p| p.targets.iter().any(Target::is_custom_build));
         Ok(Workspace {
+            scripted: scripted.map(|p| (p.name.to_string(), folder(p))).collect(),
             target_directory: metadata.target_directory.clone().into(),
             package: package.name.to_string(),
             binary: binary.name.clone(),

@@ -3,6 +3,7 @@
 mod answers;
 mod builds;
 mod deaths;
+mod edits;
 mod leaks;
 mod logging;
 mod replay;

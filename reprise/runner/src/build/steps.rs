@@ -1,0 +1,64 @@
+//! The steps of earlier compilations, as the files that each read and the files that it made.
+//!
+//! The compiler lists its inputs in a `.d` file beside its outputs. A build script lists its own in
+//! what it prints, which cargo keeps in a file named `output`.
+
+use super::workspace::Workspace;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// One run of the compiler or of a build script. Cargo repeats it if an output is missing.
+pub struct Step {
+    /// Files, and folders that count as a whole.
+    pub inputs: Vec<PathBuf>,
+    pub outputs: Vec<PathBuf>,
+}
+
+/// Every step that has left its outputs in `output_directory`, when cargo was run in `tree`.
+/// Downloaded sources never change, and generated ones follow from the rest, so both are left out.
+pub fn steps(workspace: &Workspace, tree: &Path, output_directory: &Path) -> Vec<Step> {
+    let mut walk = ignore::WalkBuilder::new(output_directory);
+    // What a build script has put in its `out` is its own affair.
+    walk.standard_filters(false).filter_entry(|entry| entry.file_name() != "out");
+    let step = |file: &Path| match file.extension() {
+        Some(extension) if extension == "d" => compilation(file, tree),
+        None if file.ends_with("output") => script_run(file, workspace, tree),
+        _ => None,
+    };
+    let mut steps: Vec<Step> = walk.build().flatten().filter_map(|it| step(it.path())).collect();
+    for step in &mut steps {
+        step.inputs.retain(|input| {
+            !input.starts_with(output_directory)
+                && !workspace.downloads.iter().any(|folder| input.starts_with(folder))
+        });
+    }
+    steps
+}
+
+/// Its rules have the form `output: input input`, and all have the same inputs.
+fn compilation(list: &Path, tree: &Path) -> Option<Step> {
+    let text = fs::read_to_string(list).ok()?;
+    let rules = text.lines().filter(|line| !line.starts_with('#'));
+    let (outputs, inputs): (Vec<_>, Vec<_>) = rules.filter_map(|it| it.split_once(": ")).unzip();
+    // The rules name the folder where it was at the time, which may now be another tree's.
+    let beside = |output: &&str| Some(list.with_file_name(Path::new(output).file_name()?));
+    let inputs = inputs.first()?.replace("\\ ", "\0");
+    Some(Step {
+        inputs: inputs.split(' ').map(|input| tree.join(input.replace('\0', " "))).collect(),
+        outputs: outputs.iter().filter_map(beside).collect(),
+    })
+}
+
+/// A script that names nothing depends on its whole package.
+fn script_run(printed: &Path, workspace: &Workspace, tree: &Path) -> Option<Step> {
+    let (package, _hash) = printed.parent()?.file_name()?.to_str()?.rsplit_once('-')?;
+    let folder = workspace.scripted.get(package)?;
+    let folder = tree.join(folder.strip_prefix(&workspace.root).unwrap_or(folder));
+    let text = String::from_utf8_lossy(&fs::read(printed).ok()?).into_owned();
+    let orders = text.lines().filter_map(|line| line.strip_prefix("cargo:"));
+    let conditions: Vec<&str> =
+        orders.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-")).collect();
+    let named = conditions.iter().filter_map(|it| Some(folder.join(it.strip_prefix("changed=")?)));
+    let inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
+    Some(Step { inputs, outputs: vec![printed.into()] })
+}
