@@ -77,7 +77,7 @@ impl System for ChainKv {
             message_kinds: &Message::KINDS,
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
-            settings: settings.chain(["password", "transactions"].map(switch)).collect(),
+            settings: settings.chain(["password", "transactions", "patrol"].map(switch)).collect(),
             reference_profile: include_str!("../reference.toml"),
         }
     }
@@ -89,8 +89,10 @@ impl System for ChainKv {
             settings.set(name, setup.settings[name]).map_err(bad)?;
         }
         let open_engine = chainkv_engine::open;
-        let password = (setup.settings["password"] == 1).then_some(PASSWORD);
-        let manners = Manners { password, transactions: setup.settings["transactions"] == 1 };
+        let is_on = |switch: &str| setup.settings[switch] == 1;
+        let password = is_on("password").then_some(PASSWORD);
+        let manners =
+            Manners { password, transactions: is_on("transactions"), patrol: is_on("patrol") };
         let secrets =
             Secrets { password: password.map(|it| it.as_bytes().into()), metrics_token: None };
         let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
@@ -121,6 +123,9 @@ impl System for ChainKv {
         driven?;
         if let Some(op) = self.workload.take_hasty() {
             self.checks.gave_up_early(clients, &self.record, op);
+        }
+        if let Some(seen) = self.workload.take_sighting() {
+            self.checks.conduct.visited(clients, seen.node, seen.serves, seen.asked_at);
         }
         let mut answered = self.workload.answered.iter();
         answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))

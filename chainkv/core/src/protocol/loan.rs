@@ -4,10 +4,10 @@
 use crate::engine::StorageError;
 use crate::io::Io;
 use crate::storage::{Chunk, Outgoing, Step, Store};
-use crate::{Message, Position, Settings};
+use crate::{Fact, Message, Position, Settings};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, buggify, sometimes};
+use reprise_host::{Instant, NodeId, announce, buggify, sometimes};
 
 /// A job reads this fraction of `checkpoint_bytes`, so that a slow one is not paid for each chunk.
 const READ_DIVISOR: u64 = 16;
@@ -41,8 +41,10 @@ pub(super) struct ChunkRead {
 
 impl Loan {
     pub(super) fn new(io: &mut Io<'_>, store: &Store) -> Loan {
+        let id = io.host.random();
+        announce!(io.host, Fact::Lent { loan: id, index: store.checkpoint().index });
         Loan {
-            id: io.host.random(),
+            id,
             position: store.checkpoint(),
             used_at: io.host.now(),
             asked: None,
@@ -92,6 +94,9 @@ impl Loan {
             self.chunks.front().filter(|_| self.is_answer_due).cloned()
         {
             sometimes!(io.host, number > 0, "snapshot.several_chunks");
+            let (checkpoints, chunks) = (self.steps.len() as u64, self.chunks.len() as u64);
+            let index = self.position.index;
+            announce!(io.host, Fact::Lending { loan, index, number, checkpoints, chunks });
             self.is_answer_due = false;
             io.send(peer, Message::SnapshotChunk { loan, number, changes, last });
         }

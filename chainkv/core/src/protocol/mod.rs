@@ -27,7 +27,7 @@ use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::storage::{Checkpointed, Chunk, ChunkWritten, Staging, Store, Viewed};
-use crate::{Epoch, Member, Message, Route, Settings, Status};
+use crate::{Epoch, Fact, Member, Message, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
 use copier::Copier;
@@ -38,7 +38,7 @@ use peers::Peers;
 use proposer::Proposal;
 use reads::{Read, Warmed};
 use replication::Membership;
-use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
 use trigger::Force;
 
 const TICKS_PER_HEARTBEAT: u64 = 2;
@@ -161,6 +161,13 @@ impl Protocol {
         self.consider_proposing(io, now);
         self.tick_copier(io, now);
         self.lender.expire(now);
+        if self.store.is_congested() {
+            let (applied, store) = (self.store.applied().index, &self.store);
+            announce!(
+                io.host,
+                Fact::Congested { applied, unapplied_bytes: store.unapplied_bytes() }
+            );
+        }
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }

@@ -100,6 +100,7 @@ impl Protocol {
         self.proposal =
             Some(Proposal { epoch, reason, reports: Vec::new(), phase, progress_at: now });
         io.send(io.me, Message::Seal { epoch });
+        announce!(io.host, Fact::Proposed { epoch, is_forced: self.force.is_some() });
     }
 
     pub(super) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {

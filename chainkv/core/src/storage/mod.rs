@@ -148,8 +148,11 @@ impl Store {
 
     /// Whether the log in memory has room for more entries, though they cannot be applied yet.
     pub(crate) fn can_hold_unapplied(&self) -> bool {
-        let unapplied = self.log.unapplied_after(self.applied().index);
-        unapplied.map(Entry::weight).sum::<u64>() < self.config.settings.checkpoint_bytes
+        self.unapplied_bytes() < self.config.settings.checkpoint_bytes
+    }
+
+    pub(crate) fn unapplied_bytes(&self) -> u64 {
+        self.log.unapplied_after(self.applied().index).map(Entry::weight).sum()
     }
 
     pub(crate) fn can_apply(&self) -> bool {

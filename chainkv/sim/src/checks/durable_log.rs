@@ -43,6 +43,8 @@ struct Log {
     entries: Vec<Option<Fingerprint>>,
     /// The lowest index that has been replaced or removed since this was last taken.
     rewritten_from: Option<u64>,
+    /// The size of the commands in its fullest batch, before that batch's last entry.
+    fullest_batch: u64,
 }
 
 struct Segment {
@@ -90,6 +92,10 @@ impl DurableLogs {
     /// The commands at an index of a node's log, with their size in bytes.
     pub fn request(&self, node: NodeId, index: u64) -> Option<(u64, &[Option<Command>])> {
         self.seen.sized(index, self.ever_at(node, index)?)
+    }
+
+    pub fn fullest_batch(&self, node: NodeId) -> u64 {
+        self.logs[node.index()].fullest_batch
     }
 
     pub fn take_rewritten(&mut self, node: NodeId) -> Option<u64> {
@@ -161,7 +167,7 @@ impl DurableLogs {
 
     fn read_on(&mut self, world: &dyn Inspector, node: NodeId) {
         let DurableLogs { logs, seen, buffer } = self;
-        let Log { segments, entries, rewritten_from, .. } = &mut logs[node.index()];
+        let Log { segments, entries, rewritten_from, fullest_batch, .. } = &mut logs[node.index()];
         let Some(segment) = segments.back_mut() else { return };
         buffer.clear();
         world.read_durable(node, &segment.name, segment.end, buffer);
@@ -175,10 +181,13 @@ impl DurableLogs {
                 *rewritten_from = Some(rewritten_from.unwrap_or(u64::MAX).min(after + 1));
             }
             entries.resize(after as usize + 1, None);
+            let mut batch_bytes = 0;
             for (index, entry) in (after + 1..).zip(&batch.entries) {
+                *fullest_batch = batch_bytes.max(*fullest_batch);
                 let fingerprint = Fingerprint::of(index, entry);
                 entries.push(fingerprint);
                 if let (Some(request), Entry::Request { commands, .. }) = (fingerprint, entry) {
+                    batch_bytes += commands.len() as u64;
                     let decoded = core::Command::decode_all(commands);
                     seen.add(
                         index,

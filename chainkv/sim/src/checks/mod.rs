@@ -153,6 +153,7 @@ impl Checks {
         fact: &Fact,
     ) -> Result<(), Violation> {
         self.chains.announced(world, node, fact);
+        self.conduct.overheard(world, node, fact);
         let scene = &Scene { world, record, chains: &self.chains };
         match *fact {
             Fact::Applied { request, index, reply_hash } => {
@@ -236,7 +237,7 @@ impl Checks {
 
     pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
         let Some(kind) = Message::kind(bytes) else { return };
-        self.conduct.delivered(to, kind);
+        self.conduct.delivered(world, (from, to), kind, bytes);
         if self.watched[kind] == Watched::Loan {
             self.log_size.lent(to);
         } else if self.watched[kind] == Watched::Probed

@@ -3,6 +3,7 @@
 mod connections;
 mod generator;
 mod operator;
+mod patrol;
 mod prover;
 pub mod resp;
 mod visitor;
@@ -16,6 +17,7 @@ use chainkv_core::{ReadMode, Settings};
 use connections::{Connections, Lane};
 use generator::Generator;
 use operator::Operator;
+use patrol::{Patrol, Sighting};
 use reprise_host::Span;
 use reprise_linearizability::OpId;
 use reprise_plan::{PlanError, Violation};
@@ -39,6 +41,8 @@ pub struct Manners {
     /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`. That
     /// means the same only if transactions are atomic.
     pub transactions: bool,
+    /// Whether an operator visits the nodes that are outside the chain.
+    pub patrol: bool,
 }
 
 pub struct Workload {
@@ -47,6 +51,7 @@ pub struct Workload {
     operator: Operator,
     /// None comes where delays alone could upset the chain at any moment.
     visitor: Option<Visitor>,
+    patrol: Option<Patrol>,
     password: Option<&'static str>,
     pub prover: Prover,
     calm_at: Span,
@@ -68,6 +73,7 @@ impl Workload {
             connections: Connections::new(setup.calm_at, request_timeout, manners),
             operator: Operator::default(),
             visitor: is_brisk(setup, settings).then(|| Visitor::new(manners.password)),
+            patrol: manners.patrol.then(Patrol::default),
             password: manners.password,
             prover: Prover::new(),
             calm_at: setup.calm_at,
@@ -84,6 +90,10 @@ impl Workload {
     /// An operation that timed out well before it could have, and has not been judged.
     pub fn take_hasty(&mut self) -> Option<OpId> {
         self.connections.hasty.take()
+    }
+
+    pub fn take_sighting(&mut self) -> Option<Sighting> {
+        self.patrol.as_mut()?.sighting.take()
     }
 
     pub fn drive(
@@ -117,6 +127,9 @@ impl Workload {
                 if let Some(visitor) = self.visitor.as_mut().filter(|it| it.owns(conn)) {
                     return visitor.received(chains, conn, bytes);
                 }
+                if let Some(patrol) = self.patrol.as_mut().filter(|it| it.owns(conn)) {
+                    return patrol.received(bytes);
+                }
                 self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
                 for &op in &self.answered {
                     let reply = record.reply(op).expect("it was answered");
@@ -127,6 +140,9 @@ impl Workload {
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 self.connections.sweep(clients, record)?;
+                if let Some(patrol) = self.patrol.as_mut().filter(|_| self.operator.is_done()) {
+                    patrol.visit(clients, chains, self.password);
+                }
             }
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}
             ClientEvent::Timer(FIRST_BOOT) => {

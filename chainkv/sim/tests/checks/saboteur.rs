@@ -20,6 +20,9 @@ pub trait Sabotage: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
     const SETTINGS: &[(&str, u64)] = &[];
 
+    /// Buggify sites that always fire, though the plan does not say so.
+    const SITES: &[&str] = &[];
+
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
     /// The messages to handle in place of one that arrived.
@@ -219,7 +222,7 @@ impl<S: Sabotage> Instruments for Tap<'_, S> {
     }
 
     fn buggify(&mut self, site: &'static Site) -> bool {
-        self.host.buggify(site)
+        self.host.buggify(site) || S::SITES.contains(&site.name)
     }
 
     fn announce(&mut self, fact: &dyn Any) {

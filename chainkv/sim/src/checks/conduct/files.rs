@@ -120,7 +120,9 @@ impl Files {
     fn check_segments(&self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
         let limit = self.settings.segment_bytes;
         let mut newest = scene.logs.files(node).rev();
+        let batch = scene.logs.fullest_batch(node);
         let (symptom, size) = match (newest.next(), newest.next()) {
+            _ if batch >= limit => ("a batch is longer than a log file", batch),
             (Some(last), _) if last.start >= limit => ("a log file is too long", last.end),
             (_, Some(closed))
                 if closed.end < limit

@@ -9,12 +9,15 @@ mod churn;
 mod copying;
 mod files;
 mod handover;
+mod jobs;
 mod level;
 mod lineup;
+mod memory;
 mod patience;
 mod resends;
 mod service;
 mod storms;
+mod talk;
 mod troubles;
 
 pub use troubles::is_brisk;
@@ -28,9 +31,11 @@ use churn::Churn;
 use copying::Copying;
 use files::Files;
 use handover::Handover;
+use jobs::Jobs;
 use level::Level;
 use lineup::Lineup;
-use reprise_host::NodeId;
+use memory::Memory;
+use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
 use reprise_sim::{Inspector, Setup};
@@ -38,6 +43,7 @@ use resends::Resends;
 use service::Service;
 use std::collections::BTreeMap;
 use storms::Storms;
+use talk::Talk;
 
 pub const SETTINGS: (&str, &str) =
     ("settings", "Memory, messages, files and chains stay within what the settings say.");
@@ -87,6 +93,9 @@ pub struct Conduct {
     files: Files,
     level: Level,
     lineup: Lineup,
+    jobs: Jobs,
+    memory: Memory,
+    talk: Talk,
     lapse: Option<Violation>,
 }
 
@@ -119,6 +128,9 @@ impl Conduct {
             files: Files::new(settings),
             level: Level::new(settings),
             lineup: Lineup::new(settings.join_lag_entries),
+            jobs: Jobs::new(settings),
+            memory: Memory::new(settings),
+            talk: Talk::new(settings, is_brisk),
             lapse: None,
         }
     }
@@ -142,6 +154,24 @@ impl Conduct {
         self.note(scene.world, patience::check(scene, op));
     }
 
+    /// A node that was asked at `asked_at` has told an operator whether a chain is serving.
+    pub fn visited(&mut self, world: &dyn Inspector, node: NodeId, serves: bool, asked_at: Span) {
+        self.note(world, self.talk.visited(node, serves, (asked_at, world.now())));
+    }
+
+    /// Any fact, for the checks that need no other's view of it.
+    #[inline]
+    pub fn overheard(&mut self, world: &dyn Inspector, node: NodeId, fact: &Fact) {
+        let verdict = match fact {
+            Fact::Applied { .. } | Fact::Submitted { .. } | Fact::ReadAnswered { .. } => return,
+            Fact::ReadArrived(_) | Fact::ReadServed { .. } | Fact::LeaseGranted { .. } => return,
+            _ => {
+                self.talk.announced(world, node, fact).and(self.memory.announced(world, node, fact))
+            }
+        };
+        self.note(world, verdict);
+    }
+
     pub fn every_second(&mut self, scene: &Scene<'_>) {
         if self.is_brisk {
             self.level.every_second(scene);
@@ -162,7 +192,8 @@ impl Conduct {
             }
             Fact::Checkpointed { index } => {
                 self.copying.interrupted(node);
-                verdict = self.files.checkpointed(scene, node, index);
+                verdict = (self.files.checkpointed(scene, node, index))
+                    .and(self.jobs.checkpointed(scene.world, node));
             }
             Fact::LogTrimmed => self.files.trimmed(scene, node),
             Fact::SnapshotInstalled => self.files.forget(node),
@@ -190,7 +221,8 @@ impl Conduct {
                 self.chunk_sent(scene.world, (from, to), kind, bytes)
             }
             _ => (self.storms.sent(scene.world, (from, to), kind, bytes))
-                .and_then(|()| self.control_sent(scene, (from, to), kind, bytes)),
+                .and_then(|()| self.control_sent(scene, (from, to), kind, bytes))
+                .and(self.talk.sent(scene, (from, to), kind, bytes)),
         };
         self.note(scene.world, verdict);
     }
@@ -254,16 +286,29 @@ impl Conduct {
     }
 
     #[inline]
-    pub fn delivered(&mut self, to: NodeId, kind: usize) {
-        if self.kinds[kind] == Kind::Ack {
-            self.resends.settled(to);
+    pub fn delivered(
+        &mut self,
+        world: &dyn Inspector,
+        (from, to): (NodeId, NodeId),
+        kind: usize,
+        bytes: &[u8],
+    ) {
+        match self.kinds[kind] {
+            Kind::Append | Kind::Traffic => return,
+            Kind::Ack => self.resends.settled(to),
+            Kind::Request | Kind::Chunk if Message::KINDS[kind].starts_with("snapshot") => {
+                self.jobs.excuse(to);
+            }
+            _ => {}
         }
+        self.talk.delivered(world, (from, to), kind, bytes);
     }
 
     pub fn down(&mut self, node: NodeId) {
         self.resends.settled(node);
         self.copying.interrupted(node);
         self.files.forget(node);
+        self.jobs.down(node);
         self.level.down(node);
     }
 
@@ -290,6 +335,7 @@ impl Conduct {
             ("repeats_in_a_second", self.storms.most.into()),
             ("slow_requests_in_a_row", self.copying.slowest_streak.into()),
         ];
+        let nearness = nearness.into_iter().chain(self.talk.nearness());
         into.extend(nearness.map(|(name, count)| (name.into(), count)));
     }
 }

@@ -85,6 +85,12 @@ pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
     world.strikes().iter().any(|strike| matters(strike, since) && !kills(strike.action))
 }
 
+/// The same, but for faults that hold up jobs alone.
+pub fn is_disturbed_beyond_jobs(world: &dyn Inspector, since: Span) -> bool {
+    let is_other = |action: &Action| !kills(action) && !matches!(action, Action::JobStall);
+    world.strikes().iter().any(|strike| matters(strike, since) && is_other(strike.action))
+}
+
 fn kills(action: &Action) -> bool {
     matches!(action, Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. })
 }

@@ -1,6 +1,6 @@
 //! Sabotages that `economy` must catch.
 
-use super::{absence, fires, quiet, unloaded, with};
+use super::{absence, fires, quiet, restarts, unloaded, with};
 use crate::plan;
 use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::{Fact, Message};
@@ -117,67 +117,39 @@ fn economy_catches_a_stray_log_file() {
     fires::<Litters>(&with(quiet(), &sizes), "economy", "a stray log file");
 }
 
-/// Whether a message is among the first `count` that are just like it.
-#[derive(Default)]
-struct Seen(BTreeMap<Vec<u8>, u32>);
-
-impl Seen {
-    fn is_early(&mut self, message: &Message, count: u32) -> bool {
-        let times = self.0.entry(encoded(message)).or_default();
-        *times += 1;
-        *times <= count
-    }
+/// Loses each message that fits a pattern, the first so many times that it is sent.
+macro_rules! loses_first {
+    ($times:literal, $pattern:pat, $plan:expr, $symptom:literal) => {{
+        #[derive(Default)]
+        struct LosesFirst(BTreeMap<Vec<u8>, u32>);
+        impl Sabotage for LosesFirst {
+            fn send(&mut self, message: Message) -> Option<Message> {
+                if matches!(message, $pattern) {
+                    let sent = self.0.entry(encoded(&message)).or_default();
+                    *sent += 1;
+                    return (*sent > $times).then_some(message);
+                }
+                Some(message)
+            }
+        }
+        fires::<LosesFirst>(&$plan, "economy", $symptom);
+    }};
 }
 
 #[test]
 fn economy_catches_reads_that_depend_on_retrying() {
-    #[derive(Default)]
-    struct LosesFirstReads(Seen);
-    impl Sabotage for LosesFirstReads {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message)
-                .filter(|it| !(matches!(it, Message::Read { .. }) && self.0.is_early(it, 1)))
-        }
-    }
-    fires::<LosesFirstReads>(&idle(), "economy", "most reads are slow");
+    loses_first!(1, Message::Read { .. }, idle(), "most reads are slow");
 }
 
 #[test]
 fn economy_catches_catching_up_that_depends_on_retrying() {
-    #[derive(Default)]
-    struct LosesFirstFetches(Seen);
-    impl Sabotage for LosesFirstFetches {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message)
-                .filter(|it| !(matches!(it, Message::Fetch { .. }) && self.0.is_early(it, 1)))
-        }
-    }
     let plan = with(absence("6s"), &[("chunk_bytes", 1_024), ("checkpoint_bytes", 1 << 20)]);
-    fires::<LosesFirstFetches>(&plan, "economy", "catching up waits for a timer");
-}
-
-/// Node 4 restarts every twelve seconds.
-fn restarts() -> Plan {
-    let restart = |nth: u64| {
-        let at = format!("{}s", 12 * nth);
-        json!({ "at": at, "lasts": "3s", "target": { "nodes": [4] }, "do": "crash" })
-    };
-    let mut plan = plan((1..=9).map(restart).collect());
-    (plan.calm_at, plan.workload.rate) = (Span::secs(120), 5);
-    plan
+    loses_first!(1, Message::Fetch { .. }, plan, "catching up waits for a timer");
 }
 
 #[test]
 fn economy_catches_chain_changes_that_depend_on_retrying() {
-    #[derive(Default)]
-    struct LosesFirstConfirmations(Seen);
-    impl Sabotage for LosesFirstConfirmations {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message)
-                .filter(|it| !(matches!(it, Message::Confirmed { .. }) && self.0.is_early(it, 2)))
-        }
-    }
-    fires::<LosesFirstConfirmations>(&restarts(), "economy", "chain changes are slow");
+    loses_first!(2, Message::Confirmed { .. }, restarts(), "chain changes are slow");
 }
 
 #[test]
@@ -265,18 +237,22 @@ fn economy_catches_chatter_and_storms() {
 
 #[test]
 fn economy_catches_a_laggard_that_claims_to_be_level() {
+    /// Says so as soon as it has begun to copy.
     #[derive(Default)]
-    struct Boasts;
+    struct Boasts(bool);
     impl Sabotage for Boasts {
         fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) = &mut message {
-                status.level = true;
+            match &mut message {
+                Message::Fetch { .. } => self.0 = true,
+                Message::Heartbeat(status) => status.level |= self.0,
+                _ => {}
             }
             Some(message)
         }
     }
-    let mut plan = restarts();
-    plan.faults.iter_mut().for_each(|fault| fault.lasts = Span::secs(9));
+    let mut plan = with(restarts(), &[("chunk_bytes", 256), ("network_latency_us", 10_000)]);
+    plan.workload.rate = 150;
+    plan.faults.iter_mut().for_each(|fault| fault.lasts = Span::secs(8));
     fires::<Boasts>(&plan, "economy", "a laggard claims to be level");
 }
 

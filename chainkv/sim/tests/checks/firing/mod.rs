@@ -10,12 +10,14 @@ mod membership;
 mod money;
 mod replies;
 mod settings;
+mod talk;
 
 pub use durability::SkipsSync;
 pub use linearizability::CachesReads;
 
 use crate::saboteur::{Sabotage, Sabotaged};
-use crate::{plan, run};
+use crate::{plan, run, slow_copies};
+use reprise_host::Span;
 use reprise_plan::{Plan, Violation};
 use serde_json::json;
 
@@ -51,4 +53,30 @@ fn with(mut plan: Plan, settings: &[(&str, u64)]) -> Plan {
 /// Node 4 is down for so long, and then has much to copy.
 fn absence(lasts: &str) -> Plan {
     plan(json!([{ "at": "2s", "lasts": lasts, "target": { "nodes": [4] }, "do": "crash" }]))
+}
+
+/// The same, and copying takes it seconds.
+fn slow_return() -> Plan {
+    with(absence("9s"), &[("chunk_bytes", 256), ("network_latency_us", 10_000)])
+}
+
+/// Node 4 loses its disk, and needs a snapshot that outlasts many checkpoints.
+fn snapshot() -> Plan {
+    let wipe = json!({ "at": "20s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
+    slow_copies(json!([wipe]), Span::secs(40))
+}
+
+/// Node 4 restarts every twelve seconds.
+fn restarts() -> Plan {
+    let restart = |nth: u64| {
+        let at = format!("{}s", 12 * nth);
+        json!({ "at": at, "lasts": "3s", "target": { "nodes": [4] }, "do": "crash" })
+    };
+    let mut plan = plan((1..=9).map(restart).collect());
+    (plan.calm_at, plan.workload.rate) = (Span::secs(120), 5);
+    plan
+}
+
+fn replace(bytes: &mut Vec<u8>, old: &str, new: &str) {
+    *bytes = String::from_utf8_lossy(bytes).replace(old, new).into_bytes();
 }

@@ -1,6 +1,6 @@
 //! Sabotages that `replies` must catch.
 
-use super::{fires, quiet, unloaded, with};
+use super::{fires, quiet, replace, unloaded, with};
 use crate::saboteur::Sabotage;
 
 #[test]
@@ -29,10 +29,6 @@ fn replies_catches_a_status_with_the_wrong_role() {
         }
     }
     fires::<Boasts>(&quiet(), "replies", "status contradicts itself");
-}
-
-fn replace(bytes: &mut Vec<u8>, old: &str, new: &str) {
-    *bytes = String::from_utf8_lossy(bytes).replace(old, new).into_bytes();
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Sabotages that `settings` must catch. Most are the real store, with other settings than the plan's.
 
-use super::{absence, fires, quiet, with};
+use super::{absence, fires, quiet, snapshot, with};
 use crate::plan;
 use crate::saboteur::Sabotage;
-use chainkv_core::{Message, Status};
+use chainkv_core::{Fact, Message, Status};
 use reprise_host::{Host, NodeId};
 use serde_json::json;
 
@@ -108,4 +108,56 @@ fn settings_catches_a_member_that_was_known_to_be_cut_off() {
         }
     }
     fires::<Careless>(&absence("3s"), "settings", "a node that is cut off");
+}
+
+#[test]
+fn settings_catches_a_batch_that_overfills_a_log_file() {
+    // What waits while the disks are stalled is then written at once.
+    let mut plan =
+        plan(json!([{ "at": "400ms", "lasts": "600ms", "target": "all", "do": "disk_stall" }]));
+    (plan.workload.clients, plan.workload.rate) = (64, 200);
+    plan = with(plan, &[("lanes", 64), ("checkpoint_bytes", 8_192)]);
+    ignoring!(plan, "segment_bytes" = 1_024 => 65_536, "a batch is longer than a log file");
+}
+
+#[test]
+fn settings_catches_memory_that_grows_while_nodes_catch_up() {
+    /// Owns up to more than the real store holds.
+    #[derive(Default)]
+    struct Swells<const WHAT: char>(u64);
+    impl<const WHAT: char> Sabotage for Swells<WHAT> {
+        fn announce(&mut self, mut fact: Fact) -> Option<Fact> {
+            let size = match (&mut fact, WHAT) {
+                (Fact::Congested { unapplied_bytes, .. }, 'l') => unapplied_bytes,
+                (Fact::Lending { checkpoints, .. }, 's') => checkpoints,
+                (Fact::Lending { chunks, .. }, 'c') => chunks,
+                _ => return Some(fact),
+            };
+            self.0 += 1_000;
+            *size += self.0;
+            Some(fact)
+        }
+    }
+    let stall = json!({ "at": "2s", "lasts": "9s", "target": { "nodes": [2] }, "do": "job_stall" });
+    let congested = with(plan(json!([stall])), &[("checkpoint_bytes", 2_048)]);
+    fires::<Swells<'l'>>(&congested, "settings", "log piles up in memory");
+    fires::<Swells<'s'>>(&snapshot(), "settings", "a loan piles up in memory");
+    fires::<Swells<'c'>>(&snapshot(), "settings", "a loan piles up in memory");
+}
+
+#[test]
+fn settings_catches_a_loan_that_stays_on_one_checkpoint() {
+    #[derive(Default)]
+    struct Stays;
+    impl Sabotage for Stays {
+        const SITES: &[&str] = &["snapshot.stays"];
+    }
+    fires::<Stays>(&snapshot(), "settings", "a loan never moves on");
+}
+
+#[test]
+fn settings_catches_checkpoints_that_are_written_in_the_wrong_way() {
+    let often = || with(quiet(), &[("checkpoint_bytes", 4_096)]);
+    ignoring!(often(), "background_bytes" = 1 << 30 => 0, "a small store starts needless jobs");
+    ignoring!(often(), "background_bytes" = 0 => 1 << 30, "a large checkpoint is written at one");
 }

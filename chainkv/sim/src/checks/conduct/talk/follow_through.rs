@@ -1,0 +1,200 @@
+//! Verifies that, where no fault is in the way, what was begun is carried through: a proposal with
+//! a quorum starts a chain, one order to recover is enough, a node that has caught up under load
+//! says so, and a member whose checkpoints have stopped is dropped. Trying again hides all four.
+//!
+//! Only brisk runs are judged.
+
+use crate::checks::conduct::Scene;
+use crate::checks::conduct::troubles::{is_disturbed, is_disturbed_beyond_jobs};
+use crate::checks::{economy, liveness};
+use chainkv_core::{Epoch, NODES, Position, Settings, Status};
+use reprise_host::{NodeId, Span};
+use reprise_plan::Violation;
+
+/// A newcomer may have copied past the chain's log, or copy for long from a third node. Before a
+/// chain is picked, nothing of the kind can go wrong.
+const ABANDONED_MAX: usize = 2;
+/// Twice what the steps of a first chain take if each meets the longest delay of a brisk run. The
+/// operator repeats the order after four seconds.
+const FIRST_CHAIN: Span = Span::millis(3_500);
+/// A node that had all of a peer's log stays level for a second.
+const LEVEL_FOR: Span = Span::millis(900);
+const DENIALS_MAX: usize = 1;
+/// Beyond the store's timeouts, for a proposal that fails and one that does not.
+const DROPPING: Span = Span::secs(6);
+
+pub struct FollowThrough {
+    straggling_max: Span,
+    /// The proposal of the highest epoch.
+    attempt: Option<Attempt>,
+    /// The event at which each was given up.
+    pub abandoned: Vec<u64>,
+    /// When the first forced proposal was made.
+    ordered_at: Option<Span>,
+    /// When each outsider caught up, if it has sent no heartbeat since.
+    caught_up_at: [Option<Span>; NODES],
+    pub denials: Vec<u64>,
+    /// The only node that says that it is congested, with its promise and rank, and since when.
+    straggler: Option<((NodeId, Epoch, Position), Span)>,
+    pub longest_straggle: Span,
+}
+
+struct Attempt {
+    epoch: Epoch,
+    node: NodeId,
+    began: Span,
+    /// The other voters that have reported to it.
+    voters: [bool; NODES],
+    has_picked: bool,
+}
+
+impl FollowThrough {
+    pub fn new(settings: &Settings) -> FollowThrough {
+        FollowThrough {
+            straggling_max: Span::millis(settings.silence_ms + settings.stall_ms) + DROPPING,
+            attempt: None,
+            abandoned: Vec::new(),
+            ordered_at: None,
+            caught_up_at: [None; NODES],
+            denials: Vec::new(),
+            straggler: None,
+            longest_straggle: Span::ZERO,
+        }
+    }
+
+    pub fn proposed(&mut self, node: NodeId, epoch: Epoch, is_forced: bool, began: Span) {
+        self.ordered_at = self.ordered_at.or(is_forced.then_some(began));
+        if self.attempt.as_ref().is_none_or(|highest| highest.epoch < epoch) {
+            self.attempt =
+                Some(Attempt { epoch, node, began, voters: [false; NODES], has_picked: false });
+        }
+    }
+
+    pub fn reported(&mut self, (from, to): (NodeId, NodeId), status: &Status) {
+        let is_for = |it: &&mut Attempt| (it.node, it.epoch) == (to, status.promised);
+        if let Some(attempt) = self.attempt.as_mut().filter(is_for) {
+            attempt.voters[from.index()] = status.voter;
+        }
+    }
+
+    pub fn picked(&mut self, epoch: Epoch) {
+        self.attempt.iter_mut().for_each(|it| it.has_picked |= it.epoch == epoch);
+    }
+
+    /// With `None`, the node has stopped, or turned to something else.
+    pub fn caught_up(&mut self, node: NodeId, at: Option<Span>) {
+        self.caught_up_at[node.index()] = at;
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        status: &Status,
+    ) -> Result<(), Violation> {
+        (self.check_order(scene))
+            .and(self.check_attempt(scene, node, status))
+            .and(self.check_level(scene, node, status))
+            .and(self.check_straggler(scene, node, status))
+    }
+
+    fn check_order(&self, scene: &Scene<'_>) -> Result<(), Violation> {
+        let Some(at) = self.ordered_at.filter(|_| scene.chains.current().is_none()) else {
+            return Ok(());
+        };
+        // The order names five processes, and must have been given before any of them ended.
+        let is_void = (0..NODES as u8).any(|node| scene.chains.has_been_down(NodeId(node)));
+        if scene.world.now() < at + FIRST_CHAIN || is_void || !is_quiet(scene, at) {
+            return Ok(());
+        }
+        let summary = format!("an operator forced recovery at {at}, and no chain has come of it");
+        Err(Violation::new(liveness::PROPERTY.0, "an order to recover comes to nothing", summary))
+    }
+
+    fn check_attempt(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        status: &Status,
+    ) -> Result<(), Violation> {
+        let is_over = |it: &&mut Attempt| {
+            let voters = it.voters.iter().filter(|&&it| it).count() + usize::from(status.voter);
+            (it.node, it.epoch) == (node, status.promised)
+                && !status.proposing
+                && voters > NODES / 2
+        };
+        let Some(attempt) = self.attempt.as_mut().filter(is_over) else { return Ok(()) };
+        attempt.voters = [false; NODES];
+        if scene.chains.of_epoch(attempt.epoch).is_some() || !is_quiet(scene, attempt.began) {
+            return Ok(());
+        }
+        self.abandoned.push(scene.world.event_number());
+        let what = "proposals had a quorum, no rival and no fault, but were given up";
+        let limit = if attempt.has_picked { ABANDONED_MAX } else { 0 };
+        at_most(&self.abandoned, limit, "proposals come to nothing", what)
+    }
+
+    fn check_level(
+        &mut self,
+        Scene { world, .. }: &Scene<'_>,
+        node: NodeId,
+        status: &Status,
+    ) -> Result<(), Violation> {
+        let Some(at) = self.caught_up_at[node.index()].take() else { return Ok(()) };
+        if status.level || world.now() > at + LEVEL_FOR || is_disturbed(*world, at) {
+            return Ok(());
+        }
+        self.denials.push(world.event_number());
+        let what = "nodes had just copied all of a peer's log, but did not ask to join";
+        at_most(&self.denials, DENIALS_MAX, "a node that keeps up stays out", what)
+    }
+
+    fn check_straggler(
+        &mut self,
+        scene: &Scene<'_>,
+        node: NodeId,
+        status: &Status,
+    ) -> Result<(), Violation> {
+        if !status.congested {
+            self.straggler.take_if(|((straggler, ..), _)| *straggler == node);
+            return Ok(());
+        }
+        let (now, state) = (scene.world.now(), (node, status.promised, status.rank));
+        self.straggler.take_if(|(before, _)| *before != state);
+        let (_, since) = *self.straggler.get_or_insert((state, now));
+        let Some((chain, _)) = scene.chains.current() else { return Ok(()) };
+        let lasted = now.saturating_sub(since);
+        if lasted <= self.longest_straggle
+            || chain.members.len() <= NODES / 2 + 1
+            || (status.promised, status.rank.epoch) != (chain.epoch, chain.epoch)
+            || !chain.members.iter().any(|member| member.boot == status.boot)
+            || !chain.members.iter().all(|&member| scene.chains.is_running(member))
+            || scene.chains.upheaval_at() >= since
+            || is_disturbed_beyond_jobs(scene.world, since)
+        {
+            return Ok(());
+        }
+        self.longest_straggle = lasted;
+        if lasted <= self.straggling_max {
+            return Ok(());
+        }
+        let summary = format!("{node} alone has taken no entries for {lasted}, yet {chain} stays");
+        let symptom = "the chain waits for one member's checkpoint";
+        Err(Violation {
+            nodes: vec![node],
+            ..Violation::new(liveness::PROPERTY.0, symptom, summary)
+        })
+    }
+}
+
+fn is_quiet(scene: &Scene<'_>, since: Span) -> bool {
+    scene.chains.upheaval_at() < since && !is_disturbed(scene.world, since)
+}
+
+fn at_most(events: &[u64], limit: usize, symptom: &str, what: &str) -> Result<(), Violation> {
+    if events.len() <= limit {
+        return Ok(());
+    }
+    let broken = Violation::new(economy::PROPERTY.0, symptom, format!("{} {what}", events.len()));
+    Err(Violation { events: events.into(), ..broken })
+}
