@@ -10,7 +10,7 @@ use crate::describe;
 use crate::record::Moment;
 use bytes::Bytes;
 use chainkv_core::{Recovered, RequestId};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
 use rustc_hash::FxHashMap;
@@ -26,6 +26,7 @@ pub struct Agreement {
     by_index: RisingMap<Execution>,
     /// By session and machine and lane, and then by sequence number.
     index_of: FxHashMap<(u64, u8, u8), RisingMap<u64>>,
+    executed_at: Span,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +47,11 @@ impl Agreement {
         self.by_index.get(index).is_some()
     }
 
+    /// When a request was last executed for the first time.
+    pub fn executed_at(&self) -> Span {
+        self.executed_at
+    }
+
     pub fn applied(
         &mut self,
         world: &dyn Inspector,
@@ -62,6 +68,7 @@ impl Agreement {
                 Some(&earlier) => ("request executed twice", earlier),
                 None => {
                     let moment = Moment::of(world);
+                    self.executed_at = moment.at;
                     self.by_index.add(index, Execution { node, request, reply_hash, moment });
                     return Ok(());
                 }

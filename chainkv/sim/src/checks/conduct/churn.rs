@@ -4,7 +4,7 @@
 //! A late heartbeat or a slow sync may cause either now and then, so a few are let pass.
 
 use super::Scene;
-use super::troubles::{Nodes, steadily_untouched, untouched};
+use super::troubles::{Nodes, steadily_untouched, steady_slowness, untouched};
 use crate::checks::economy::PROPERTY;
 use chainkv_core::{Chain, Member, NODES, Settings};
 use reprise_host::Span;
@@ -15,6 +15,8 @@ const MISHAPS_MAX: usize = 3;
 
 /// Beyond its timeouts, the store may need this long to get over a fault.
 const SETTLING: Span = Span::secs(5);
+/// On slow disks it also needs the syncs of a chain change, and of a write or two.
+const SETTLING_SYNCS: u64 = 20;
 
 pub struct Churn {
     settling: Span,
@@ -34,6 +36,14 @@ impl Churn {
         }
     }
 
+    /// Whether disks have been slow, and all else well, for long enough to settle on a chain.
+    fn is_used_to_slow_disks(&self, Scene { world, chains, .. }: &Scene<'_>) -> bool {
+        steady_slowness(*world, world.now()).is_some_and(|by| {
+            let since = world.now().saturating_sub(self.settling + by * SETTLING_SYNCS);
+            chains.upheaval_at() < since && steady_slowness(*world, since).is_some()
+        })
+    }
+
     pub fn chain_started(&mut self, scene: &Scene<'_>, new: &Chain) -> Result<(), Violation> {
         let Scene { world, chains, .. } = *scene;
         let Some((old, created)) = chains.before(new.epoch) else { return Ok(()) };
@@ -51,7 +61,9 @@ impl Churn {
         let was_sound = || steady(since).is_some_and(|sound| are_among(&old.members, sound));
         // With fewer than three sound nodes there may be no chain that works, and trying is no fault.
         let could_settle = |sound: Nodes| sound.iter().filter(|&&it| it).count() > NODES / 2;
-        if !has_grown && (was_sound() || steady(lately).is_some_and(could_settle)) {
+        let has_settled =
+            || steady(lately).is_some_and(could_settle) || self.is_used_to_slow_disks(scene);
+        if !has_grown && (was_sound() || has_settled()) {
             self.needless.push(world.event_number());
         }
         let mut dropped = old.members.iter().filter(|member| !new.members.contains(member));

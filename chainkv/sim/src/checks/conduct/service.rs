@@ -1,10 +1,11 @@
 //! Verifies that writes go on while one or two nodes stay down, paused, cut off or without their
 //! disks: if nothing else happens for long enough, and the rest are a quorum, some write succeeds.
+//! On disks that are merely slow, clients may lose patience, but some write must still be executed.
 //!
 //! It leaves alone time in which nodes copy from each other, and how many of the writes succeed.
 
 use super::Scene;
-use super::troubles::{Nodes, steadily_untouched};
+use super::troubles::{Nodes, steadily_untouched, steady_slowness};
 use crate::checks::liveness::PROPERTY;
 use chainkv_core::{Member, NODES, Settings};
 use reprise_host::{NodeId, Span};
@@ -15,6 +16,9 @@ use reprise_sim::Survival;
 /// Beyond the store's own timeouts. It has room for the lease wait, and for several proposals that
 /// come to nothing.
 const SLACK: Span = Span::secs(14);
+
+/// The slack has room for a chain change on disks that take this long over a sync.
+const SLOW_SYNC_MAX: Span = Span::millis(500);
 
 /// The evidence is so many writes, sent between these two times ago.
 const WRITES_MIN: usize = 3;
@@ -68,7 +72,13 @@ impl Service {
             return Ok(());
         }
         outage = outage.min(self.outage_max);
-        let sound = steadily_untouched(scene.world, now - outage);
+        let since = now - outage;
+        let is_merely_slow = || {
+            scene.agreement.executed_at() < since
+                && steady_slowness(scene.world, since).is_some_and(|by| by <= SLOW_SYNC_MAX)
+        };
+        let sound = steadily_untouched(scene.world, since)
+            .or_else(|| is_merely_slow().then_some([true; NODES]));
         let Some(sound) = sound.filter(|sound| self.is_quorum(scene, sound)) else { return Ok(()) };
         let failed = writes_through(scene, &sound);
         if failed.len() < WRITES_MIN {
@@ -80,7 +90,7 @@ impl Service {
         }
         let nodes: Vec<_> = (0..NODES as u8).map(NodeId).filter(|it| sound[it.index()]).collect();
         let summary = format!(
-            "no write has succeeded for {outage}, though no fault touched the quorum {nodes:?}; {}",
+            "no write has succeeded for {outage}, though the quorum {nodes:?} could serve; {}",
             scene.chains.describe()
         );
         let broken = Violation::new(PROPERTY.0, "writes stop though a quorum is well", summary);

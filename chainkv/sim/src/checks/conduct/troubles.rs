@@ -74,10 +74,27 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 
 /// The same, but `None` too if any fault has begun or ended from `since` on.
 pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
-    let is_steady = |strike: &Strike<'_>| strike.from < since && strike.until > world.now();
     let strikes = world.strikes();
-    strikes.iter().filter(|strike| matters(strike, since)).all(is_steady).then_some(())?;
+    let mut troubles = strikes.iter().filter(|strike| matters(strike, since));
+    troubles.all(|strike| is_steady(world, strike, since)).then_some(())?;
     untouched(world, since)
+}
+
+/// How much longer some or all disks have taken over each sync, if that has been so from `since` on,
+/// and nothing else has been wrong.
+pub fn steady_slowness(world: &dyn Inspector, since: Span) -> Option<Span> {
+    let strikes = world.strikes();
+    let mut troubles = strikes.iter().filter(|strike| matters(strike, since));
+    match (troubles.next()?, troubles.next()) {
+        (only @ &Strike { action: &Action::DiskSlow { by }, .. }, None) => {
+            is_steady(world, only, since).then_some(by)
+        }
+        _ => None,
+    }
+}
+
+fn is_steady(world: &dyn Inspector, strike: &Strike<'_>, since: Span) -> bool {
+    strike.from < since && strike.until > world.now()
 }
 
 /// Whether a fault that could delay running nodes has been in force from `since` on.
