@@ -10,7 +10,7 @@ use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -116,10 +116,12 @@ pub struct Status {
     pub level: bool,
     /// It takes no entries until its checkpoint gets further.
     pub congested: bool,
+    /// What the last sync of its log took, if that was recent.
+    pub sync_ms: u32,
 }
 
 layout!(struct Status {
-    boot, promised, rank, voter, blank, route, hears, content, proposing, level, congested,
+    boot, promised, rank, voter, blank, route, hears, content, proposing, level, congested, sync_ms,
 });
 
 /// Names one read request, across retries.

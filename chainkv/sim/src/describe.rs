@@ -109,6 +109,9 @@ fn status(status: &Status) -> String {
         (status.level, ", level"),
     ];
     words.extend(flags.into_iter().filter_map(|(set, word)| set.then_some(word)));
+    if status.sync_ms > 0 {
+        words += &format!(", last sync {}ms", status.sync_ms);
+    }
     words
 }
 

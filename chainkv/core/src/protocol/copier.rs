@@ -11,7 +11,7 @@ use crate::{Entry, Fact, Message, Position};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, always, announce, buggify, sometimes};
 
-/// A node that had all of a peer's log this recently counts as level.
+/// A node that had all of a peer's log this recently, apart from two syncs, counts as level.
 const LEVEL_FOR: Span = Span::secs(1);
 /// A source that has not answered for this long is given up.
 const SOURCE_PATIENCE: Span = Span::secs(3);
@@ -58,7 +58,8 @@ impl Protocol {
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_level(&self, now: Instant) -> bool {
         let best = self.peers.heard(now).map(|(_, peer)| peer.rank).max();
-        let was_level = self.copier.level_at.is_some_and(|at| now.since(at) < LEVEL_FOR);
+        let level_for = LEVEL_FOR + self.sync_timer.last_sync(now) * 2;
+        let was_level = self.copier.level_at.is_some_and(|at| now.since(at) < level_for);
         self.copier.snapshot.is_none()
             && (was_level || best.is_some_and(|best| best <= self.store.log.last()))
     }

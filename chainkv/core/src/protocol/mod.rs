@@ -13,6 +13,7 @@ mod lease;
 mod lender;
 mod lineup;
 mod loan;
+mod pace;
 mod peers;
 mod proposer;
 mod reads;
@@ -34,6 +35,7 @@ use copier::Copier;
 use core::any::Any;
 use lender::Lender;
 use loan::ChunkRead;
+use pace::SyncTimer;
 use peers::Peers;
 use proposer::Proposal;
 use reads::{Read, Warmed};
@@ -66,8 +68,7 @@ pub(crate) struct Protocol {
     ticked_at: Instant,
     /// The size of the long answers to reads since the last tick.
     long_bytes: usize,
-    /// The log batch that was syncing at the last tick, and since when.
-    slow_sync: Option<(u64, Instant)>,
+    sync_timer: SyncTimer,
 }
 
 impl Protocol {
@@ -99,7 +100,7 @@ impl Protocol {
             ticks: 0,
             ticked_at: Instant(Span::ZERO),
             long_bytes: 0,
-            slow_sync: None,
+            sync_timer: SyncTimer::default(),
         }
     }
 
@@ -151,10 +152,6 @@ impl Protocol {
         let now = io.host.now();
         (self.ticks, self.ticked_at) = (self.ticks + 1, now);
         self.long_bytes = 0;
-        self.slow_sync = self.store.log.syncing().map(|batch| match self.slow_sync {
-            Some(slow) if slow.0 == batch => slow,
-            _ => (batch, now),
-        });
         self.tick_replication(io, now);
         self.renew_lease(io);
         self.tick_proposal(io, now);
@@ -178,7 +175,7 @@ impl Protocol {
 
     pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
         self.store.log.synced();
-        self.slow_sync = None;
+        self.sync_timer.stop(io.host.now());
         self.entries_synced(io);
     }
 
@@ -226,7 +223,11 @@ impl Protocol {
             self.apply(io)?;
         }
         self.admit(io);
-        self.store.flush(io.host)
+        self.store.flush(io.host)?;
+        if self.store.log.is_syncing() && !self.sync_timer.is_running() {
+            self.sync_timer.start(io.host.now());
+        }
+        Ok(())
     }
 
     fn status(&self, now: Instant) -> Status {
@@ -241,8 +242,9 @@ impl Protocol {
             hears: self.peers.heard(now).map(|(node, _)| node).collect(),
             content: self.membership.is_some() && self.complaint(now).is_none(),
             proposing: self.proposal.as_ref().is_some_and(Proposal::is_public),
-            level: self.membership.is_none() && self.is_level(now) && !self.is_disk_stuck(now),
+            level: self.membership.is_none() && self.is_level(now) && !self.sync_timer.is_slow(now),
             congested: self.store.is_congested(),
+            sync_ms: (self.sync_timer.last_sync(now).as_micros() / 1_000) as u32,
         }
     }
 
@@ -273,11 +275,6 @@ impl Protocol {
             sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");
             self.promise(io, epoch);
         }
-    }
-
-    /// A node whose disk has stopped would hold up any chain that it formed or joined.
-    fn is_disk_stuck(&self, now: Instant) -> bool {
-        self.slow_sync.is_some_and(|(_, since)| now.since(since) >= Span::millis(500))
     }
 }
 

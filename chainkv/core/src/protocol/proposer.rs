@@ -14,6 +14,7 @@ use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
 
 /// How long a quorum waits for nodes that seem alive, so that they are not left out of the chain.
+/// Like the next, it is lengthened for slow disks.
 const GRACE: Span = Span::millis(150);
 /// How long a proposal may go without progress. It is longer than the lease wait.
 const PATIENCE: Span = Span::secs(2);
@@ -112,6 +113,9 @@ impl Protocol {
             sometimes!(io.host, !proposal.has_report(from), "proposal.report_too_late");
             return;
         }
+        if !proposal.has_report(from) {
+            proposal.note_progress(io.host.now());
+        }
         proposal.reports.retain(|&(node, _)| node != from);
         proposal.reports.push((from, status));
         if from == io.me {
@@ -130,7 +134,8 @@ impl Protocol {
 
     pub(super) fn tick_proposal(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(proposal) = &self.proposal else { return };
-        if now.since(proposal.progress_at) >= PATIENCE || buggify!(io.host, "proposal.give_up") {
+        let patience = PATIENCE + self.answer_time(now, |_| true);
+        if now.since(proposal.progress_at) >= patience || buggify!(io.host, "proposal.give_up") {
             sometimes!(io.host, "proposal.abandoned");
             info!(io.host, "gave up on {:?}", proposal.epoch);
             self.proposal = None;
@@ -149,8 +154,11 @@ impl Protocol {
     }
 
     fn freeze_quorum(&mut self, io: &mut Io<'_>, now: Instant) {
+        let Some(proposal) = &self.proposal else { return };
+        let reachable = self.peers.reachable(now).map(|(node, _)| node);
+        let stragglers: NodeSet = reachable.filter(|&node| !proposal.has_report(node)).collect();
+        let grace = GRACE + self.answer_time(now, |node| stragglers.contains(node));
         let Some(proposal) = &mut self.proposal else { return };
-        let stragglers = self.peers.reachable(now).any(|(node, _)| !proposal.has_report(node));
         let Phase::Sealing { quorum_since } = &mut proposal.phase else { return };
         let reports = || proposal.reports.iter().map(|(_, status)| status);
         let is_forced = self.force.as_ref().is_some_and(|force| {
@@ -159,12 +167,17 @@ impl Protocol {
         if !is_forced && !is_quorum(reports()) {
             return;
         }
-        if stragglers && !buggify!(io.host, "proposal.no_grace") {
+        if !stragglers.is_empty() && !buggify!(io.host, "proposal.no_grace") {
             let since = *quorum_since.get_or_insert_with(|| {
-                io.set_timer(Timer::Proposer, GRACE);
+                io.set_timer(Timer::Proposer, grace);
                 now
             });
-            if now.since(since) < GRACE {
+            sometimes!(
+                io.host,
+                (GRACE..grace).contains(&now.since(since)),
+                "proposal.waits_for_slow_disk"
+            );
+            if now.since(since) < grace {
                 return;
             }
         }

@@ -138,7 +138,8 @@ impl Protocol {
         let is_straggler = matches!(reason, Reason::Straggling(_)) && self.store.is_congested();
         // A head whose disk is stuck is the only member with anything to commit, so it must speak up.
         // Its proposal never becomes public, but takes it out of the chain for all to see.
-        let is_able = self.membership.is_some() || (!self.is_disk_stuck(now) && self.is_close(now));
+        let is_able =
+            self.membership.is_some() || (!self.sync_timer.is_stuck(now) && self.is_close(now));
         let is_fit = is_able && !is_straggler;
         (!has_rival && is_fit && (self.force.is_some() || self.sees_quorum(now))).then_some(reason)
     }
@@ -163,7 +164,8 @@ impl Protocol {
                 return Some(Reason::Deaf(other.node));
             }
         }
-        if now.since(member.progress_at) < Span::millis(self.settings.stall_ms) {
+        let (waited, stall) = (now.since(member.progress_at), Span::millis(self.settings.stall_ms));
+        if waited < stall || waited < stall + self.pass_time(&member.chain, now) {
             return None;
         }
         match self.congestion(now) {

@@ -160,9 +160,8 @@ impl Log {
         !self.dirty && self.syncing.is_none() && self.durable == self.contents.last.index
     }
 
-    /// The number of the batch that is being synced.
-    pub(crate) fn syncing(&self) -> Option<u64> {
-        self.syncing.map(|_| self.contents.batch_number)
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.syncing.is_some()
     }
 
     pub(crate) fn position(&self, index: u64) -> Option<Position> {

@@ -8,6 +8,7 @@ mod porcupine;
 mod reference;
 mod regressions;
 mod saboteur;
+mod slow_disks;
 mod space;
 mod stories;
 
