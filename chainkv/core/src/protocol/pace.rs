@@ -12,13 +12,15 @@ use reprise_host::{Instant, NodeId, Span};
 const SLOW: Span = Span::millis(500);
 /// How long a sync speaks for an idle disk, which may have recovered since.
 const MEMORY: Span = Span::secs(10);
+/// A batch that begins a new file needs two syncs, so it may take this many times as long as the last.
+const SPREAD: u64 = 2;
 
 /// How much slower than most a disk may be. It is harder to get into a chain than to stay in one,
-/// so that a disk at either limit does not go in and out.
+/// by more than `SPREAD`, so that a disk at either limit does not go in and out.
 #[derive(Clone, Copy)]
 enum Tolerance {
     Proposal = 2,
-    Chain = 3,
+    Chain = 5,
 }
 
 /// Times the syncs of this node's log.
@@ -59,11 +61,11 @@ impl SyncTimer {
 }
 
 impl Protocol {
-    /// How long an entry is likely to spend on the disks of a chain, one after the other.
+    /// How long an entry may spend on the disks of a chain, one after the other.
     pub(super) fn pass_time(&self, chain: &Chain, now: Instant) -> Span {
         let syncs = self.tolerated_syncs(now, Tolerance::Chain);
         let members = syncs.filter(|&(node, _)| chain.nodes().any(|member| member == node));
-        members.fold(Span::ZERO, |sum, (_, took)| sum + took)
+        members.fold(Span::ZERO, |sum, (_, took)| sum + took) * SPREAD
     }
 
     /// How long the slowest of these nodes may need to answer a proposal: for the sync that is under
@@ -71,7 +73,7 @@ impl Protocol {
     pub(super) fn answer_time(&self, now: Instant, is_awaited: impl Fn(NodeId) -> bool) -> Span {
         let syncs = self.tolerated_syncs(now, Tolerance::Proposal);
         let slowest = syncs.filter(|&(node, _)| is_awaited(node)).map(|(_, took)| took).max();
-        slowest.unwrap_or(Span::ZERO) * 2
+        slowest.unwrap_or(Span::ZERO) * 2 * SPREAD
     }
 
     /// The nodes whose disks are worth waiting for, and what their last syncs took.

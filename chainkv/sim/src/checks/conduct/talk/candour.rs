@@ -12,7 +12,8 @@ use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
 
-/// A node stays level for a second. Even at hurried ticks, so many heartbeats take longer.
+/// A node stays level for a second and two syncs. Even at hurried ticks, so many heartbeats take
+/// longer than the second, and one for each 50 ms of a sync longer than the syncs.
 const HEARTBEATS_WHILE_LEVEL: u32 = 12;
 
 pub fn check_content(
@@ -60,7 +61,7 @@ pub fn check_level(
 ) -> Result<(), Violation> {
     let is_idle = match knows.fed {
         None => is_settled || !knows.was_invited(),
-        Some(heartbeats) => is_settled && heartbeats > HEARTBEATS_WHILE_LEVEL,
+        Some(heartbeats) => is_settled && heartbeats > HEARTBEATS_WHILE_LEVEL + status.sync_ms / 50,
     };
     if !status.level || !is_idle {
         return Ok(());
