@@ -73,6 +73,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Page checksums below redb](page-checksums.md)
 - [Rejoining under load](rejoining-under-load.md), and where it fails
 - [When checkpoints cannot keep up](overload.md): slow down, drop a straggler, or wait
+- [Slow disks are not stuck disks](slow-disks.md)
 
 ## The store on real machines
 
