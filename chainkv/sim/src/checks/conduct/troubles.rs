@@ -102,10 +102,13 @@ pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
     world.strikes().iter().any(|strike| matters(strike, since) && !kills(strike.action))
 }
 
-/// The same, but for faults that hold up jobs alone.
-pub fn is_disturbed_beyond_jobs(world: &dyn Inspector, since: Span) -> bool {
-    let is_other = |action: &Action| !kills(action) && !matches!(action, Action::JobStall);
-    world.strikes().iter().any(|strike| matters(strike, since) && is_other(strike.action))
+/// Whether a node has been paused or suspended at any time from `since` on.
+pub fn was_held(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
+    world.strikes().iter().any(|strike| {
+        matches!(strike.action, Action::Pause | Action::Suspend)
+            && strike.nodes.contains(&node)
+            && matters(strike, since)
+    })
 }
 
 fn kills(action: &Action) -> bool {

@@ -201,16 +201,18 @@ fn proposals_that_come_to_nothing_are_caught() {
 }
 
 #[test]
-fn liveness_catches_a_chain_that_waits_for_one_checkpoint() {
+fn liveness_catches_a_stall_that_is_borne_too_long() {
     #[derive(Default)]
     struct Indulges;
     impl Sabotage for Indulges {
         const SETTINGS: &[(&str, u64)] = &[("stall_ms", 20_000)];
     }
-    let stall =
-        json!({ "at": "2s", "lasts": "17s", "target": { "nodes": [2] }, "do": "job_stall" });
-    let plan = with(plan(json!([stall])), &[("checkpoint_bytes", 2_048)]);
-    fires::<Indulges>(&plan, "liveness", "the chain waits for one member's checkpoint");
+    for (role, fault) in [("middle", "disk_stall"), ("middle", "job_stall"), ("head", "job_stall")]
+    {
+        let stall = json!({ "at": "2s", "lasts": "9s", "target": { "role": role }, "do": fault });
+        let plan = with(plan(json!([stall])), &[("checkpoint_bytes", 2_048)]);
+        fires::<Indulges>(&plan, "liveness", "a stalled chain is not noticed");
+    }
 }
 
 #[test]

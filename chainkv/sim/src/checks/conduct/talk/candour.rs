@@ -23,7 +23,7 @@ pub fn check_content(
     status: &Status,
 ) -> Result<(), Violation> {
     let Some((chain, since)) = knows.serving() else { return Ok(()) };
-    if !status.content && knows.sound_chain(node, world.now()).is_some() {
+    if !status.content && knows.sound_chain(node, status.sync_ms, world.now()).is_some() {
         let summary = format!("{node} finds fault with {chain}, which it knows to be working");
         return Err(violation(node, "a member complains of a sound chain", summary));
     }

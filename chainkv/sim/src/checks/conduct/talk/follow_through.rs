@@ -1,13 +1,13 @@
 //! Verifies that, where no fault is in the way, what was begun is carried through: a proposal with
-//! a quorum starts a chain, one order to recover is enough, a node that has caught up under load
-//! says so, and a member whose checkpoints have stopped is dropped. Trying again hides all four.
+//! a quorum starts a chain, one order to recover is enough, and a node that has caught up under
+//! load says so. Trying again hides a failure of all three.
 //!
 //! Only brisk runs are judged.
 
 use crate::checks::conduct::Scene;
-use crate::checks::conduct::troubles::{is_disturbed, is_disturbed_beyond_jobs};
+use crate::checks::conduct::troubles::is_disturbed;
 use crate::checks::{economy, liveness};
-use chainkv_core::{Epoch, NODES, Position, Settings, Status};
+use chainkv_core::{Epoch, NODES, Status};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
@@ -20,11 +20,9 @@ const FIRST_CHAIN: Span = Span::millis(3_500);
 /// A node that had all of a peer's log stays level for a second.
 const LEVEL_FOR: Span = Span::millis(900);
 const DENIALS_MAX: usize = 1;
-/// Beyond the store's timeouts, for a proposal that fails and one that does not.
-const DROPPING: Span = Span::secs(6);
 
+#[derive(Default)]
 pub struct FollowThrough {
-    straggling_max: Span,
     /// The proposal of the highest epoch.
     attempt: Option<Attempt>,
     /// The event at which each was given up.
@@ -34,9 +32,6 @@ pub struct FollowThrough {
     /// When each outsider caught up, if it has sent no heartbeat since.
     caught_up_at: [Option<Span>; NODES],
     pub denials: Vec<u64>,
-    /// The only node that says that it is congested, with its promise and rank, and since when.
-    straggler: Option<((NodeId, Epoch, Position), Span)>,
-    pub longest_straggle: Span,
 }
 
 struct Attempt {
@@ -49,19 +44,6 @@ struct Attempt {
 }
 
 impl FollowThrough {
-    pub fn new(settings: &Settings) -> FollowThrough {
-        FollowThrough {
-            straggling_max: Span::millis(settings.silence_ms + settings.stall_ms) + DROPPING,
-            attempt: None,
-            abandoned: Vec::new(),
-            ordered_at: None,
-            caught_up_at: [None; NODES],
-            denials: Vec::new(),
-            straggler: None,
-            longest_straggle: Span::ZERO,
-        }
-    }
-
     pub fn proposed(&mut self, node: NodeId, epoch: Epoch, is_forced: bool, began: Span) {
         self.ordered_at = self.ordered_at.or(is_forced.then_some(began));
         if self.attempt.as_ref().is_none_or(|highest| highest.epoch < epoch) {
@@ -95,7 +77,6 @@ impl FollowThrough {
         (self.check_order(scene))
             .and(self.check_attempt(scene, node, status))
             .and(self.check_level(scene, node, status))
-            .and(self.check_straggler(scene, node, status))
     }
 
     fn check_order(&self, scene: &Scene<'_>) -> Result<(), Violation> {
@@ -147,43 +128,6 @@ impl FollowThrough {
         self.denials.push(world.event_number());
         let what = "nodes had just copied all of a peer's log, but did not ask to join";
         at_most(&self.denials, DENIALS_MAX, "a node that keeps up stays out", what)
-    }
-
-    fn check_straggler(
-        &mut self,
-        scene: &Scene<'_>,
-        node: NodeId,
-        status: &Status,
-    ) -> Result<(), Violation> {
-        if !status.congested {
-            self.straggler.take_if(|((straggler, ..), _)| *straggler == node);
-            return Ok(());
-        }
-        let (now, state) = (scene.world.now(), (node, status.promised, status.rank));
-        self.straggler.take_if(|(before, _)| *before != state);
-        let (_, since) = *self.straggler.get_or_insert((state, now));
-        let Some((chain, _)) = scene.chains.current() else { return Ok(()) };
-        let lasted = now.saturating_sub(since);
-        if lasted <= self.longest_straggle
-            || chain.members.len() <= NODES / 2 + 1
-            || (status.promised, status.rank.epoch) != (chain.epoch, chain.epoch)
-            || !chain.members.iter().any(|member| member.boot == status.boot)
-            || !chain.members.iter().all(|&member| scene.chains.is_running(member))
-            || scene.chains.upheaval_at() >= since
-            || is_disturbed_beyond_jobs(scene.world, since)
-        {
-            return Ok(());
-        }
-        self.longest_straggle = lasted;
-        if lasted <= self.straggling_max {
-            return Ok(());
-        }
-        let summary = format!("{node} alone has taken no entries for {lasted}, yet {chain} stays");
-        let symptom = "the chain waits for one member's checkpoint";
-        Err(Violation {
-            nodes: vec![node],
-            ..Violation::new(liveness::PROPERTY.0, symptom, summary)
-        })
     }
 }
 

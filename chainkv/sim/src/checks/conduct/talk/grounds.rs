@@ -21,7 +21,7 @@ pub fn check(
         ("a node proposes against a known rival", format!("it knows that {rival} is proposing"))
     } else if let Some((peer, _)) = content.filter(|_| knows.is_surely_outside()) {
         ("an outsider breaks a serving chain", format!("it knows that {peer} is serving"))
-    } else if let Some(chain) = knows.sound_chain(node, now).filter(|_| content.is_some())
+    } else if let Some(chain) = knows.sound_chain(node, 0, now).filter(|_| content.is_some())
         && !may_grow(node, knows, chain, now)
     {
         ("a member breaks a sound chain", format!("{chain} works, and no node is ready to join"))

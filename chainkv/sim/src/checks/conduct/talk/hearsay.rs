@@ -20,6 +20,9 @@ fn within(millis: u64) -> Span {
     Span::millis(millis) * 98 / 100
 }
 
+/// A chain waits for any member that syncs within this time, however quick the others are.
+const SYNC_MS_MAX: u32 = 1_500;
+
 /// One process's knowledge.
 #[derive(Default)]
 pub struct Hearsay {
@@ -39,7 +42,7 @@ pub struct Hearsay {
     /// Whether a heartbeat has followed the first.
     has_started: bool,
     /// The highest index that has been acknowledged to it.
-    committed: u64,
+    pub committed: u64,
     /// How many heartbeats it has sent since it was last sent something to copy.
     pub fed: Option<u32>,
 }
@@ -50,8 +53,10 @@ impl Hearsay {
         Hearsay { silence, stall, ..Hearsay::default() }
     }
 
-    pub fn told(&mut self, peer: NodeId, status: Status, at: Span) {
-        self.words[peer.index()] = Some(Word { status, at, may_count: true });
+    /// Says whether the peer has surely been heard all the time since its last word.
+    pub fn told(&mut self, peer: NodeId, status: Status, at: Span) -> bool {
+        let last = self.words[peer.index()].replace(Word { status, at, may_count: true });
+        last.is_some_and(|last| at < last.at + self.silence)
     }
 
     /// A seal shows that its sender is proposing.
@@ -131,7 +136,7 @@ impl Hearsay {
 
     /// The chain in which it is serving, if all that it knows speaks for that: every member is in
     /// touch, and the chain commits, or else most nodes are overloaded and no other would.
-    pub fn sound_chain(&self, me: NodeId, now: Span) -> Option<&Chain> {
+    pub fn sound_chain(&self, me: NodeId, own_sync_ms: u32, now: Span) -> Option<&Chain> {
         let (chain, _) = self.serving()?;
         let is_in_touch = |member: &Member| {
             self.word(member.node).is_some_and(|Word { status, at, .. }| {
@@ -139,10 +144,13 @@ impl Hearsay {
                     && (status.boot == member.boot && status.promised <= chain.epoch)
             })
         };
-        let commits = self.progress_at.is_some_and(|at| now < at + self.stall);
+        let others = || chain.members.iter().filter(|member| member.node != me);
+        let syncs = others().filter_map(|it| Some(self.word(it.node)?.status.sync_ms));
+        let pass = syncs.chain([own_sync_ms]).filter(|&it| it <= SYNC_MS_MAX).sum::<u32>();
+        let commits =
+            self.progress_at.is_some_and(|at| now < at + self.stall + within(pass.into()));
         let congested = || self.surely_heard(now).filter(|(_, word)| word.status.congested);
         let is_overloaded = || congested().count() > NODES / 2;
-        let mut others = chain.members.iter().filter(|member| member.node != me);
-        (others.all(is_in_touch) && (commits || is_overloaded())).then_some(chain)
+        (others().all(is_in_touch) && (commits || is_overloaded())).then_some(chain)
     }
 }

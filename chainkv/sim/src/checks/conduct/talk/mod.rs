@@ -7,6 +7,7 @@ mod follow_through;
 mod grounds;
 mod hearsay;
 mod pace;
+mod stalls;
 
 use super::Scene;
 use super::troubles::has_fired;
@@ -18,6 +19,7 @@ use pace::Pace;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
+use stalls::Stall;
 
 /// What a kind of message needs.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +46,7 @@ struct Process {
     knows: Hearsay,
     dialogue: Dialogue,
     pace: Pace,
+    stall: Stall,
 }
 
 impl Talk {
@@ -61,7 +64,7 @@ impl Talk {
             kinds,
             processes: Default::default(),
             heartbeats: Default::default(),
-            follow_through: is_brisk.then(|| FollowThrough::new(settings)),
+            follow_through: is_brisk.then(FollowThrough::default),
         }
     }
 
@@ -123,12 +126,13 @@ impl Talk {
         status: &Status,
     ) -> Result<(), Violation> {
         let (world, now) = (scene.world, scene.world.now());
-        let Process { knows, pace, .. } = &mut self.processes[node.index()];
+        let Process { knows, pace, stall, .. } = &mut self.processes[node.index()];
         knows.says(*status, now);
         knows.sends_heartbeat();
         let followed = self.follow_through.as_mut().map(|it| it.heartbeat(scene, node, status));
         candour::check_content(world, &self.settings, (node, knows), status)?;
         candour::check_level((node, knows), status, false, now)?;
+        stall.heartbeat(world, &self.settings, (node, knows), status)?;
         pace.heartbeat(world, node, status.promised)?;
         followed.unwrap_or(Ok(()))
     }
@@ -222,7 +226,8 @@ impl Talk {
 
     fn told(&mut self, world: &dyn Inspector, (from, to): (NodeId, NodeId), status: Status) {
         let process = &mut self.processes[to.index()];
-        process.knows.told(from, status, world.now());
+        let is_unbroken = process.knows.told(from, status, world.now());
+        process.stall.told(from, &status, is_unbroken);
         process.dialogue.told_by(from);
     }
 
@@ -251,12 +256,11 @@ impl Talk {
     }
 
     /// How near the store came to the limits that leave room for bad luck.
-    pub fn nearness(&self) -> [(&'static str, u64); 3] {
+    pub fn nearness(&self) -> [(&'static str, u64); 2] {
         let of = |count: fn(&FollowThrough) -> u64| self.follow_through.as_ref().map_or(0, count);
         [
             ("proposals_given_up", of(|it| it.abandoned.len() as u64)),
             ("denials_of_being_level", of(|it| it.denials.len() as u64)),
-            ("straggler_seconds", of(|it| it.longest_straggle.as_micros() / 1_000_000)),
         ]
     }
 }
