@@ -106,23 +106,31 @@ fn economy_catches_a_head_that_sends_for_a_node_too_soon() {
 
 #[test]
 fn economy_catches_a_laggard_that_proposes() {
+    /// Leaves proposing to node 4 for as long as that has no vote.
     #[derive(Default)]
     struct Hasty;
     impl Sabotage for Hasty {
         const SETTINGS: &[(&str, u64)] = &[("join_lag_entries", 100_000)];
+
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            mut message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            if let Message::Heartbeat(status) = &mut message {
+                status.proposing |= from == NodeId(4) && !status.voter;
+            }
+            vec![(from, message)]
+        }
     }
-    // Node 4 can copy nothing, and no proposal gets anywhere, so each node has its turn.
-    let lose = |kind| {
-        let loss = json!({ "loss": { "per_million": 1_000_000, "kind": kind } });
-        json!({ "at": "7s", "lasts": "60s", "target": "all", "do": loss })
-    };
-    let mut plan = plan(json!([
+    // The chain breaks while node 4 is back, but can copy nothing.
+    let loss = json!({ "loss": { "per_million": 1_000_000, "kind": "fetch" } });
+    let plan = plan(json!([
         { "at": "2s", "lasts": "6s", "target": { "nodes": [4] }, "do": "crash" },
-        { "at": "7s", "lasts": "10ms", "target": { "nodes": [3] }, "do": "crash" },
-        lose("sealed"),
-        lose("fetch"),
+        { "at": "7s", "lasts": "6s", "target": "all", "do": loss },
+        { "at": "10s", "lasts": "10ms", "target": { "nodes": [3] }, "do": "crash" },
     ]));
-    plan.calm_at = Span::secs(70);
     fires::<Hasty>(&with(plan, &[("join_lag_entries", 0)]), "economy", "a laggard proposes");
 }
 
