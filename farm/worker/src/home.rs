@@ -1,6 +1,7 @@
 //! A folder that one worker has to itself, and that its successor will find.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use reprise_campaign::Lock;
+use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 /// The first numbered folder that no living worker has, so that many can share a state directory.
 pub struct Home {
     pub path: PathBuf,
-    _lock: Option<File>,
+    _lock: Option<Lock>,
 }
 
 impl Home {
@@ -26,11 +27,8 @@ fn first_free(workers: &Path) -> io::Result<Home> {
     for number in 0.. {
         let path = workers.join(number.to_string());
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        let lock = File::create(path.join("lock"))?;
-        match lock.try_lock() {
-            Ok(()) => return Ok(Home { path, _lock: Some(lock) }),
-            Err(TryLockError::WouldBlock) => {}
-            Err(TryLockError::Error(error)) => return Err(error),
+        if let Some(lock) = Lock::take(&path.join("lock"))? {
+            return Ok(Home { path, _lock: Some(lock) });
         }
     }
     unreachable!("there are more numbers than workers")

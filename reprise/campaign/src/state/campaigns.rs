@@ -2,18 +2,14 @@
 
 use super::column::{Json, json};
 use super::{State, replace_file};
-use crate::{Campaign, CampaignId, Error, Goal, Totals};
+use crate::{Campaign, CampaignId, Error, Goal, Lock, Totals};
 use reprise_plan::Catalog;
 use reprise_runner::BuildId;
 use rusqlite::Row;
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
 
 const CAMPAIGNS: &str = "SELECT id, build, catalog, goal, started, finished FROM campaigns";
-
-/// The sole right to hunt in a campaign. The kernel withdraws it if the process dies.
-pub(crate) struct Claim(#[expect(dead_code, reason = "held for its lock")] File);
 
 impl State {
     /// Records a campaign that has checked nothing yet.
@@ -55,24 +51,14 @@ impl State {
 
     /// Whether some process is hunting in this campaign.
     pub fn is_running(&self, campaign: CampaignId) -> bool {
-        File::open(self.folder(campaign).join("lock"))
-            .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        Lock::is_held(&self.folder(campaign).join("lock"))
     }
 
-    pub(crate) fn claim(&self, campaign: CampaignId) -> Result<Claim, Error> {
+    /// The sole right to hunt in a campaign.
+    pub(crate) fn claim(&self, campaign: CampaignId) -> Result<Lock, Error> {
         let path = self.folder(campaign).join("lock");
-        let lock = fs::create_dir_all(self.folder(campaign))
-            .and_then(|()| File::create(&path))
-            .map_err(|error| Error::File(path.clone(), error))?;
-        // `is_running` holds the lock for an instant, which must not turn a hunter away.
-        for _ in 0..20 {
-            match lock.try_lock() {
-                Ok(()) => return Ok(Claim(lock)),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(25)),
-                Err(TryLockError::Error(error)) => return Err(Error::File(path, error)),
-            }
-        }
-        Err(Error::Running(campaign))
+        let lock = fs::create_dir_all(self.folder(campaign)).and_then(|()| Lock::take(&path));
+        lock.map_err(|error| Error::File(path, error))?.ok_or(Error::Running(campaign))
     }
 
     pub(crate) fn finish(&self, campaign: CampaignId) -> Result<(), Error> {
