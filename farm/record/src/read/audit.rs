@@ -21,8 +21,9 @@ impl Record {
         let mut problems = misplaced(&progress, [&checked, &leased, &unissued]);
         let [leased, unissued] = [leased, unissued].map(|ranges| count(&ranges));
         let (results, failed) = (count(&checked), failing.len() as u64);
+        let failed_ahead = count(&Vec::from_iter(progress.failed_ahead.iter().cloned()));
         let checked: RangeSet<u64> = checked.into_iter().filter(|it| !it.is_empty()).collect();
-        problems.extend(stray_failures(&failing, &checked));
+        problems.extend(stray_failures(&failing, &checked, &progress.failed_ahead));
 
         for (what, rows, status, statistics) in [
             ("checked", results, progress.seeds_checked, totals.seeds_checked),
@@ -43,7 +44,7 @@ impl Record {
             campaign: id,
             finished: progress.finished.is_some(),
             checked: listed(&checked),
-            passed: results.saturating_sub(failed),
+            passed: results.saturating_sub(failed.saturating_sub(failed_ahead)),
             failed,
             leased,
             unissued,
@@ -73,9 +74,14 @@ fn misplaced(progress: &Progress, places: [&Vec<Range<u64>>; 3]) -> Vec<String> 
     problems
 }
 
-fn stray_failures(failing: &[Seed], checked: &RangeSet<u64>) -> impl Iterator<Item = String> {
+fn stray_failures(
+    failing: &[Seed],
+    checked: &RangeSet<u64>,
+    ahead: &RangeSet<u64>,
+) -> impl Iterator<Item = String> {
     let repeated = failing.windows(2).filter(|pair| pair[0] == pair[1]);
-    let unchecked = failing.iter().filter(|seed| !checked.contains(&seed.0));
+    let unchecked =
+        failing.iter().filter(|seed| !checked.contains(&seed.0) && !ahead.contains(&seed.0));
     (repeated.map(|pair| format!("seed {} has failed twice", pair[0])))
         .chain(unchecked.map(|seed| format!("seed {seed} has failed, but is not checked")))
         .take(PROBLEMS_MAX)

@@ -39,6 +39,9 @@ pub struct Progress {
     pub seeds_leased: u64,
     pub seeds_checked: u64,
     pub seeds_failed: u64,
+    /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
+    #[serde(default)]
+    pub failed_ahead: RangeSet<u64>,
     pub leases: usize,
     pub cpu: Duration,
     pub shrink_cpu: Duration,
@@ -99,6 +102,7 @@ impl Progress {
             seeds_leased: 0,
             seeds_checked: 0,
             seeds_failed: 0,
+            failed_ahead: RangeSet::new(),
             leases: 0,
             cpu: Duration::ZERO,
             shrink_cpu: Duration::ZERO,

@@ -2,6 +2,9 @@
 //!
 //! A late pass is dropped, since the seed is run again. A late failure may be one that does not
 //! repeat, and those matter most. So it becomes its seed's result, unless that has failed already.
+//!
+//! A piece has one sum for the statistics of all its seeds, so a late failure comes without any.
+//! Its seed is still run again for those, unless the campaign ends first.
 
 use super::Turn;
 use crate::Error;
@@ -18,7 +21,7 @@ struct Late<'a> {
     signature: &'a Signature,
     piece: &'a Piece,
     worker: &'a Worker,
-    /// How many failures the campaign had when the lease lapsed. None of those was this seed's.
+    /// So many of the campaign's first failures are known not to be this seed's.
     failures_before: u64,
 }
 
@@ -27,7 +30,9 @@ impl Turn<'_> {
     pub(super) fn lapse(&mut self, id: LeaseId) -> Lease {
         let lease = self.close(id);
         if let Work::Seeds { next, until, .. } = lease.work {
-            let failures = self.campaigns[&lease.campaign].seeds_failed;
+            let progress = &self.campaigns[&lease.campaign];
+            let has_failures = progress.failed_ahead.overlaps(&(next..until));
+            let failures = if has_failures { 0 } else { progress.seeds_failed };
             self.sql.change(
                 "INSERT INTO lapsed VALUES ($1, $2, $3, $4, $5, $6, $7)",
                 values![id, lease.worker, lease.campaign, next, until, failures, self.now],
@@ -84,24 +89,21 @@ impl Turn<'_> {
         let query = "SELECT id, state FROM leases WHERE campaign = $1";
         let leases = self.load_leases(query, values![campaign])?;
         for late in late.iter().filter(|it| failed.insert(it.seed)) {
-            let has_it = |id: &&LeaseId| {
+            let has_it = |id: &LeaseId| {
                 matches!(self.leases.get(id).map(|lease| lease.work),
                     Some(Work::Seeds { next, until, .. }) if (next..until).contains(&late.seed.0))
             };
-            // Whoever has the seed now must not give it a second result.
-            if let Some(&id) = leases.iter().find(has_it) {
-                self.lapse(id);
-            }
-            self.add_late_failure(campaign, late);
+            let is_unissued = self.campaigns[&campaign].unissued.contains(&late.seed.0);
+            let has_passed = !is_unissued && !leases.iter().any(has_it);
+            self.add_late_failure(campaign, late, has_passed);
         }
         Ok(())
     }
 
-    fn add_late_failure(&mut self, campaign: FarmId, late: &Late<'_>) {
+    fn add_late_failure(&mut self, campaign: FarmId, late: &Late<'_>, has_passed: bool) {
         let Late { seed, signature, piece, worker, .. } = *late;
         let example = &piece.batch.examples[&signature.class];
         let plan = piece.plans.get(&example.seed);
-        let has_passed = !self.campaigns[&campaign].unissued.contains(&seed.0);
         // A class needs an example with its plan. Without one, the failure stands as it was seen.
         let unrepeated = Example { seed, failure: unrepeated(example, worker), replayed: false };
         let (example, marks) = if has_passed
@@ -119,17 +121,25 @@ impl Turn<'_> {
         let class = self.class_number(campaign, example, plan);
         self.add_failure(campaign, seed, class, marks);
         let (progress, tally) = (self.campaigns.row(campaign), self.tallies.entry(campaign));
-        let totals = &mut tally.or_default().totals;
-        totals.seeds_failed += 1;
+        tally.or_default().totals.seeds_failed += 1;
         if !has_passed {
-            progress.unissued.remove(seed.0..seed.0 + 1);
-            progress.seeds_checked += 1;
-            totals.seeds_checked += 1;
-            self.checked.push(values![campaign, seed, seed.0 + 1]);
+            progress.failed_ahead.insert(seed.0..seed.0 + 1);
         }
         // It is grouped, and finished, again. The time between does not count as spent.
         if let Some(finished) = progress.finished.take() {
             progress.started = progress.started.map(|started| started + self.now - finished);
+        }
+    }
+
+    /// Counts as checked the seeds that failed late, and that no one will now run again.
+    pub(super) fn give_up_measuring(&mut self, campaign: FarmId) {
+        let progress = self.campaigns.row(campaign);
+        for seeds in std::mem::take(&mut progress.failed_ahead) {
+            let count = seeds.end - seeds.start;
+            progress.seeds_checked += count;
+            self.tallies.entry(campaign).or_default().totals.seeds_checked += count;
+            self.checked.push(values![campaign, seeds.start, seeds.end]);
+            progress.unissued.remove(seeds);
         }
     }
 }

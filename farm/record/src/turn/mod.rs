@@ -144,6 +144,7 @@ impl Turn<'_> {
     }
 
     fn save(mut self) {
+        self.settle_campaigns();
         self.save_failures();
         self.save_tallies();
         self.save_campaigns();
@@ -177,15 +178,19 @@ impl Turn<'_> {
         sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
     }
 
+    fn settle_campaigns(&mut self) {
+        self.campaigns.values_mut().for_each(|progress| progress.settle(self.now));
+        let is_over = |it: &Progress| it.ending.is_some() && it.seeds_leased == 0;
+        let over = self.campaigns.iter().filter(|(_, it)| is_over(it)).map(|(&id, _)| id);
+        Vec::from_iter(over).into_iter().for_each(|id| self.give_up_measuring(id));
+    }
+
     fn save_failures(&mut self) {
         self.sql.insert("INSERT INTO failures VALUES ROWS", std::mem::take(&mut self.failures));
     }
 
     fn save_campaigns(&mut self) {
-        for progress in self.campaigns.values_mut() {
-            progress.settle(self.now);
-            progress.shrinking = 0;
-        }
+        self.campaigns.values_mut().for_each(|progress| progress.shrinking = 0);
         for job in self.jobs.values().filter(|job| job.is_long()) {
             self.campaigns.row(job.campaign).shrinking += 1;
         }

@@ -103,10 +103,17 @@ impl Turn<'_> {
         progress.seeds_checked += seeds.end - seeds.start;
         progress.trouble = None;
         let is_canary = progress.priority == Priority::Canary;
+        let ahead = progress.failed_ahead.clone();
+        progress.failed_ahead.remove(seeds.clone());
         for (class, example) in &batch.examples {
             let number = self.class_number(campaign, example, piece.plans.get(&example.seed));
             for (seed, signature) in batch.failures.iter().filter(|(_, it)| it.class == *class) {
-                self.add_failure(campaign, *seed, number, &signature.marks);
+                if ahead.contains(&seed.0) {
+                    // Both the late report and this piece's tally have counted it.
+                    self.tallies.entry(campaign).or_default().totals.seeds_failed -= 1;
+                } else {
+                    self.add_failure(campaign, *seed, number, &signature.marks);
+                }
             }
         }
         self.campaigns.row(campaign).settle(self.now);
@@ -114,6 +121,7 @@ impl Turn<'_> {
             self.farm.proven = Some(campaign);
             let passed = |it: &Witness| {
                 seeds.contains(&it.seed.0)
+                    && !ahead.contains(&it.seed.0)
                     && batch.failures.iter().all(|(seed, _)| *seed != it.seed)
             };
             if let Some(witness) = piece.witness.filter(passed) {
