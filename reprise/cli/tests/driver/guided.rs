@@ -1,6 +1,7 @@
 //! Guided hunts, in which a seed is an expedition of many short runs.
 
 use crate::desk::{Desk, list, number, text, wait_until};
+use crate::stopping::give_an_end;
 use nix::sys::signal::Signal::{SIGINT, SIGKILL};
 
 /// A profile in which no expedition would end in any test's lifetime.
@@ -75,13 +76,13 @@ fn state_that_outlives_a_run_keeps_an_expedition_from_passing() {
 #[test]
 fn a_guided_hunt_that_is_killed_ends_like_an_undisturbed_one() {
     let (calm, stormy) = (Desk::new(), Desk::new());
-    let words = "hunt --guided --build CLEAN --seeds 0..40 --jobs 2";
-    let undisturbed = calm.start(&format!("{words} --json"));
-    let hunt = stormy.start(words);
+    let words = "hunt --guided --build CLEAN --jobs 2 --seeds";
+    let hunt = stormy.start(&format!("{words} 0..1000000000"));
     wait_until(|| stormy.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64() > Some(0));
     hunt.signal(SIGKILL);
     hunt.finish();
 
+    let undisturbed = calm.start(&format!("{words} {} --json", give_an_end(&stormy, 40, 20)));
     let (resumed, undisturbed) =
         (stormy.json(0, "hunt --resume -j3"), undisturbed.finish().json(0));
     for field in ["guided", "seeds_checked", "guided_runs", "stats", "coverage"] {

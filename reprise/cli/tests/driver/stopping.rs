@@ -2,6 +2,18 @@
 
 use crate::desk::{Desk, number, text, wait_until};
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
+use reprise_campaign::State;
+
+/// Gives an end to the first campaign, which was killed while it had none. So no hunt can have
+/// finished before its kill. The range has `seeds`, or if need be more, so that `left` are yet to do.
+pub fn give_an_end(desk: &Desk, seeds: u64, left: u64) -> String {
+    let state = State::open(&desk.path(".reprise")).unwrap();
+    let checked = state.checked(state.campaigns().unwrap()[0].id).unwrap();
+    let range = format!("0..{}", seeds.max(checked.last().unwrap().end + left));
+    let record = rusqlite::Connection::open(desk.path(".reprise/results.sqlite")).unwrap();
+    record.execute("UPDATE campaigns SET goal = json_set(goal, '$.seeds', ?)", [&range]).unwrap();
+    range
+}
 
 /// The number of seeds that the first campaign has on record.
 fn on_record(desk: &Desk) -> u64 {
