@@ -44,13 +44,13 @@ fn ctrl_c_keeps_the_results_so_far_and_prints_them() {
 #[test]
 fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
     let (calm, stormy) = (Desk::new(), Desk::new());
-    let words = "hunt --build CLEAN --profile bug.toml --seeds 0..6000 --jobs 2";
+    let words = "hunt --build CLEAN --profile bug.toml --jobs 2 --seeds";
     for desk in [&calm, &stormy] {
         desk.profile("bug.toml", &["bug_early_reply"]);
     }
-    let undisturbed = calm.start(&format!("{words} --json"));
 
-    for words in [words, "hunt --resume --jobs 3", "hunt --resume hunt-1 --jobs 1"] {
+    let endless = format!("{words} 0..1000000000");
+    for words in [&endless, "hunt --resume --jobs 3", "hunt --resume hunt-1 --jobs 1"] {
         let before = on_record(&stormy);
         let hunt = stormy.start(words);
         wait_for_progress(&stormy, before);
@@ -61,6 +61,7 @@ fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
     }
     assert_eq!(stormy.json(0, "report")["status"], "stopped");
 
+    let undisturbed = calm.start(&format!("{words} {} --json", give_an_end(&stormy, 6000, 1000)));
     let (resumed, undisturbed) =
         (stormy.json(1, "hunt --resume -j2"), undisturbed.finish().json(1));
     for field in ["status", "seeds_checked", "seeds_failed", "stats", "coverage"] {
