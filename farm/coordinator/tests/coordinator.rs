@@ -2,7 +2,7 @@
 
 use reprise_farm_api::{Client, Ending, Error, FarmId, NewToken, Role, Status};
 use reprise_farm_coordinator::{Config, Coordinator, Record, Tls};
-use reprise_farm_fixtures::{Database, StandIn, on_both_databases, pretend};
+use reprise_farm_fixtures::{Database, StandIn, on_both_databases, own_address, pretend};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -68,9 +68,9 @@ fn send(coordinator: &Coordinator, token: &str, request: &str, body: &str) -> (u
 }
 
 fn a_hunt_carries_on_through_another_coordinator(database: Database) {
-    let first = Coordinator::start(config(&database)).unwrap();
+    let first = Coordinator::start(Config { listen: own_address(), ..config(&database) }).unwrap();
     // Nothing answers at the second address yet, so every client settles on the first.
-    let second = std::net::TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+    let second = std::net::TcpListener::bind(own_address()).unwrap().local_addr().unwrap();
     let urls = format!("{},http://{second}", first.url());
     let client = |name, role| Client::new(&urls, &token(&database, name, role), None).unwrap();
     let user = client("ann", Role::User);

@@ -4,6 +4,7 @@ use crate::desk::{Desk, Running, list, number, text, wait_until};
 use crate::rig::{ENDLESS, descendants, is_alive, process_id, start_service};
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use nix::unistd::Pid;
+use reprise_farm_fixtures::own_address;
 use serde_json::Value;
 
 fn ask(desk: &Desk, farm: &Value, status: i32, words: &str) -> Value {
@@ -14,7 +15,8 @@ fn ask(desk: &Desk, farm: &Value, status: i32, words: &str) -> Value {
 #[test]
 fn a_farm_comes_up_mends_itself_stops_and_comes_up_again_as_it_was() {
     let desk = Desk::new();
-    let (up, farm) = start_service(&desk, "farm up --workers 2 --listen 127.0.0.1:0");
+    let (up, farm) =
+        start_service(&desk, &format!("farm up --workers 2 --listen {}", own_address()));
     assert_eq!(list(&ask(&desk, &farm, 0, "farm status")["workers"]).len(), 2);
     assert!(text(&desk.json(2, "farm up")["error"]).contains("already up"));
 

@@ -5,6 +5,7 @@ use crate::rig::{ENDLESS, Rig, descendants, is_alive, process_id};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
+use reprise_farm_fixtures::own_address;
 use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
@@ -80,7 +81,7 @@ fn failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm(mut rig: 
 }
 
 fn a_hunt_moves_to_another_coordinator(mut rig: Rig) {
-    let (first, (second, other)) = (rig.url.clone(), rig.serve("127.0.0.1:0"));
+    let (first, (second, other)) = (rig.url.clone(), rig.serve(own_address()));
     rig.url = format!("{first},{other}");
     let _worker = rig.work("east");
     let hunt = rig.start(&format!("hunt {HUNT} --no-shrink"));

@@ -1,8 +1,9 @@
 //! A farm of real processes, and a user at a desk beside it.
 
 use crate::desk::{Desk, Reply, Running, number, text, wait_until};
-use reprise_farm_fixtures::Postgres;
+use reprise_farm_fixtures::{Postgres, own_address};
 use serde_json::Value;
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 
@@ -34,7 +35,7 @@ impl Rig {
         let mut rig = Rig { coordinator: None, url, token, desk, database, server };
         rig.token = rig.make_token("user", "user");
         rig.desk.write("worker-token", &rig.make_token("workers", "worker"));
-        let (coordinator, url) = rig.serve("127.0.0.1:0");
+        let (coordinator, url) = rig.serve(own_address());
         (rig.coordinator, rig.url) = (Some(coordinator), url);
         rig
     }
@@ -45,7 +46,7 @@ impl Rig {
     }
 
     /// Starts a coordinator, and gives its URL.
-    pub fn serve(&self, address: &str) -> (Running, String) {
+    pub fn serve(&self, address: impl Display) -> (Running, String) {
         let words = format!("farm serve --listen {address} --database {}", self.database);
         let (coordinator, ready) = start_service(&self.desk, &words);
         (coordinator, text(&ready["url"]).into())
