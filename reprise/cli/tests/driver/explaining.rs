@@ -4,10 +4,10 @@ use crate::desk::{Desk, list, number, text};
 use reprise_plan::TraceEvent;
 use std::os::unix::fs::symlink;
 
-/// A seed that fails with this switch of the testbed on, under the profile `bug.toml`.
+/// The lowest seed that fails with this switch of the testbed on, under the profile `bug.toml`.
 fn failing_seed(desk: &Desk, switch: &str) -> String {
     desk.profile("bug.toml", &[switch]);
-    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first --no-shrink -j2";
+    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first --no-shrink -j1";
     text(&desk.json(1, hunt)["findings"][0]["example_seed"]).into()
 }
 

@@ -15,9 +15,12 @@ fn the_first_finding_comes_with_a_shrunk_plan_that_needs_the_bug() {
     let (seed, plan) = (text(&finding["example_seed"]), text(&finding["plan"]));
     assert_eq!(finding["faults_before"], faults(format!("plan {seed} --build BUGGY")));
     assert_eq!(finding["faults_after"], faults(format!("plan {plan} --build BUGGY")));
-    assert!(number(&finding["faults_after"]) <= 2);
     desk.json(1, &format!("replay {plan} --build BUGGY"));
     desk.json(0, &format!("replay {plan} --build CLEAN"));
+
+    // On two cores any early seed may be the first to fail, and a few need a third fault.
+    let alone = Desk::new().json(1, "hunt --build BUGGY --seeds 0..1000000000 --first --jobs 1");
+    assert!(number(&alone["findings"][0]["faults_after"]) <= 2);
 }
 
 #[test]

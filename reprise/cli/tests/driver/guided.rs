@@ -14,7 +14,6 @@ fn a_guided_finding_is_a_plan_like_any_other() {
     let [finding] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
     assert_eq!(finding["property"], "fresh_reads");
     assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding:#}");
-    assert!(number(&finding["faults_after"]) <= 2);
     let plan = text(&finding["plan"]);
     desk.json(1, &format!("replay {plan} --build BUGGY"));
     desk.json(0, &format!("replay {plan} --build CLEAN"));
@@ -26,6 +25,10 @@ fn a_guided_finding_is_a_plan_like_any_other() {
         .map(|subject| desk.json(1, &format!("replay {subject} --build BUGGY")));
     assert_eq!(by_seed["trace_hash"], by_plan["trace_hash"]);
     assert!(desk.run("seeds").errors().contains("replay SEED --guided"));
+
+    // On two cores any early seed may be the first to fail, and a few need a third fault.
+    let alone = Desk::new().json(1, "hunt --guided --build BUGGY --seeds 0..1000 --first --jobs 1");
+    assert!(number(&alone["findings"][0]["faults_after"]) <= 2);
 }
 
 #[test]
