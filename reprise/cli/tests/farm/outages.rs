@@ -29,6 +29,30 @@ fn finish(rig: &Rig, name: &str) {
     rig.assert_matches_local(&rig.json(1, &format!("hunt --resume {name}")), HUNT);
 }
 
+/// Submits a hunt, and freezes its only worker when some seeds are checked, some are leased and
+/// some are yet to be issued. A hunt that slips by between two looks is followed by another.
+fn freeze_midway<T>(rig: &Rig, worker: &Running, submit: impl Fn() -> T) -> T {
+    let name = || rig.latest()["campaign"].as_str().map(String::from);
+    loop {
+        let (earlier, hunt, mut is_midway) = (name(), submit(), false);
+        wait_until(|| name() != earlier);
+        let audit = format!("farm audit {}", name().unwrap());
+        wait_until(|| {
+            worker.signal(SIGSTOP);
+            let audit = rig.json(0, &audit)["campaigns"][0].take();
+            is_midway = ["passed", "leased", "unissued"].iter().all(|seeds| audit[seeds] != 0)
+                && !descendants(process_id(worker)).is_empty();
+            if !is_midway {
+                worker.signal(SIGCONT);
+            }
+            is_midway || audit["finished"] == true
+        });
+        if is_midway {
+            return hunt;
+        }
+    }
+}
+
 fn files(rig: &Rig, folder: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(rig.desk.path(folder)).into_iter().flatten().flatten();
     entries.map(|entry| entry.path()).collect()
@@ -95,24 +119,9 @@ fn a_hunt_moves_to_another_coordinator(mut rig: Rig) {
     rig.assert_matches_local(&hunt.finish().json(1), HUNT);
 }
 
-/// Freezes a worker at a moment when it holds a lease.
-fn freeze_at_work(rig: &Rig, worker: &Running, name: &str) {
-    wait_until(|| {
-        worker.signal(SIGSTOP);
-        let audit = rig.json(0, &format!("farm audit {name}"));
-        let is_at_work =
-            audit["campaigns"][0]["leased"] != 0 && !descendants(process_id(worker)).is_empty();
-        if !is_at_work {
-            worker.signal(SIGCONT);
-        }
-        is_at_work
-    });
-}
-
 fn a_worker_that_wakes_after_its_lease_changes_nothing(rig: Rig) {
-    let (name, sleeper) = (submit(&rig), rig.work("east"));
-    rig.await_progress();
-    freeze_at_work(&rig, &sleeper, &name);
+    let sleeper = rig.work("east");
+    let name = freeze_midway(&rig, &sleeper, || submit(&rig));
     let other = rig.work("west");
     wait_until(|| rig.json(0, "farm status")["leases_expired"] != 0);
     sleeper.signal(SIGCONT);
