@@ -134,9 +134,10 @@ fn a_worker_that_wakes_after_its_lease_changes_nothing(rig: Rig) {
 }
 
 fn a_worker_that_is_told_to_stop_gives_its_leases_back(rig: Rig) {
-    let (name, worker) = (submit(&rig), rig.work("east"));
-    rig.await_progress();
+    let worker = rig.work("east");
+    let name = freeze_midway(&rig, &worker, || submit(&rig));
     worker.signal(SIGTERM);
+    worker.signal(SIGCONT);
     worker.finish().json(0);
     assert_eq!(rig.json(0, &format!("farm audit {name}"))["campaigns"][0]["leased"], 0);
     assert_eq!(files(&rig, "east/workers/0/spool"), Vec::<PathBuf>::new());
