@@ -107,12 +107,12 @@ fn failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm(mut rig: 
 fn a_hunt_moves_to_another_coordinator(mut rig: Rig) {
     let (first, (second, other)) = (rig.url.clone(), rig.serve(own_address()));
     rig.url = format!("{first},{other}");
-    let _worker = rig.work("east");
-    let hunt = rig.start(&format!("hunt {HUNT} --no-shrink"));
-    rig.await_progress();
+    let worker = rig.work("east");
+    let hunt = freeze_midway(&rig, &worker, || rig.start(&format!("hunt {HUNT} --no-shrink")));
 
     // Whichever each was using, it has to move, and for a moment there is neither.
     rig.coordinator = None;
+    worker.signal(SIGCONT);
     rig.json(0, "farm status");
     drop(second);
     rig.coordinator = Some(rig.serve(first.trim_start_matches("http://")).0);
