@@ -26,6 +26,26 @@ We guessed that this would go quiet after a few seeds. On chainkv it fired on mo
 first 40, because malloc's free lists came into use one at a time. With those left out, it repeated
 only the first seed or two of the 30 that we tried.
 
+## Beginnings that differ
+
+A hunt of eight seeds sometimes missed `static-cache`, which keeps the first run's retry interval. Looking closer, it was
+worse than that. A job's three processes began with only two seeds between them, and three seeds in five leave that setting
+alone. If those two agreed, the job stayed blind, but for one seed in 256. A job with one seed ran it first in both
+processes, and could never see a cache.
+
+| Hunts of eight seeds that found it, of 12 | One job | Eight jobs |
+|---|--:|--:|
+| Before | 6 | 0 |
+| Now | 12 | 12 |
+
+Now a job's first seed follows a stranger in its second process, and each of the next seven has a new process for its second
+run. The stranger takes the place of the repeat, which is needed only if *both* runs changed something new, so the cost is
+mostly that of starting six more processes in each job.
+
+We meant to try several strangers whenever a named static changed. But the clean store changes some too, in `memchr` and `fragile`, so
+every hunt would have paid a few core-seconds, about what a common bug costs. That was not built. Our first rule asked whether
+the first run had changed a new word, and not whether its process was new; a test showed that a used process often does.
+
 ## From the handler to the cause
 
 Fourteen leaks written without sight of the detector were all caught, but three reports were little

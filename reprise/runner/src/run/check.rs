@@ -45,10 +45,12 @@ struct Cost {
 
 impl Check<'_> {
     fn run(&mut self, [here, there]: [usize; 2]) -> Result<Run, RunError> {
+        let was_new = self.runner.needs_process(here);
         let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
         let mut reruns = VecDeque::new();
         // A death's second run is the one in a fresh process.
         if first.run.outcome.is_some() {
+            self.vary_past(there, was_new)?;
             reruns.push_back((there, Tracing::Off));
         }
         let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
@@ -57,7 +59,8 @@ impl Check<'_> {
             reruns.push_back((FRESH, Tracing::Discard));
         }
 
-        let mut may_repeat = true;
+        // Otherwise the first run has met what other runs left in the same variables.
+        let mut may_repeat = first.left_residue;
         while let Some((place, tracing)) = reruns.pop_front() {
             let rerun = self.attempt(place, tracing, &mut |_| Ok(()))?;
             if !agree(&first.run, &rerun.run) {

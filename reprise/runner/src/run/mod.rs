@@ -7,6 +7,7 @@ mod diagnosis;
 mod explore;
 mod keeper;
 mod mismatch;
+mod pasts;
 mod process;
 mod recording;
 mod residue;

@@ -170,6 +170,11 @@ impl Runner {
         Process::start(command, self.build.keeper.as_ref(), place as u8)
     }
 
+    /// Whether the next run in this place will be its process's first.
+    pub(super) fn needs_process(&self, place: usize) -> bool {
+        self.processes[place].as_ref().is_none_or(|process| process.spent)
+    }
+
     /// The notes of the latest attempt in this place.
     pub(super) fn recording(&self, place: usize) -> &Recording {
         &self.processes[place].as_ref().expect("an attempt was made there").recording
@@ -231,7 +236,7 @@ impl Runner {
     ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
         let (mut delivered, mut suspicion, mut problem) = (0u64, None, None);
         for _ in 0..ATTEMPTS_MAX {
-            let is_fresh = self.processes[place].as_ref().is_none_or(|process| process.spent);
+            let is_fresh = self.needs_process(place);
             if is_fresh {
                 match self.start(place) {
                     Ok(process) => self.processes[place] = Some(process),

@@ -131,6 +131,25 @@ fn a_static_on_a_rare_path_is_caught_the_first_time_that_the_path_is_taken() {
     }
 }
 
+fn cached_luck(runner: &mut Runner, seed: u64) -> Option<String> {
+    let run = runner.check(&Input::seed(Seed(seed), Some("settings.leak_cached_luck = 1")));
+    run.unwrap().failure.map(|failure| failure.symptom)
+}
+
+#[test]
+fn a_cache_of_the_first_run_is_caught_by_a_job_that_checks_only_one_seed() {
+    let symptom = cached_luck(&mut runner(&TESTBED), 7).unwrap();
+    assert_eq!(symptom, "state left in reprise_testbed::mishaps::leak_cached_luck::FIRST");
+}
+
+#[test]
+fn a_cache_is_caught_although_every_process_began_by_caching_the_same() {
+    let mut runner = runner(&TESTBED);
+    let alike = plan_with(&mut runner, 7, "leak_cached_luck");
+    assert!((0..3).all(|_| runner.check(&Input::Plan(&alike)).unwrap().failure.is_none()));
+    assert!(cached_luck(&mut runner, 8).unwrap().ends_with("FIRST"));
+}
+
 #[test]
 fn an_intermittent_leak_is_located_every_time_that_it_shows() {
     let mut runner = runner(&UNSAFE);
