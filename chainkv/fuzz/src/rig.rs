@@ -224,6 +224,11 @@ impl Host for World {
         self.pending.push_back((self.node, Pending::Answer(answer)));
     }
 
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        file.write(offset, bytes).expect("a disk in memory does not fail");
+        self.sync(file, token);
+    }
+
     fn spawn(&mut self, job: Job) {
         let answer = Event::JobDone(job(self));
         self.pending.push_back((self.node, Pending::Answer(answer)));

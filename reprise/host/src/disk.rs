@@ -4,8 +4,9 @@
 //! creation, renaming or removal until [`Disk::sync`]. Power loss may drop, reorder or tear any
 //! volatile change, but leaves alone the bytes that no volatile write covered.
 //!
-//! Calls block. Reads and writes usually meet the page cache and suit a handler; syncs are slow,
-//! and belong in [`Host::sync`](crate::Host::sync) or a job unless they are rare.
+//! Calls block. Reads and writes usually meet the page cache, and syncs are slow. But on a stalled
+//! disk any of them can wait for as long as the stall lasts. A node that must go on answering leaves
+//! them to [`Host::write_and_sync`](crate::Host::write_and_sync), errands and jobs.
 
 use alloc::string::String;
 use alloc::sync::Arc;

@@ -48,8 +48,18 @@ pub trait Host: Instruments {
     /// Only changes made before this call are sure to be covered.
     fn sync(&mut self, file: &Arc<dyn File>, token: u64);
 
+    /// Writes `bytes` at `offset` and then syncs, both in the background. The answer is that of
+    /// [`Host::sync`], with the error of either. Leave that part of the file alone until then.
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64);
+
     /// Runs `job` off the event loop and answers with [`Event::JobDone`](crate::Event::JobDone).
     fn spawn(&mut self, job: Job);
+
+    /// The same, for a job that makes a few disk calls in a handler's place and computes little.
+    /// It takes as long as those calls do, and waits behind no other job.
+    fn errand(&mut self, job: Job) {
+        self.spawn(job);
+    }
 
     /// Ends the process on purpose, to be restarted by its supervisor. The handler runs on, but
     /// nothing that it does from here has any effect.

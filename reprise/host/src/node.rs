@@ -60,14 +60,14 @@ pub enum Event<'a> {
     Closed(ConnId),
     /// A timer set with [`Host::set_timer`] is due.
     Timer(TimerId),
-    /// A [`Host::sync`] finished.
+    /// A [`Host::sync`] or a [`Host::write_and_sync`] finished.
     Synced {
         /// The token that was passed in.
         token: u64,
         /// After an error, the unsynced writes may be gone although reads still show them.
         result: Result<(), DiskError>,
     },
-    /// A job given to [`Host::spawn`] finished with this output.
+    /// A job given to [`Host::spawn`] or [`Host::errand`] finished with this output.
     JobDone(Box<dyn Any + Send>),
 }
 

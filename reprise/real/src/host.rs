@@ -82,6 +82,14 @@ impl Host for RealHost {
         self.workers.start(move || Event::Synced { token, result: file.sync() });
     }
 
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        let (file, bytes) = (file.clone(), bytes.to_vec());
+        self.workers.start(move || {
+            let result = file.write(offset, &bytes).and_then(|()| file.sync());
+            Event::Synced { token, result }
+        });
+    }
+
     fn spawn(&mut self, job: Job) {
         let mut host = RealJobHost { log: self.log, disk: self.disk.clone() };
         self.workers.start(move || Event::JobDone(job(&mut host)));
@@ -91,6 +99,7 @@ impl Host for RealHost {
         self.flush();
         self.clients.shut_down();
         self.log.warn(format_args!("exiting: {reason}"));
+        Log::flush();
         std::process::exit(EXIT_TO_RESTART);
     }
 }

@@ -1,10 +1,36 @@
 //! Lines for operators, on standard error: JSON objects, or plain text on a terminal.
+//!
+//! A thread of its own writes them, since standard error may be a file on a stalled disk, or a pipe
+//! that nobody reads. Lines that find its queue full are dropped.
 
 use reprise_host::{Level, NodeId};
 use serde_json::Value;
 use std::fmt::{self, Write as _};
 use std::io::{IsTerminal, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::LazyLock;
+use std::sync::mpsc::{Sender, SyncSender, channel, sync_channel};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+const QUEUED_MAX: usize = 4_096;
+/// How long a process that is ending waits for its last lines.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
+
+enum Order {
+    Write(String),
+    Acknowledge(Sender<()>),
+}
+
+static WRITER: LazyLock<SyncSender<Order>> = LazyLock::new(|| {
+    let (writer, orders) = sync_channel(QUEUED_MAX);
+    // A log that cannot be written must not stop a node.
+    std::thread::spawn(move || {
+        orders.into_iter().for_each(|order| match order {
+            Order::Write(line) => _ = std::io::stderr().write_all(line.as_bytes()),
+            Order::Acknowledge(waiter) => _ = waiter.send(()),
+        })
+    });
+    writer
+});
 
 /// Writes one node's lines.
 #[derive(Clone, Copy)]
@@ -30,8 +56,14 @@ impl Log {
             }
             line.push('}');
         }
-        // One write keeps threads' lines apart. A log that cannot be written must not stop a node.
-        let _ = std::io::stderr().write_all((line + "\n").as_bytes());
+        let _ = WRITER.try_send(Order::Write(line + "\n"));
+    }
+
+    /// Waits for the lines so far to be written. Call it before ending the process.
+    pub fn flush() {
+        let (waiter, written) = channel();
+        let _ = WRITER.try_send(Order::Acknowledge(waiter));
+        let _ = written.recv_timeout(FLUSH_PATIENCE);
     }
 
     /// A line with only a message.

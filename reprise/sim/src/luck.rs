@@ -28,6 +28,7 @@ pub(crate) enum Purpose {
     Burst,
     Expansion,
     Entropy,
+    Errand,
 }
 
 impl Purpose {

@@ -6,7 +6,7 @@ use reprise_plan::Setting;
 use std::collections::BTreeMap;
 
 /// Name, default, least and greatest.
-const SETTINGS: [(&str, u64, u64, u64); 11] = [
+const SETTINGS: [(&str, u64, u64, u64); 12] = [
     ("network_latency_us", 250, 1, 10_000_000),
     ("network_tail_us", 50_000, 0, 60_000_000),
     ("network_reorders", 0, 0, 1),
@@ -15,6 +15,7 @@ const SETTINGS: [(&str, u64, u64, u64); 11] = [
     ("sync_tail_us", 100_000, 0, 60_000_000),
     ("read_latency_us", 0, 0, 10_000_000),
     ("page_cache_bytes", 4 << 20, 1, 1 << 32),
+    ("stalls_block_writes", 0, 0, 1),
     ("job_latency_us", 10_000, 1, 10_000_000),
     ("skew_bound_ms", 500, 0, 3_600_000),
     ("timer_slack_percent", 25, 0, 100),
@@ -40,6 +41,7 @@ pub(crate) struct Physics {
     pub read: Latency,
     /// `None` if reads take no time, so that it makes no difference what is cached.
     pub page_cache_bytes: Option<u64>,
+    pub stalls_block_writes: bool,
     pub job: Latency,
     pub skew_bound: i64,
     pub timer_slack_percent: u64,
@@ -56,6 +58,7 @@ impl Physics {
             read: latency("read_latency_us", settings["read_latency_us"] * 16),
             page_cache_bytes: (settings["read_latency_us"] > 0)
                 .then(|| settings["page_cache_bytes"]),
+            stalls_block_writes: settings["stalls_block_writes"] != 0,
             job: latency("job_latency_us", settings["job_latency_us"] * 8),
             skew_bound: settings["skew_bound_ms"] as i64 * 1_000,
             timer_slack_percent: settings["timer_slack_percent"],

@@ -45,6 +45,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     std::panic::set_hook(Box::new(move |panic| {
         let backtrace = std::backtrace::Backtrace::force_capture().to_string();
         log.record(Level::Warn, format_args!("{panic}"), &[("backtrace", &backtrace)]);
+        Log::flush();
     }));
     let (file, shared) = (arguments.file.clone(), setup.clone());
     std::thread::spawn(move || follow_peers(&file, &shared));
@@ -53,6 +54,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         // A restart would not help, so the usual exit status would mislead.
         Err(StorageError::Foreign(why)) => {
             log.warn(format_args!("exiting: {why}"));
+            Log::flush();
             std::process::exit(EXIT_UNABLE.into())
         }
         Err(error) => {
@@ -60,6 +62,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
             None
         }
     });
+    Log::flush();
     Err(error.into())
 }
 

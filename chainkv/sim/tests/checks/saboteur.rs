@@ -199,8 +199,17 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 
     fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        self.host.sync(file, token);
+    }
+
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        file.write(offset, bytes).unwrap();
         let file = self.sabotage.sync(&*self.host.disk(), file);
         self.host.sync(&file, token);
+    }
+
+    fn errand(&mut self, job: Job) {
+        self.host.errand(job);
     }
 
     fn spawn(&mut self, job: Job) {

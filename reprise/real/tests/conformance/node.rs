@@ -1,7 +1,7 @@
 //! A node that does what its clients say, one line at a time, and reports what its host did.
 
 use reprise_host::{
-    ConnId, Disk, DiskError, Event, File, Host, Instant, Node, NodeId, Span, TimerId,
+    ConnId, Disk, DiskError, Event, File, Host, Instant, Job, Node, NodeId, Span, TimerId,
 };
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -96,12 +96,17 @@ impl Puppet {
             }
             ["random"] => answer = (host.random() != host.random()).to_string(),
             ["sync-later", file, token] => host.sync(&self.files[file], number(token)),
-            ["job", name] => {
+            ["write-later", file, offset, text, token] => {
+                let (file, bytes) = (&self.files[file], text.as_bytes());
+                host.write_and_sync(file, number(offset), bytes, number(token));
+            }
+            [kind @ ("job" | "errand"), name] => {
                 let name = name.to_string();
-                host.spawn(Box::new(move |host| {
+                let job: Job = Box::new(move |host| {
                     let file = host.disk().create(&name).unwrap();
                     Box::new(format!("job {:?}", file.write(0, b"done").and_then(|()| file.sync())))
-                }));
+                });
+                if kind == "job" { host.spawn(job) } else { host.errand(job) }
             }
             ["exit"] => {
                 let disk = host.disk();

@@ -38,6 +38,7 @@ pub(crate) struct Condition {
     /// The fault, and when it ends.
     pub stall: Option<(usize, u64)>,
     pub slowdowns: Vec<Slowdown>,
+    pub stalls_block_writes: bool,
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
     pub misdirecting: Option<usize>,
@@ -158,6 +159,14 @@ impl Drive {
     pub fn drag(&self, now: u64) -> Option<(u64, usize)> {
         let in_force = self.condition.slowdowns.iter().filter(|it| now < it.until);
         in_force.map(|it| (it.by.min(it.until - now), it.fault)).max()
+    }
+
+    /// On some disks a stall holds up even a change that only goes to the cache, as when a file
+    /// system is frozen or its journal is full. Returns the time afterwards.
+    #[inline]
+    pub(super) fn sit_out_stall(&mut self, now: u64) -> u64 {
+        let is_held_up = self.condition.stalls_block_writes && self.stall(now).is_some();
+        if is_held_up && !self.is_cut() { self.wait(now, 0, "a write stalled") } else { now }
     }
 
     /// Waits for a sync, and returns the time afterwards.

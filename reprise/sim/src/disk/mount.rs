@@ -26,6 +26,8 @@ pub(crate) struct Mount {
     eventful: AtomicBool,
     /// Set while [`Mount::begin_sync`] asks a handle which file it is.
     asking: AtomicBool,
+    /// Set during [`Mount::unstalled`].
+    unstalled: AtomicBool,
     /// The answer: an inode's number and its count of changes.
     answer: [AtomicU64; 2],
 }
@@ -39,6 +41,7 @@ impl Mount {
             digest: AtomicU64::new(0),
             eventful: AtomicBool::new(false),
             asking: AtomicBool::new(false),
+            unstalled: AtomicBool::new(false),
             answer: Default::default(),
         })
     }
@@ -94,6 +97,15 @@ impl Mount {
         SyncPoint { ino: ino as Ino, changes }
     }
 
+    /// Makes calls for which nobody waits, so that a stall does not hold them up.
+    #[inline]
+    pub fn unstalled<T>(&self, calls: impl FnOnce() -> T) -> T {
+        self.unstalled.store(true, Relaxed);
+        let result = calls();
+        self.unstalled.store(false, Relaxed);
+        result
+    }
+
     /// Makes one call. `work` returns the result, and a hash of all that went in and came out.
     #[inline]
     fn call<T>(
@@ -105,6 +117,9 @@ impl Mount {
         let mut drive = self.drive();
         let before = self.now();
         drive.admit(gravity);
+        if gravity > Gravity::Read && !self.unstalled.load(Relaxed) {
+            self.set_now(drive.sit_out_stall(before));
+        }
         let mut content = Digest(gravity as u64);
         let result = work(&mut drive, &mut content);
 

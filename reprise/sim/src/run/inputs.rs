@@ -5,7 +5,7 @@ use crate::Observation;
 use crate::digest::hash_bytes;
 use crate::disk::sync_error;
 use crate::world::{Context, Due, Flow, Input, Parcel, Power, Task};
-use reprise_host::{ConnId, Event, NodeId};
+use reprise_host::{ConnId, DiskError, Event, NodeId};
 use reprise_plan::{Actor, Effect, EventKind};
 
 impl Simulation<'_, '_> {
@@ -24,9 +24,10 @@ impl Simulation<'_, '_> {
             }
             Input::Timer(timer) => self.world.timer_came_up(node, timer),
             Input::Upstream { conn, flow, .. } => flow != Flow::Open || self.world.accept(conn),
-            Input::Synced { life, .. } | Input::Job { life, .. } | Input::JobDone { life, .. } => {
-                life == self.world.machine(node).life
-            }
+            Input::Synced { life, .. }
+            | Input::Unwritten { life, .. }
+            | Input::Job { life, .. }
+            | Input::JobDone { life, .. } => life == self.world.machine(node).life,
         };
         let machine = self.world.machine(node);
         if !wanted || machine.power != Power::Running {
@@ -158,6 +159,10 @@ impl Simulation<'_, '_> {
                     self.handle(node, || Event::Synced { token, result: Ok(()) });
                 }
             }
+            Input::Unwritten { token, .. } => {
+                self.begin(actor, EventKind::Synced, "write_failed", !token, cause);
+                self.handle(node, || Event::Synced { token, result: Err(DiskError::Full) });
+            }
             Input::Job { job, .. } => self.start_job(node, job, parcel),
             Input::JobDone { job, .. } => {
                 self.begin(actor, EventKind::JobDone, "job_done", job.into(), cause);
@@ -182,7 +187,8 @@ impl Simulation<'_, '_> {
     fn start_job(&mut self, node: NodeId, job: u32, parcel: &Parcel) {
         let now = self.world.now;
         let machine = self.world.machine(node);
-        let starved = machine.job_stall.filter(|&(_, until)| now < until);
+        let is_errand = || machine.jobs.iter().any(|it| it.id == job && it.is_errand);
+        let starved = machine.job_stall.filter(|&(_, until)| now < until && !is_errand());
         let stall = machine.mount.drive().stall(now).or(starved);
         if let Some((fault, until)) = stall {
             self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));

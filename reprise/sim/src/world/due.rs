@@ -75,6 +75,7 @@ pub(crate) enum Input {
     Upstream { client: u32, conn: u32, flow: Flow },
     Timer(TimerId),
     Synced { life: u32, token: u64, point: SyncPoint, failed: bool },
+    Unwritten { life: u32, token: u64 },
     Job { life: u32, job: u32 },
     JobDone { life: u32, job: u32 },
 }
@@ -128,7 +129,7 @@ impl Input {
     pub fn source(&self) -> u32 {
         match *self {
             Input::Message { from, .. } => from.0.into(),
-            Input::Synced { .. } => 16,
+            Input::Synced { .. } | Input::Unwritten { .. } => 16,
             Input::Job { .. } | Input::JobDone { .. } => 17,
             Input::Timer(timer) => 256 + u32::from(timer.0),
             Input::Upstream { client, .. } => 2048 + (client & 2047),

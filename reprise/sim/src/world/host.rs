@@ -6,17 +6,20 @@ use super::network::Letter;
 use super::triggers::Boundary;
 use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
 use crate::digest::hash_bytes;
-use crate::luck::Purpose;
+use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Dice, Observation};
 use reprise_host::{
-    ConnId, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Site, Span,
-    TimerId, WallTime,
+    ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Site,
+    Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Violation};
 use std::any::Any;
 use std::fmt;
 use std::sync::Arc;
+
+/// The time to hand an errand to a thread, and its answer back.
+const ERRAND: Latency = Latency { typical: 40, longest: 5_000 };
 
 pub(crate) struct Context<'c, 'a> {
     world: &'c mut World<'a>,
@@ -96,6 +99,37 @@ impl<'c, 'a> Context<'c, 'a> {
             world.queue.push_bytes(at, due, world.recorder.current(), digest, bytes);
         }
         at > world.now
+    }
+
+    fn begin_sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        let key = !world.key(Purpose::Sync, node.0.into());
+        let machine = &mut world.machines[node.index()];
+        let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
+        let mut ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        let drag = machine.mount.inspect().drag(now);
+        world.recorder.digest.add(token ^ point.digest());
+        world.recorder.note(|| {
+            Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
+        });
+        if let Some((longer, fault)) = drag {
+            ends += longer;
+            world.took_effect(fault, || "a sync was slow".into());
+        }
+        world.schedule(ends, Due::SyncEnds { node, life, token, point });
+    }
+
+    /// It runs once `before` has passed, and its own share of the time is `duration`.
+    fn begin_job(&mut self, work: Job, is_errand: bool, before: u64, duration: u64) {
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        let machine = &mut world.machines[node.index()];
+        let (id, life) = (machine.jobs_spawned + machine.errands_sent, machine.life);
+        *(if is_errand { &mut machine.errands_sent } else { &mut machine.jobs_spawned }) += 1;
+        let (remaining, cause) = (duration - before, world.recorder.current());
+        machine.jobs.push(PendingJob { id, work, is_errand, remaining, cause });
+        let call = if is_errand { "send an errand" } else { "spawn a job" };
+        world.recorder.call(b'j', duration, || call.into());
+        world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));
     }
 
     fn send_to_client(&mut self, conn: ConnId, flow: Flow, digest: u64, bytes: &[u8]) {
@@ -237,24 +271,22 @@ impl Host for Context<'_, '_> {
     }
 
     fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        if self.step() {
+            self.begin_sync(file, token);
+        }
+    }
+
+    /// The write is made at once, and is volatile until the sync ends. A stall holds up only that.
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        let written = self.world.machine(self.node).mount.unstalled(|| file.write(offset, bytes));
         if !self.step() {
             return;
         }
-        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
-        let key = !world.key(Purpose::Sync, node.0.into());
-        let machine = &mut world.machines[node.index()];
-        let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
-        let mut ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
-        let drag = machine.mount.inspect().drag(now);
-        world.recorder.digest.add(token ^ point.digest());
-        world.recorder.note(|| {
-            Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
-        });
-        if let Some((longer, fault)) = drag {
-            ends += longer;
-            world.took_effect(fault, || "a sync was slow".into());
-        }
-        world.schedule(ends, Due::SyncEnds { node, life, token, point });
+        let Err(error) = written else { return self.begin_sync(file, token) };
+        assert_eq!(error, DiskError::Full, "a simulated write fails in no other way");
+        let (node, life) = (self.node, self.world.machine(self.node).life);
+        self.world
+            .schedule(self.local_time(), Due::Inbound(node, Input::Unwritten { life, token }));
     }
 
     fn spawn(&mut self, work: Job) {
@@ -263,15 +295,19 @@ impl Host for Context<'_, '_> {
         }
         let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
         let key = world.key(Purpose::Job, node.0.into());
-        let machine = &mut world.machines[node.index()];
-        let mut dice = Dice::new(machine.job_draws.next(key, now));
+        let mut dice = Dice::new(world.machine(node).job_draws.next(key, now));
         let duration = world.physics.job.draw(dice.roll());
-        let (before, id, life) = (dice.below(duration), machine.jobs_spawned, machine.life);
-        machine.jobs_spawned += 1;
-        let cause = world.recorder.current();
-        machine.jobs.push(PendingJob { id, work, remaining: duration - before, cause });
-        world.recorder.call(b'j', duration, || "spawn a job".into());
-        world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));
+        self.begin_job(work, false, dice.below(duration), duration);
+    }
+
+    fn errand(&mut self, work: Job) {
+        if !self.step() {
+            return;
+        }
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        let key = world.key(Purpose::Errand, node.0.into());
+        let duration = ERRAND.draw(world.machine(node).errand_draws.next(key, now));
+        self.begin_job(work, true, duration.min(ERRAND.typical) / 2, duration);
     }
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {

@@ -67,10 +67,12 @@ pub(crate) struct Machine {
     pub jobs: Vec<PendingJob>,
     pub outputs: Vec<(u32, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
+    pub errands_sent: u32,
 
     pub random_draws: Draws,
     pub sync_draws: Draws,
     pub job_draws: Draws,
+    pub errand_draws: Draws,
     /// The fault that last stalled its jobs, and when that ends.
     pub job_stall: Option<(usize, u64)>,
 }
@@ -78,6 +80,7 @@ pub(crate) struct Machine {
 pub(crate) struct PendingJob {
     pub id: u32,
     pub work: Job,
+    pub is_errand: bool,
     /// The part of its duration that follows the moment at which it runs.
     pub remaining: u64,
     pub cause: u64,
@@ -109,9 +112,11 @@ impl Machine {
             jobs: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
+            errands_sent: 0,
             random_draws: Draws::default(),
             sync_draws: Draws::default(),
             job_draws: Draws::default(),
+            errand_draws: Draws::default(),
             job_stall: None,
         }
     }

@@ -198,9 +198,10 @@ impl<'a> World<'a> {
         self.luck = mix(luck, 0);
         for node in self.nodes() {
             let luck = self.key(Purpose::Sync, node.0.into());
-            let Physics { sync, read, page_cache_bytes, .. } = self.physics;
+            let Physics { sync, read, page_cache_bytes, stalls_block_writes, .. } = self.physics;
             let condition = &mut self.machine(node).mount.drive().condition;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
+            condition.stalls_block_writes = stalls_block_writes;
             condition.page_cache.resize(page_cache_bytes);
         }
     }

@@ -42,6 +42,15 @@ fn a_slow_disk_finishes_every_sync_late() {
 }
 
 #[test]
+fn a_stall_that_blocks_writes_holds_up_the_handler_that_makes_one() {
+    let mut plan = one_fault(json!("disk_stall"));
+    plan.settings.insert("stalls_block_writes".into(), 1);
+    let story = tell::<Ticker>(&plan);
+    assert_eq!(story.count(0, "tick", 1050, 2000) + story.count(0, "heard", 1050, 2000), 0);
+    assert!(story.count(1, "tick", 1050, 2000) > 40 && story.count(0, "tick", 2000, 3000) > 40);
+}
+
+#[test]
 fn stalled_jobs_wait_while_syncs_go_on() {
     let story = tell::<Ticker>(&one_fault(json!("job_stall")));
     assert_eq!(story.count(0, "job done", 1100, 2000), 0);
