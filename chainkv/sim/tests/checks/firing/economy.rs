@@ -222,10 +222,15 @@ impl<const PROBES: bool> Sabotage for Echoes<PROBES> {
     ) -> Vec<(NodeId, Message)> {
         let times = match message {
             Message::Probe { .. } if PROBES => 20,
-            Message::Fetch { .. } if !PROBES => 200,
             _ => 1,
         };
         vec![(from, message); times]
+    }
+
+    /// A lender reads its log once for all the repeats that come meanwhile, so it is the answer
+    /// that must be repeated.
+    fn copies(&mut self, message: &Message) -> usize {
+        if !PROBES && matches!(message, Message::Fetched { .. }) { 200 } else { 1 }
     }
 }
 
