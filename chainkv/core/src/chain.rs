@@ -27,6 +27,10 @@ impl NodeSet {
         self.0 & (1 << node.0) != 0
     }
 
+    pub(crate) fn insert(&mut self, node: NodeId) {
+        self.0 |= 1 << node.0;
+    }
+
     pub(crate) fn remove(&mut self, node: NodeId) {
         self.0 &= !(1 << node.0);
     }

@@ -102,6 +102,20 @@ impl<'a> Command<'a> {
         matches!(self, Command::Get(_) | Command::GetMany(_) | Command::Exists(_))
     }
 
+    /// Whether `test` holds of any key whose value the command may have to know.
+    pub(crate) fn any_key_read(&self, mut test: impl FnMut(&[u8]) -> bool) -> bool {
+        match self {
+            Command::Set { only_if: Condition::Always, .. } | Command::SetMany(_) => false,
+            Command::Get(key) | Command::Set { key, .. } | Command::Increment { key, .. } => {
+                test(key)
+            }
+            Command::Transfer { from, to, .. } => test(from) || test(to),
+            Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => {
+                keys.iter().any(|key| test(key))
+            }
+        }
+    }
+
     /// The number of keys, which bounds the size of the reply.
     pub(crate) fn key_count(&self) -> usize {
         match self {

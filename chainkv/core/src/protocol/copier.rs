@@ -5,7 +5,6 @@
 use super::Protocol;
 use super::acceptor::Duty;
 use super::snapshot_copy::SnapshotCopy;
-use crate::engine::StorageError;
 use crate::io::{Io, TICK, info};
 use crate::{Entry, Fact, Message, Position};
 use alloc::vec::Vec;
@@ -23,7 +22,8 @@ pub(super) struct Copier {
     hungry: bool,
     level_at: Option<Instant>,
     pub(super) snapshot: Option<SnapshotCopy>,
-    /// Whether a job is writing a chunk, perhaps of a snapshot that has since been given up.
+    /// Whether a job is writing a chunk, perhaps of a snapshot that has since been given up, or an
+    /// errand is moving the file that such jobs write.
     pub(super) writing: bool,
 }
 
@@ -93,16 +93,16 @@ impl Protocol {
         self.copier.wake();
     }
 
-    pub(super) fn advance_copier(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+    pub(super) fn advance_copier(&mut self, io: &mut Io<'_>) {
         self.write_snapshot(io);
-        self.install_snapshot(io)?;
+        self.install_snapshot(io);
         let is_busy = !self.store.log.is_settled() || self.is_too_full_to_copy();
         if !self.copier.hungry || is_busy {
-            return Ok(());
+            return;
         }
         self.copier.hungry = false;
         let now = io.host.now();
-        let Some(node) = self.best_source(now) else { return Ok(()) };
+        let Some(node) = self.best_source(now) else { return };
         if self.copier.source.as_ref().is_none_or(|source| source.node != node) {
             self.copier.snapshot = None;
             self.copier.source =
@@ -125,7 +125,6 @@ impl Protocol {
             }
             io.send(node, request);
         }
-        Ok(())
     }
 
     /// No chain serves while a node is awaited, so it does not wait for its checkpoint if it can help it.

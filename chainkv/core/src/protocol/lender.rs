@@ -6,7 +6,9 @@ use crate::engine::StorageError;
 use crate::io::Io;
 use crate::storage::{Checkpointed, Store};
 use crate::{Message, Position};
+use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 
 /// A loan that has not been used for this long ends.
@@ -16,6 +18,12 @@ const LOAN_IDLE: Span = Span::secs(10);
 #[derive(Default)]
 pub(super) struct Lender {
     loans: BTreeMap<NodeId, Loan>,
+}
+
+/// The output of the errand that reads the log for a peer.
+pub(super) struct LogRead {
+    peer: NodeId,
+    answer: Result<Message, StorageError>,
 }
 
 impl Lender {
@@ -58,13 +66,7 @@ impl Lender {
 }
 
 impl Protocol {
-    pub(super) fn on_fetch(
-        &mut self,
-        io: &mut Io<'_>,
-        from: NodeId,
-        last: Position,
-        matched: u64,
-    ) -> Result<(), StorageError> {
+    pub(super) fn on_fetch(&mut self, io: &mut Io<'_>, from: NodeId, last: Position, matched: u64) {
         self.note_copying(io, from);
         let log = &self.store.log;
         let rank = log.rank();
@@ -72,12 +74,29 @@ impl Protocol {
         sometimes!(io.host, ours.is_some_and(|ours| ours != last), "fetch.logs_diverge");
         let shared = if ours == Some(last) { last.index } else { matched };
         let Some(after) = log.position(shared.min(rank.index)) else {
-            self.offer_snapshot(io, from);
-            return Ok(());
+            return self.offer_snapshot(io, from);
         };
+        let committed = self.store.committed();
+        if after == rank {
+            return io.send(from, Message::Fetched { after, entries: Vec::new(), rank, committed });
+        }
+        if self.reading_log_for.contains(from) {
+            sometimes!(io.host, "fetch.already_under_way");
+            return;
+        }
+        self.reading_log_for.insert(from);
         let limit = if buggify!(io.host, "fetch.short") { 64 } else { self.settings.chunk_bytes };
-        let entries = log.read(after.index, limit)?;
-        io.send(from, Message::Fetched { after, entries, rank, committed: self.store.committed() });
+        let passage = log.passage(after.index, limit);
+        io.host.errand(Box::new(move |_| {
+            let fetched = |entries| Message::Fetched { after, entries, rank, committed };
+            Box::new(LogRead { peer: from, answer: passage.read().map(fetched) })
+        }));
+    }
+
+    /// The answer is as of the request. To the peer, it has merely been long on its way.
+    pub(super) fn log_read(&mut self, io: &mut Io<'_>, read: LogRead) -> Result<(), StorageError> {
+        self.reading_log_for.remove(read.peer);
+        io.send(read.peer, read.answer?);
         Ok(())
     }
 

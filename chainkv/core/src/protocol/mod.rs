@@ -24,21 +24,24 @@ mod trigger;
 
 pub use report::Role;
 
-use crate::chain::all_nodes;
+use crate::chain::{NodeSet, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info};
-use crate::storage::{Checkpointed, Chunk, ChunkWritten, Staging, Store, Viewed};
+use crate::storage::{
+    Adopted, Checkpointed, Chunk, ChunkWritten, LookedUp, Removed, SegmentCreated, Staging, Store,
+    Viewed, Writes,
+};
 use crate::{Epoch, Fact, Member, Message, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
 use copier::Copier;
 use core::any::Any;
-use lender::Lender;
+use lender::{Lender, LogRead};
 use loan::ChunkRead;
 use pace::SyncTimer;
 use peers::Peers;
 use proposer::Proposal;
-use reads::{Read, Warmed};
+use reads::{ColdRead, Read};
 use replication::Membership;
 use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
 use trigger::Force;
@@ -64,6 +67,8 @@ pub(crate) struct Protocol {
     peers: Peers,
     copier: Copier,
     lender: Lender,
+    /// The peers for which an errand is reading the log.
+    reading_log_for: NodeSet,
     ticks: u64,
     ticked_at: Instant,
     /// The size of the long answers to reads since the last tick.
@@ -97,6 +102,7 @@ impl Protocol {
             peers: Peers::new(me.node, Span::millis(settings.silence_ms)),
             copier: Copier::default(),
             lender: Lender::default(),
+            reading_log_for: NodeSet::default(),
             ticks: 0,
             ticked_at: Instant(Span::ZERO),
             long_bytes: 0,
@@ -116,7 +122,7 @@ impl Protocol {
             Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
             Message::Ack { epoch, index } => self.on_ack(io, epoch, index),
             Message::Read { read, mode, commands } => {
-                self.warm_and_read(io, Read { from, id: read, commands }, mode)?;
+                self.on_read(io, Read { from, id: read, commands }, mode)?;
             }
             Message::Probe { epoch, round } => self.on_probe(io, from, epoch, round),
             Message::Probed { epoch, round, wall } => {
@@ -126,7 +132,7 @@ impl Protocol {
             Message::Sealed(status) => self.on_sealed(io, from, status),
             Message::Confirm { chain, quorum, log } => self.on_confirm(io, chain, &quorum, log),
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
-            Message::Fetch { last, matched } => self.on_fetch(io, from, last, matched)?,
+            Message::Fetch { last, matched } => self.on_fetch(io, from, last, matched),
             Message::Fetched { after, entries, rank, committed } => {
                 self.on_fetched(io, from, copier::Fetched { after, entries, rank, committed });
             }
@@ -191,7 +197,20 @@ impl Protocol {
             }
             Err(other) => other,
         };
-        if output.is::<Checkpointed>() {
+        if output.is::<LookedUp<Writes>>() {
+            self.store.writes_looked_up(io.host, unbox(output))
+        } else if output.is::<LookedUp<ColdRead>>() {
+            self.read_looked_up(io, unbox(output))
+        } else if output.is::<SegmentCreated>() {
+            self.store.log.segment_created(io.host, unbox(output))
+        } else if output.is::<LogRead>() {
+            self.log_read(io, unbox(output))
+        } else if output.is::<Removed>() {
+            Ok(unbox::<Removed>(output).0?)
+        } else if output.is::<Adopted>() {
+            self.copier.writing = false;
+            self.store.adopted(io.host, unbox(output))
+        } else if output.is::<Checkpointed>() {
             self.lender.end_checkpoint(io, &mut self.store, unbox(output))
         } else if output.is::<Staging>() {
             self.store.stage(io.host, unbox(output));
@@ -200,8 +219,6 @@ impl Protocol {
             unbox::<ChunkWritten>(output).0.map(|incoming| self.chunk_written(incoming))
         } else if output.is::<ChunkRead>() {
             self.lender.chunk_read(unbox(output))
-        } else if output.is::<Warmed>() {
-            self.on_warmed(io, unbox(output))
         } else {
             unbox::<()>(output);
             Ok(())
@@ -212,18 +229,14 @@ impl Protocol {
     pub(crate) fn advance(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.advance_proposal(io);
         if self.membership.is_none() {
-            self.advance_copier(io)?;
+            self.advance_copier(io);
         }
         self.lender.advance(io, &mut self.store);
         self.advance_duty(io);
         self.apply(io)?;
-        if self.store.is_checkpoint_due() {
-            // This makes room, unless a checkpoint is under way already.
-            self.store.begin_checkpoint(io.host);
-            self.apply(io)?;
-        }
         self.admit(io);
-        self.store.flush(io.host)?;
+        self.look_up_reads(io);
+        self.store.flush(io.host);
         if self.store.log.is_syncing() && !self.sync_timer.is_running() {
             self.sync_timer.start(io.host.now());
         }

@@ -7,11 +7,13 @@ use super::replication::{Membership, within};
 use crate::command::LONG_BYTES;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
+use crate::storage::LookedUp;
 use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use core::mem;
-use reprise_host::{Instant, NodeId, WallTime, announce, buggify, sometimes};
+use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
 const WAITING_MAX: usize = 1_024;
@@ -26,11 +28,17 @@ pub(super) struct Read {
     pub(super) commands: Vec<u8>,
 }
 
-/// The output of a job that fetched a read's pages.
-pub(super) struct Warmed {
+/// A read that needs keys from the disk.
+pub(super) struct ColdRead {
     read: Read,
-    mode: ReadMode,
-    began: Instant,
+    then: Then,
+}
+
+enum Then {
+    /// To all that follows, the read has merely come later.
+    Begin(ReadMode),
+    /// A round of this epoch has vouched for it. The state can only have grown newer since.
+    Answer(Epoch),
 }
 
 #[derive(Default)]
@@ -38,6 +46,8 @@ pub(super) struct WaitingReads {
     /// Those that arrived before the present round began.
     this_round: Vec<Read>,
     next_round: Vec<Read>,
+    /// Those that wait for their turn at the disk.
+    cold: VecDeque<ColdRead>,
 }
 
 impl WaitingReads {
@@ -45,6 +55,12 @@ impl WaitingReads {
         let is_retry = self.this_round.iter().chain(&self.next_round).any(|it| it.id == read.id);
         if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {
             self.next_round.push(read);
+        }
+    }
+
+    fn add_cold(&mut self, read: Read, then: Then) {
+        if self.cold.len() < WAITING_MAX && self.cold.iter().all(|it| it.read.id != read.id) {
+            self.cold.push_back(ColdRead { read, then });
         }
     }
 }
@@ -58,35 +74,68 @@ impl Protocol {
         self.membership.as_mut().filter(|member| serves(member))
     }
 
-    /// Lets a job wait for the disk first. To all that follows, the read has merely come later.
-    pub(super) fn warm_and_read(
+    pub(super) fn on_read(
         &mut self,
         io: &mut Io<'_>,
         read: Read,
         mode: ReadMode,
     ) -> Result<(), StorageError> {
-        let Some(warm) = self.store.warming(io.host, &read.commands) else {
-            return self.on_read(io, read, mode);
-        };
-        sometimes!(io.host, "read.warmed");
-        let began = io.host.now();
-        self.store.spawn_viewer(io.host, move || {
-            warm();
-            Warmed { read, mode, began }
-        });
+        match mode {
+            ReadMode::ClockFree => self.begin_read(io, read, mode),
+            _ => self.warm_up(io, read, Then::Begin(mode)),
+        }
+    }
+
+    /// Goes on with a read once its keys are in memory.
+    fn warm_up(&mut self, io: &mut Io<'_>, read: Read, then: Then) -> Result<(), StorageError> {
+        if self.serving_tail().is_none() || !self.store.lacks(&read.commands) {
+            return self.go_on(io, read, then);
+        }
+        sometimes!(io.host, !self.store.can_look_up(), "read.waits_for_disk");
+        self.serving_tail().expect("checked above").reads.add_cold(read, then);
         Ok(())
     }
 
-    pub(super) fn on_warmed(
-        &mut self,
-        io: &mut Io<'_>,
-        warmed: Warmed,
-    ) -> Result<(), StorageError> {
-        self.store.note_warming(io.host.now().since(warmed.began));
-        self.on_read(io, warmed.read, warmed.mode)
+    pub(super) fn look_up_reads(&mut self, io: &mut Io<'_>) {
+        while let Some(tail) = &mut self.membership
+            && let Some(cold) = tail.reads.cold.pop_front_if(|_| self.store.can_look_up())
+        {
+            let mut keys = Vec::new();
+            self.store.list_keys(&cold.read.commands, &mut keys);
+            self.store.look_up(io.host, keys, cold);
+        }
     }
 
-    fn on_read(&mut self, io: &mut Io<'_>, read: Read, mode: ReadMode) -> Result<(), StorageError> {
+    pub(super) fn read_looked_up(
+        &mut self,
+        io: &mut Io<'_>,
+        LookedUp(ColdRead { read, then }, found): LookedUp<ColdRead>,
+    ) -> Result<(), StorageError> {
+        match self.store.learn(io.host, found)? {
+            true => self.go_on(io, read, then),
+            false => self.warm_up(io, read, then),
+        }
+    }
+
+    fn go_on(&mut self, io: &mut Io<'_>, read: Read, then: Then) -> Result<(), StorageError> {
+        match then {
+            Then::Begin(mode) => return self.begin_read(io, read, mode),
+            // In a later chain, this node may have applied what its tail has not.
+            Then::Answer(epoch) if within(&mut self.membership, epoch).is_none() => {}
+            Then::Answer(_) => {
+                let replies = self.store.read(io.host, &read.commands)?;
+                self.answer_read(io, &read, replies, false);
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_read(
+        &mut self,
+        io: &mut Io<'_>,
+        read: Read,
+        mode: ReadMode,
+    ) -> Result<(), StorageError> {
         if self.serving_tail().is_none() {
             sometimes!(io.host, "read.sent_to_wrong_node");
             return Ok(());
@@ -204,8 +253,7 @@ impl Protocol {
         }
         let more_are_waiting = !tail.reads.next_round.is_empty();
         for read in mem::take(&mut tail.reads.this_round) {
-            let replies = self.store.read(io.host, &read.commands)?;
-            self.answer_read(io, &read, replies, false);
+            self.warm_up(io, read, Then::Answer(epoch))?;
         }
         if more_are_waiting {
             self.probe(io);

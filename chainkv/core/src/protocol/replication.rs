@@ -216,7 +216,7 @@ impl Protocol {
 
     /// Applies what is committed. The tail also answers for it.
     pub(super) fn apply(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
-        while self.store.can_apply() {
+        while self.store.prepare_next(io.host) {
             let index = self.store.applied().index + 1;
             let applied = self.store.apply_next(io.host)?;
             let Some(tail) = self.membership.as_ref().filter(|member| member.downstream.is_none())
@@ -237,13 +237,17 @@ impl Protocol {
 
     pub(super) fn tick_replication(&mut self, io: &mut Io<'_>, now: Instant) {
         let congestion = self.congestion(now);
+        let cannot_read = self.store.tick_lookups();
         let Some(member) = &mut self.membership else { return };
         let (committed, last) = (self.store.committed(), self.store.log.last().index);
         let (was_committed, was_sent) = member.at_last_tick;
         let epoch = member.chain.epoch;
-        // A congested head keeps requests out of the log, so its chain only looks idle.
-        let is_idle =
-            committed == last && member.has_started_by(committed) && congestion == Congestion::None;
+        // A congested head keeps requests out of the log, so its chain only looks idle. So does
+        // one that nobody writes to, whose tail's disk has stopped.
+        let is_idle = committed == last
+            && member.has_started_by(committed)
+            && congestion == Congestion::None
+            && !cannot_read;
         let is_overloaded = congestion == Congestion::Overload;
         sometimes!(
             io.host,

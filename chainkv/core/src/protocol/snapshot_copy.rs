@@ -2,7 +2,6 @@
 //! chunk, and swap the two only once the copy is complete and durable.
 
 use super::Protocol;
-use crate::engine::StorageError;
 use crate::io::{Io, TICK, info};
 use crate::storage::{Chunk, Incoming};
 use crate::{Message, Position, Settings};
@@ -124,9 +123,9 @@ impl Protocol {
         }
     }
 
-    pub(super) fn install_snapshot(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+    pub(super) fn install_snapshot(&mut self, io: &mut Io<'_>) {
         let end = |copy: &SnapshotCopy| copy.incoming.as_ref()?.position();
-        let Some(position) = self.copier.snapshot.as_ref().and_then(end) else { return Ok(()) };
+        let Some(position) = self.copier.snapshot.as_ref().and_then(end) else { return };
         self.lender.recall();
         if self.store.can_install()
             && let Some(SnapshotCopy { incoming: Some(incoming), .. }) = self.copier.snapshot.take()
@@ -134,10 +133,10 @@ impl Protocol {
             // The log does not change during a copy. It fell short of the snapshot that was offered,
             // and so of any later one.
             assert!(!self.reaches(position));
-            self.store.install(io.host, incoming)?;
+            self.store.install(io.host, incoming);
+            self.copier.writing = true;
             self.learn_of_start(io, position.epoch);
             self.copier.wake();
         }
-        Ok(())
     }
 }

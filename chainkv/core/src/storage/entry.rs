@@ -83,6 +83,11 @@ impl Entry {
         entries.into_iter().take_while(fits).count()
     }
 
+    /// Its encoded commands, if it has any.
+    pub(crate) fn commands(&self) -> &[u8] {
+        if let Entry::Request { commands, .. } = self { commands } else { &[] }
+    }
+
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> u64 {
         const OVERHEAD: u64 = 16;

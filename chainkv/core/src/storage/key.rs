@@ -11,11 +11,11 @@ const SHORT_BYTES: usize = 15;
 /// A short key, then zeros, and its length in the last byte.
 #[derive(PartialEq, Eq)]
 #[repr(align(8))]
-pub(super) struct Packed([u8; SHORT_BYTES + 1]);
+pub(crate) struct Packed([u8; SHORT_BYTES + 1]);
 
 /// Owns a long key's bytes, unless it is only being looked up.
 #[derive(PartialEq, Eq)]
-pub(super) enum Key<Long = Box<[u8]>> {
+pub(crate) enum Key<Long = Box<[u8]>> {
     Short(Packed),
     Long(Long),
 }

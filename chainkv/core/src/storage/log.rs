@@ -1,14 +1,14 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{Follows, Place, Segments};
+use super::segments::{Follows, Passage, Place, Segment, SegmentCreated, Segments};
 use crate::engine::StorageError;
 use crate::{Chain, Entry, Epoch, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, File, Host, Instruments, buggify, sometimes};
+use reprise_host::{Disk, Host, Instruments, buggify, sometimes};
 
 /// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
 pub(crate) struct Log {
@@ -20,6 +20,9 @@ pub(crate) struct Log {
     dirty: bool,
     /// The batch being synced, and the last index that it holds.
     syncing: Option<(Place, u64)>,
+    /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
+    /// may be written before it has.
+    pub(super) awaits_snapshot: bool,
 }
 
 /// What replaying the batches gives.
@@ -122,7 +125,14 @@ impl Log {
         }
         segments.remove_leftovers(instruments)?;
         let durable = contents.last.index;
-        let mut log = Log { segments, contents, durable, dirty: false, syncing: None };
+        let mut log = Log {
+            segments,
+            contents,
+            durable,
+            dirty: false,
+            syncing: None,
+            awaits_snapshot: false,
+        };
         if !log.contains(checkpoint) {
             sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
             log.restart_after(checkpoint);
@@ -160,8 +170,9 @@ impl Log {
         !self.dirty && self.syncing.is_none() && self.durable == self.contents.last.index
     }
 
+    /// Whether a batch is waiting for the disk.
     pub(crate) fn is_syncing(&self) -> bool {
-        self.syncing.is_some()
+        self.syncing.is_some() || self.awaits_snapshot
     }
 
     pub(crate) fn position(&self, index: u64) -> Option<Position> {
@@ -186,9 +197,9 @@ impl Log {
         })
     }
 
-    /// Reads durable entries after index `after` from the disk, up to about `limit` bytes.
-    pub(crate) fn read(&self, after: u64, limit: u64) -> Result<Vec<Entry>, StorageError> {
-        self.segments.read(after, self.durable, limit)
+    /// The durable entries after index `after`, up to about `limit` bytes.
+    pub(crate) fn passage(&self, after: u64, limit: u64) -> Passage {
+        self.segments.passage(after, self.durable, limit)
     }
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
@@ -216,7 +227,7 @@ impl Log {
         self.dirty = true;
     }
 
-    /// Voids the whole log in favour of a durable snapshot.
+    /// Voids the whole log in favour of a snapshot.
     pub(super) fn restart_after(&mut self, snapshot: Position) {
         assert!(self.syncing.is_none());
         self.contents.restart_after(snapshot);
@@ -230,13 +241,9 @@ impl Log {
     }
 
     /// Starts to make every change durable, unless a sync is under way.
-    pub(super) fn flush(
-        &mut self,
-        host: &mut dyn Host,
-        segment_bytes: u64,
-    ) -> Result<(), StorageError> {
-        if self.syncing.is_some() || self.is_settled() {
-            return Ok(());
+    pub(super) fn flush(&mut self, host: &mut dyn Host, segment_bytes: u64) {
+        if self.is_syncing() || self.is_settled() {
+            return;
         }
         let after = self.rank();
         let contents = &mut self.contents;
@@ -251,10 +258,17 @@ impl Log {
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
         let batch = Batch { number, promised, blank, after, entries };
-        let place = self.segments.write(host, &batch, segment_bytes)?;
+        let place = self.segments.write(host, &batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;
-        Ok(())
+    }
+
+    pub(crate) fn segment_created(
+        &mut self,
+        host: &mut dyn Host,
+        created: SegmentCreated,
+    ) -> Result<(), StorageError> {
+        self.segments.created(host, created)
     }
 
     pub(crate) fn synced(&mut self) {
@@ -263,20 +277,15 @@ impl Log {
         self.durable = last;
     }
 
-    /// Removes files that hold nothing after index `up_to`, keeping at least `retain` bytes.
-    /// Their space is freed when the handles that it gives are dropped.
-    pub(super) fn trim(
-        &mut self,
-        up_to: u64,
-        retain: u64,
-    ) -> Result<Vec<Arc<dyn File>>, StorageError> {
+    /// Gives up files that hold nothing after index `up_to`, keeping at least `retain` bytes.
+    pub(super) fn trim(&mut self, up_to: u64, retain: u64) -> Vec<Segment> {
         let mut trimmed = Vec::new();
-        while let Some(file) = self.segments.remove_oldest(up_to, retain)? {
-            trimmed.push(file);
+        while let Some(segment) = self.segments.take_oldest(up_to, retain) {
+            trimmed.push(segment);
             let base = self.segments.base().expect("a later batch remains");
             self.contents.base = base;
             self.contents.starts.retain(|start| start.index > base.index);
         }
-        Ok(trimmed)
+        trimmed
     }
 }

@@ -1,12 +1,14 @@
 //! One node's data: a log, the state that its committed entries produce, and checkpoints of that.
 //!
 //! This layer knows nothing of peers or clients. It is told what to append and what is committed.
+//! After recovery its handlers make no disk calls, so that a stuck disk does not silence the node.
 
 mod batch;
 mod directory;
 mod entry;
 mod key;
 mod log;
+mod lookups;
 mod offline;
 mod outgoing;
 mod segments;
@@ -18,8 +20,10 @@ mod warming;
 pub use batch::{Batch, segment_number};
 pub(crate) use directory::mark_damaged;
 pub use entry::{Entry, RequestId};
+pub(crate) use lookups::{LookedUp, Writes};
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Outgoing, Step};
+pub(crate) use segments::SegmentCreated;
 pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming};
 pub(crate) use table::{Checkpointed, Staging};
 pub(crate) use warming::Viewed;
@@ -27,17 +31,21 @@ pub(crate) use warming::Viewed;
 use crate::engine::StorageError;
 use crate::io::{info, warning};
 use crate::{Chain, Config, Fact, Member, Position, command};
+use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
 use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
-use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
+use lookups::Lookups;
+use reprise_host::{Disk, DiskError, Host, Instruments, announce, buggify, sometimes};
 use summary::{Owner, Summary};
-use table::Table;
-use warming::ColdSpell;
+use table::{Opened, Table};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// With more entries than this waiting for a lookup, a node takes no more.
+const BACKLOG_MAX: u64 = 256;
 
 pub(crate) struct Store {
     pub(crate) log: Log,
@@ -55,8 +63,12 @@ pub(crate) struct Store {
     staged_percent: u64,
     /// Jobs that hold a view of the engine.
     viewers: usize,
-    cold_spell: Option<ColdSpell>,
+    lookups: Lookups,
 }
+
+/// The outputs of the errands that remove trimmed files, and that put a snapshot in its place.
+pub(crate) struct Removed(pub(crate) Result<(), DiskError>);
+pub(crate) struct Adopted(Result<(), DiskError>);
 
 /// What the gateway that submitted an entry should be told.
 pub(crate) enum Applied<'a> {
@@ -87,7 +99,8 @@ impl Store {
         config: &Config,
         hash_key: u64,
     ) -> Result<Store, StorageError> {
-        let table = Table::new(directory::open_engine(&*disk, instruments, config)?, hash_key)?;
+        let engine = directory::open_engine(&*disk, instruments, config)?;
+        let table = Table::new(Opened::new(engine)?, hash_key);
         let summary = Summary::decode(&table.view().summary()?, Owner::of(config))?;
         let checkpoint = summary.applied;
         Ok(Store {
@@ -101,7 +114,7 @@ impl Store {
             unsaved_bytes: 0,
             staged_percent: 100,
             viewers: 0,
-            cold_spell: None,
+            lookups: Lookups::default(),
         })
     }
 
@@ -127,16 +140,17 @@ impl Store {
         self.committed = self.committed.max(index);
     }
 
-    /// Whether enough has changed for a checkpoint.
-    pub(crate) fn is_checkpoint_due(&self) -> bool {
-        self.holds_percent_of_a_checkpoint(100)
+    /// Whether applying has fallen so far behind that no entries should be taken for now.
+    pub(crate) fn is_congested(&self) -> bool {
+        let backlog = || self.ready() - self.applied().index;
+        self.is_full() || (self.lookups.holds_up_writes && backlog() > BACKLOG_MAX)
     }
 
-    /// Whether memory is full until the checkpoint gets further. No entries should be taken meanwhile.
+    /// Whether memory is full until the checkpoint gets further.
     ///
     /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a slow
     /// checkpoint slows writes down, where it would otherwise stop them until its end.
-    pub(crate) fn is_congested(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.holds_percent_of_a_checkpoint(100 + self.staged_percent)
     }
 
@@ -155,9 +169,18 @@ impl Store {
         self.log.unapplied_after(self.applied().index).map(Entry::weight).sum()
     }
 
-    pub(crate) fn can_apply(&self) -> bool {
-        let ready = self.committed.min(self.log.durable_index());
-        self.summary.applied.index < ready && !self.is_congested()
+    /// The last index that may be applied.
+    fn ready(&self) -> u64 {
+        self.committed.min(self.log.durable_index())
+    }
+
+    /// Whether an entry can be applied now. If not, starts whatever it must wait for.
+    pub(crate) fn prepare_next(&mut self, host: &mut dyn Host) -> bool {
+        // Asked before each entry, so that members checkpoint at the same one whatever their stride.
+        if self.holds_percent_of_a_checkpoint(100) {
+            self.begin_checkpoint(host);
+        }
+        self.summary.applied.index < self.ready() && !self.is_full() && self.look_up_next(host)
     }
 
     pub(crate) fn apply_next(
@@ -207,20 +230,17 @@ impl Store {
 
     /// The encoded replies to encoded reads, or to the first of them, from the applied state.
     pub(crate) fn read(
-        &mut self,
+        &self,
         host: &mut dyn Host,
         commands: &[u8],
     ) -> Result<Vec<u8>, StorageError> {
         let limit = if buggify!(host, "read.answer_in_part") { 16 } else { command::REPLIES_BYTES };
-        let began = self.is_large().then(|| host.now());
-        let replies = command::read_some(&self.table, commands, limit);
-        began.into_iter().for_each(|began| self.note_lookup(began, host.now()));
-        replies
+        command::read_some(&self.table, commands, limit)
     }
 
     /// Starts to make the log's changes durable.
-    pub(crate) fn flush(&mut self, host: &mut dyn Host) -> Result<(), StorageError> {
-        self.log.flush(host, self.config.settings.segment_bytes)
+    pub(crate) fn flush(&mut self, host: &mut dyn Host) {
+        self.log.flush(host, self.config.settings.segment_bytes);
     }
 
     /// Starts a checkpoint, unless one is under way or there is nothing to save.
@@ -244,31 +264,35 @@ impl Store {
         pinned: Option<u64>,
     ) -> Result<Step, StorageError> {
         let changes = self.table.frozen().clone();
-        self.table.end_checkpoint(done.0?)?;
+        self.table.end_checkpoint(done.0?);
+        self.lookups.next_is_looked_up = false;
         self.checkpoint = self.next_checkpoint;
-        sometimes!(host, self.is_congested(), "checkpoint.held_up_writes");
+        sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
         announce!(host, Fact::Checkpointed { index: self.checkpoint.index });
 
         let settings = &self.config.settings;
         let retain =
             if buggify!(host, "log.retain_nothing") { 0 } else { settings.log_retain_bytes };
         let saved = self.checkpoint.index;
-        let mut trimmed = self.log.trim(pinned.unwrap_or(saved), retain)?;
+        let mut trimmed = self.log.trim(pinned.unwrap_or(saved), retain);
         if pinned.is_some() {
             sometimes!(host, "snapshot.pins_log");
-            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes)?);
+            trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes));
         }
         info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
         if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");
             announce!(host, Fact::LogTrimmed);
-            self.discard(host, trimmed);
+            host.errand(Box::new(move |host| {
+                let disk = host.disk();
+                Box::new(Removed(trimmed.into_iter().try_for_each(|it| it.remove(&*disk))))
+            }));
         }
         Ok(Step { position: self.checkpoint, view: self.table.view().clone(), changes })
     }
 
-    /// Drops something in a job, if it may be large. Freeing a checkpoint's changes, or the blocks
-    /// of a removed file, would hold up the event loop for many milliseconds.
+    /// Drops something in a job, if it may be large. Freeing a checkpoint's changes would
+    /// hold up the event loop for many milliseconds.
     pub(crate) fn discard(&mut self, host: &mut dyn Host, litter: impl Send + 'static) {
         if self.is_large() {
             self.spawn_viewer(host, move || drop(litter));
@@ -283,26 +307,42 @@ impl Store {
 
     /// Whether no disk work is under way that an installed snapshot would undercut.
     pub(crate) fn can_install(&self) -> bool {
-        self.log.is_settled() && !self.table.is_checkpointing() && self.viewers == 0
+        let is_viewed = self.viewers > 0 || self.is_looking_up();
+        self.log.is_settled() && !self.table.is_checkpointing() && !is_viewed
     }
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.
-    pub(crate) fn install(
-        &mut self,
-        host: &mut dyn Host,
-        incoming: Incoming,
-    ) -> Result<(), StorageError> {
-        let (engine, summary) = incoming.engine.zip(incoming.summary).expect("it is complete");
+    ///
+    /// The disk follows in an errand, which answers with [`Adopted`]. Until then the log is not
+    /// settled, so the node reports and confirms nothing, and no other snapshot may be written.
+    pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
+        let (engine, summary) = incoming.complete.expect("it is complete");
         let position = summary.applied;
         assert!(self.can_install() && position.index > self.committed);
         sometimes!(host, "snapshot.installing");
-        directory::adopt_incoming(&*host.disk())?;
-        self.table = Table::new(engine, host.random())?;
+        let outdated = core::mem::replace(&mut self.table, Table::new(engine, host.random()));
         self.summary = summary;
         self.log.restart_after(position);
+        self.log.awaits_snapshot = true;
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
+        self.lookups = Lookups::default();
+        host.errand(Box::new(move |host| {
+            let adopted = directory::adopt_incoming(&*host.disk());
+            // Closing the old file frees its blocks, which takes the disk too.
+            drop(outdated);
+            Box::new(Adopted(adopted))
+        }));
+    }
+
+    pub(crate) fn adopted(
+        &mut self,
+        host: &mut dyn Host,
+        adopted: Adopted,
+    ) -> Result<(), StorageError> {
+        adopted.0?;
+        self.log.awaits_snapshot = false;
         announce!(host, Fact::SnapshotInstalled);
-        info!(host, "installed a snapshot up to {position:?}");
+        info!(host, "installed a snapshot up to {:?}", self.checkpoint);
         Ok(())
     }
 }

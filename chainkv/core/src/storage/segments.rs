@@ -1,20 +1,32 @@
-//! The log's files: writing batches, finding them again, and removing old ones.
+//! The log's files: writing batches, finding them again, and giving up old ones.
+//!
+//! Once they are recovered, no handler touches them. The host and errands do.
 
 use super::batch::{Batch, ReadBatch, segment_name, segment_number};
 use crate::engine::StorageError;
 use crate::{Entry, Position};
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
-use reprise_host::{Disk, File, Host, Instruments, buggify, sometimes};
+use reprise_host::{Disk, DiskError, File, Host, Instruments, JobHost, buggify, sometimes};
 
-struct Segment {
+pub(super) struct Segment {
     number: u64,
     file: Arc<dyn File>,
     size: u64,
 }
+
+impl Segment {
+    pub(super) fn remove(self, disk: &dyn Disk) -> Result<(), DiskError> {
+        disk.remove(&segment_name(self.number))
+    }
+}
+
+/// The output of the errand that durably creates the next segment.
+pub(crate) struct SegmentCreated(Result<Segment, DiskError>);
 
 /// Where a batch is.
 #[derive(Clone, Copy)]
@@ -91,28 +103,43 @@ impl Segments {
         Ok(())
     }
 
-    /// Writes a batch and starts its sync. Once that is done, pass the place to [`Self::add`].
+    /// Starts to write and sync a batch. Once that is done, pass the place to [`Self::add`].
+    /// If it needs a new segment, an errand first answers with [`SegmentCreated`].
     pub(super) fn write(
         &mut self,
         host: &mut dyn Host,
         batch: &Batch<&[Entry]>,
         segment_bytes: u64,
-    ) -> Result<Place, StorageError> {
-        let size = self.segments.back().map(|segment| segment.size);
-        if size.is_none_or(|size| size >= segment_bytes || buggify!(host, "log.short_segment")) {
-            let number = self.segments.back().map_or(1, |segment| segment.number + 1);
-            let file = self.disk.create(&segment_name(number))?;
-            sometimes!(host, "log.segment_created");
-            self.disk.sync()?;
-            self.segments.push_back(Segment { number, file, size: 0 });
+    ) -> Place {
+        let (mut segment, mut offset) =
+            self.segments.back().map_or((0, 0), |it| (it.number, it.size));
+        let is_new = segment == 0 || offset >= segment_bytes || buggify!(host, "log.short_segment");
+        if is_new {
+            (segment, offset) = (segment + 1, 0);
         }
+        batch.encode(segment, offset, &mut self.buffer);
+        if is_new {
+            host.errand(Box::new(move |host| Box::new(SegmentCreated(create(host, segment)))));
+        } else {
+            self.write_buffer(host);
+        }
+        Place { after: batch.after, segment, offset, size: self.buffer.len() }
+    }
+
+    pub(super) fn created(
+        &mut self,
+        host: &mut dyn Host,
+        created: SegmentCreated,
+    ) -> Result<(), StorageError> {
+        self.segments.push_back(created.0?);
+        self.write_buffer(host);
+        Ok(())
+    }
+
+    fn write_buffer(&mut self, host: &mut dyn Host) {
         let segment = self.segments.back_mut().expect("there is a segment now");
-        let offset = segment.size;
-        batch.encode(segment.number, offset, &mut self.buffer);
-        segment.file.write(offset, &self.buffer)?;
+        host.write_and_sync(&segment.file, segment.size, &self.buffer, segment.size);
         segment.size += self.buffer.len() as u64;
-        host.sync(&segment.file, batch.number);
-        Ok(Place { after: batch.after, segment: segment.number, offset, size: self.buffer.len() })
     }
 
     /// Records that a batch is durable.
@@ -133,56 +160,75 @@ impl Segments {
         self.places.front().map(|place| place.after)
     }
 
-    /// Reads durable entries that follow index `after`, up to `last` or about `limit` bytes.
-    pub(super) fn read(
-        &self,
-        mut after: u64,
-        last: u64,
-        limit: u64,
-    ) -> Result<Vec<Entry>, StorageError> {
-        let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());
-        while after < last && weight < limit {
-            let next = self.places.partition_point(|place| place.after.index <= after);
+    /// Where the durable entries are that follow index `after`, up to `last` or about `limit` bytes.
+    pub(super) fn passage(&self, after: u64, last: u64, limit: u64) -> Passage {
+        let (mut batches, mut size, mut reached) = (Vec::new(), 0, after);
+        // Entries weigh somewhat less than their batches, and few of the first may be wanted.
+        while reached < last && size < 2 * limit {
+            let next = self.places.partition_point(|place| place.after.index <= reached);
             let place = self.places[next - 1];
-            let end = self.places.get(next).map_or(last, |next| next.after.index.min(last));
             let segment = &self.segments[(place.segment - self.segments[0].number) as usize];
+            size += if batches.is_empty() { 0 } else { place.size as u64 };
+            reached = self.places.get(next).map_or(last, |next| next.after.index.min(last));
+            batches.push((segment.file.clone(), place, reached));
+        }
+        Passage { after, limit, batches }
+    }
+
+    /// Gives up the oldest segment if it holds nothing after index `up_to`, and at least `retain`
+    /// bytes remain without it.
+    pub(super) fn take_oldest(&mut self, up_to: u64, retain: u64) -> Option<Segment> {
+        let oldest = self.segments.front()?;
+        let remaining: u64 = self.segments.iter().skip(1).map(|segment| segment.size).sum();
+        let inside = self.places.partition_point(|place| place.segment <= oldest.number);
+        // A later batch must be durable, or the promise would go with the segment.
+        let superseded = self.places.get(inside).is_some_and(|later| later.after.index <= up_to);
+        if !superseded || remaining < retain {
+            return None;
+        }
+        self.places.drain(..inside);
+        self.segments.pop_front()
+    }
+}
+
+fn create(host: &mut dyn JobHost, number: u64) -> Result<Segment, DiskError> {
+    let disk = host.disk();
+    let file = disk.create(&segment_name(number))?;
+    sometimes!(host, "log.segment_created");
+    disk.sync()?;
+    Ok(Segment { number, file, size: 0 })
+}
+
+/// Part of the log, to be read by an errand. Durable batches never change, and their files stay open.
+pub(crate) struct Passage {
+    after: u64,
+    limit: u64,
+    /// Each with the last index that is wanted of it.
+    batches: Vec<(Arc<dyn File>, Place, u64)>,
+}
+
+impl Passage {
+    pub(crate) fn read(self) -> Result<Vec<Entry>, StorageError> {
+        let Passage { mut after, limit, batches } = self;
+        let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());
+        for (file, place, end) in batches {
             bytes.resize(place.size, 0);
-            segment.file.read(place.offset, &mut bytes)?;
+            file.read(place.offset, &mut bytes)?;
             let (mut batch, _) = Batch::decode(&bytes, place.segment, place.offset)
                 .filter(|(batch, _)| batch.after == place.after)
                 .ok_or_else(|| damaged(place.segment, place.offset))?;
 
             let wanted = (after - place.after.index) as usize..(end - place.after.index) as usize;
             for entry in batch.entries.drain(wanted).map(Entry::into_owned) {
-                if weight >= limit {
-                    break;
-                }
                 weight += entry.weight();
                 entries.push(entry);
+                if weight >= limit {
+                    return Ok(entries);
+                }
             }
             after = end;
         }
         Ok(entries)
-    }
-
-    /// Removes the oldest segment if it holds nothing after index `up_to`, and at least `retain`
-    /// bytes remain without it.
-    pub(super) fn remove_oldest(
-        &mut self,
-        up_to: u64,
-        retain: u64,
-    ) -> Result<Option<Arc<dyn File>>, StorageError> {
-        let Some(oldest) = self.segments.front() else { return Ok(None) };
-        let remaining: u64 = self.segments.iter().skip(1).map(|segment| segment.size).sum();
-        let inside = self.places.partition_point(|place| place.segment <= oldest.number);
-        // A later batch must be durable, or the promise would go with the segment.
-        let superseded = self.places.get(inside).is_some_and(|later| later.after.index <= up_to);
-        if !superseded || remaining < retain {
-            return Ok(None);
-        }
-        self.disk.remove(&segment_name(oldest.number))?;
-        self.places.drain(..inside);
-        Ok(self.segments.pop_front().map(|segment| segment.file))
     }
 }
 

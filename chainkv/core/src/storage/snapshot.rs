@@ -2,6 +2,7 @@
 
 use super::directory;
 use super::summary::{Owner, Summary};
+use super::table::Opened;
 use crate::engine::{Change, Engine, StorageError};
 use crate::{Config, Position, Settings, codec};
 use alloc::boxed::Box;
@@ -42,9 +43,9 @@ impl Chunk {
 /// The part of a peer's snapshot that has been written beside this node's own state.
 #[derive(Default)]
 pub(crate) struct Incoming {
-    pub(super) engine: Option<Box<dyn Engine>>,
-    /// Set once the last chunk is durable.
-    pub(super) summary: Option<Summary>,
+    engine: Option<Box<dyn Engine>>,
+    /// In its place, once the last chunk is durable.
+    pub(super) complete: Option<(Opened, Summary)>,
 }
 
 /// The output of [`Incoming::write`]'s job.
@@ -53,7 +54,7 @@ pub(crate) struct ChunkWritten(pub(crate) Result<Incoming, StorageError>);
 impl Incoming {
     /// The position that it reflects, once it is complete.
     pub(crate) fn position(&self) -> Option<Position> {
-        self.summary.as_ref().map(|summary| summary.applied)
+        self.complete.as_ref().map(|(_, summary)| summary.applied)
     }
 
     /// Adds a chunk in a job, which answers with [`ChunkWritten`].
@@ -80,6 +81,11 @@ impl Incoming {
             chunk.last.map(|bytes| codec::decode(&bytes).expect("a peer encoded this summary"));
         let stamp = summary.as_ref().map(|summary| summary.encode(Owner::of(config)));
         engine.checkpoint(changes, &stamp.unwrap_or_default())?;
-        Ok(Incoming { engine: Some(engine), summary })
+        Ok(match summary {
+            Some(summary) => {
+                Incoming { engine: None, complete: Some((Opened::new(engine)?, summary)) }
+            }
+            None => Incoming { engine: Some(engine), complete: None },
+        })
     }
 }

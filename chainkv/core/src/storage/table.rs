@@ -14,17 +14,35 @@ use reprise_host::{Host, sometimes};
 /// Never iterated without sorting, so its order cannot leak into a run.
 pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 
+/// What a view holds for some keys. It is never iterated to any effect.
+pub(super) type Values = hashbrown::HashMap<Key, Option<Bytes>, FixedState>;
+
+/// An engine with a view of its latest checkpoint. Making one reads the disk, so jobs do that.
+pub(super) struct Opened {
+    view: Arc<dyn View>,
+    engine: Box<dyn Engine>,
+}
+
+impl Opened {
+    pub(super) fn new(engine: Box<dyn Engine>) -> Result<Opened, StorageError> {
+        Ok(Opened { view: engine.view()?, engine })
+    }
+}
+
 pub(super) struct Table {
     recent: Changes,
     /// The changes that a checkpoint job is writing.
     frozen: Option<Arc<Changes>>,
+    /// What lookups have lately found in `view`, and its weight.
+    found: Values,
+    found_weight: usize,
     view: Arc<dyn View>,
     /// `None` while that job owns it. Declared after `view`, which must be dropped first.
     engine: Option<Box<dyn Engine>>,
 }
 
 /// A checkpoint job's output.
-pub(crate) struct Checkpointed(pub(super) Result<Box<dyn Engine>, StorageError>);
+pub(crate) struct Checkpointed(pub(super) Result<Opened, StorageError>);
 
 /// A large checkpoint between two of its jobs.
 pub(crate) struct Staging {
@@ -37,9 +55,10 @@ pub(crate) struct Staging {
 
 impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
-    pub(super) fn new(engine: Box<dyn Engine>, hash_key: u64) -> Result<Table, StorageError> {
+    pub(super) fn new(Opened { view, engine }: Opened, hash_key: u64) -> Table {
         let recent = Changes::with_hasher(FixedState::with_seed(hash_key));
-        Ok(Table { recent, frozen: None, view: engine.view()?, engine: Some(engine) })
+        let found = Values::with_hasher(FixedState::with_seed(hash_key));
+        Table { recent, frozen: None, found, found_weight: 0, view, engine: Some(engine) }
     }
 
     pub(super) fn view(&self) -> &Arc<dyn View> {
@@ -50,10 +69,29 @@ impl Table {
         self.engine.is_none()
     }
 
-    /// Whether a key can be read without the engine.
-    pub(super) fn remembers(&self, key: &[u8]) -> bool {
+    /// Whether a key can be read without the engine, for as long as the view stays.
+    pub(super) fn has_changed(&self, key: &[u8]) -> bool {
         let key = &Key::new(key);
         self.recent.contains_key(key) || self.frozen.as_ref().is_some_and(|it| it.contains_key(key))
+    }
+
+    /// Whether a key can be read without the engine now.
+    pub(super) fn knows(&self, key: &[u8]) -> bool {
+        self.has_changed(key) || self.found.contains_key(&Key::new(key))
+    }
+
+    pub(super) fn no_values(&self) -> Values {
+        Values::with_hasher(self.found.hasher().clone())
+    }
+
+    /// Keeps values from the present view. Earlier ones stay too, unless all weigh over `limit`.
+    pub(super) fn learn(&mut self, values: Values, weight: usize, limit: usize) {
+        self.found_weight += weight;
+        if self.found_weight > limit {
+            (self.found, self.found_weight) = (values, weight);
+        } else {
+            self.found.extend(values);
+        }
     }
 
     /// What the checkpoint that is under way is writing.
@@ -89,7 +127,7 @@ impl Table {
             let changes = sorted(&frozen);
             if !in_slices {
                 return Box::new(Checkpointed(
-                    engine.checkpoint(changes, &summary).map(|()| engine),
+                    engine.checkpoint(changes, &summary).and_then(|()| Opened::new(engine)),
                 ));
             }
             match engine.begin(changes) {
@@ -99,11 +137,12 @@ impl Table {
         }));
     }
 
-    pub(super) fn end_checkpoint(&mut self, engine: Box<dyn Engine>) -> Result<(), StorageError> {
-        self.view = engine.view()?;
+    pub(super) fn end_checkpoint(&mut self, Opened { view, engine }: Opened) {
+        self.view = view;
+        self.found.clear();
+        self.found_weight = 0;
         self.frozen = None;
         self.engine = Some(engine);
-        Ok(())
     }
 }
 
@@ -119,8 +158,9 @@ impl Keyspace for Table {
     fn get<T>(&self, key: &[u8], look: impl FnOnce(Option<&[u8]>) -> T) -> Result<T, StorageError> {
         let wanted = &Key::new(key);
         let changed = self.recent.get(wanted).or_else(|| self.frozen.as_ref()?.get(wanted));
-        match changed {
-            Some(value) => Ok(look(value.as_deref())),
+        let changed = changed.map(Option::as_deref);
+        match changed.or_else(|| self.found.get(wanted).map(Option::as_deref)) {
+            Some(value) => Ok(look(value)),
             None => Ok(look(self.view.get(key)?.as_deref())),
         }
     }

@@ -11,6 +11,7 @@ mod saboteur;
 mod slow_disks;
 mod space;
 mod stories;
+mod stuck_disks;
 
 use reprise_plan::{Outcome, Plan};
 use reprise_sim::System;

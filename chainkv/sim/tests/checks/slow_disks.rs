@@ -28,7 +28,7 @@ fn play(story: &Story) -> Vec<Outcome> {
 
 #[test]
 fn a_chain_that_moves_slowly_is_not_taken_for_stalled() {
-    for millis in [400, 450] {
+    for millis in [400, 450, 700] {
         let story = Story::new().wait("3s").inject(Target::All, slow_by(millis)).wait("30s");
         for outcome in play(&story) {
             assert_eq!(outcome.stats["chain_changes"], 0, "with syncs of {millis} ms");

@@ -16,6 +16,7 @@ mod memory;
 mod patience;
 mod resends;
 mod service;
+mod silence;
 mod storms;
 mod talk;
 mod troubles;
@@ -41,6 +42,7 @@ use reprise_plan::Violation;
 use reprise_sim::{Inspector, Setup};
 use resends::Resends;
 use service::Service;
+use silence::Silence;
 use std::collections::BTreeMap;
 use storms::Storms;
 use talk::Talk;
@@ -88,6 +90,7 @@ pub struct Conduct {
     churn: Churn,
     handover: Handover,
     resends: Resends,
+    silence: Silence,
     storms: Storms,
     copying: Copying,
     files: Files,
@@ -123,6 +126,7 @@ impl Conduct {
             churn: Churn::new(settings),
             handover: Handover::default(),
             resends: Resends::new(is_brisk),
+            silence: Silence::default(),
             storms: Storms::default(),
             copying: Copying::new(settings, is_brisk),
             files: Files::new(settings),
@@ -238,6 +242,7 @@ impl Conduct {
         match self.kinds[kind] {
             // Each heartbeat goes to every peer, and is counted once.
             Kind::Heartbeat if to.0 == u8::from(from.0 == 0) => {
+                self.silence.heartbeat(world, from)?;
                 self.level.heartbeat(scene, from, bytes)?;
                 self.resends.heartbeat(from, || {
                     matches!(Message::decode(bytes), Some(Message::Heartbeat(status))
@@ -310,6 +315,7 @@ impl Conduct {
         self.files.forget(node);
         self.jobs.down(node);
         self.level.down(node);
+        self.silence.down(node);
     }
 
     /// What a node's disk holds, once the store has come to rest.

@@ -4,8 +4,10 @@ use super::{absence, fires, unloaded};
 use crate::plan;
 use crate::saboteur::Sabotage;
 use chainkv_core::{Entry, Message};
+use reprise_host::{Disk, File};
 use reprise_plan::Plan;
 use serde_json::json;
+use std::sync::Arc;
 
 fn crash_of(role: &str) -> Plan {
     plan(json!([{ "at": "10s", "lasts": "4s", "target": { "role": role }, "do": "crash" }]))
@@ -52,6 +54,21 @@ fn liveness_catches_a_command_that_is_never_answered() {
         }
     }
     fires::<Sulks>(&unloaded(), "liveness", "read never answered");
+}
+
+#[test]
+fn liveness_catches_a_node_that_waits_for_its_disk_in_a_handler() {
+    #[derive(Default)]
+    struct SyncsInline;
+    impl Sabotage for SyncsInline {
+        fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            disk.sync().unwrap();
+            file.clone()
+        }
+    }
+    let stall =
+        json!({ "at": "5s", "lasts": "3s", "target": { "nodes": [1] }, "do": "disk_stall" });
+    fires::<SyncsInline>(&plan(json!([stall])), "liveness", "a running node falls silent");
 }
 
 #[test]

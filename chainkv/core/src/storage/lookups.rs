@@ -1,0 +1,165 @@
+//! Reading the engine without waiting for the disk. Before commands are carried out, an errand
+//! looks up those of their keys that are not in memory, and the table keeps what it found.
+//!
+//! That changes no result. If a key is missing from memory all the same, the table reads the engine.
+
+use super::Store;
+use super::key::Key;
+use super::table::Values;
+use crate::engine::{StorageError, View};
+use crate::{Command, Entry, Position};
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::any::Any;
+use reprise_host::{Host, buggify, sometimes};
+
+/// A lookup ends once it holds this much. A request that needs more reads the rest in its handler.
+const WEIGHT_MAX: usize = 2 << 20;
+/// What a key in memory weighs beyond its bytes.
+const KEY_WEIGHT: usize = 96;
+/// What has been found is kept, up to this fraction of `cache_bytes`.
+const CACHE_DIVISOR: u64 = 32;
+/// Each errand is a thread, and a stuck disk must not gather them without end.
+const UNDER_WAY_MAX: usize = 32;
+/// One lookup serves as many entries as bring it to this many keys.
+const WRITE_KEYS: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    under_way: usize,
+    /// Whether one of them is for the next entry to be applied.
+    pub(super) holds_up_writes: bool,
+    /// Whether that entry has just had its lookup.
+    pub(super) next_is_looked_up: bool,
+    /// Ticks since one ended, or since there was none.
+    ticks_waited: u64,
+}
+
+/// The output of a lookup, with whatever was waiting for it.
+pub(crate) struct LookedUp<For>(pub(crate) For, pub(crate) Found);
+
+/// What was waiting is the next entries to be applied.
+pub(crate) struct Writes;
+
+pub(crate) struct Found {
+    /// The checkpoint that was read.
+    of: Position,
+    values: Result<(Values, usize), StorageError>,
+}
+
+impl Store {
+    /// Whether these encoded commands need a key that is not in memory.
+    pub(crate) fn lacks(&self, commands: &[u8]) -> bool {
+        Command::decode_all(commands).any(|it| it.any_key_read(|key| !self.table.knows(key)))
+    }
+
+    pub(crate) fn can_look_up(&self) -> bool {
+        self.lookups.under_way < UNDER_WAY_MAX
+    }
+
+    /// Adds the keys that these commands need of the engine. Those found earlier are among them,
+    /// since they may be gone by the time the rest have come.
+    pub(crate) fn list_keys(&self, commands: &[u8], keys: &mut Vec<Key>) {
+        for command in Command::decode_all(commands) {
+            command.any_key_read(|key| {
+                keys.extend((!self.table.has_changed(key)).then(|| Key::new(key).into_owned()));
+                false
+            });
+        }
+    }
+
+    /// Sends an errand, which answers with [`LookedUp`]. Pass what it found to [`Store::learn`].
+    pub(crate) fn look_up(
+        &mut self,
+        host: &mut dyn Host,
+        keys: Vec<Key>,
+        waiting: impl Any + Send,
+    ) {
+        let (of, view, values) =
+            (self.checkpoint, self.table.view().clone(), self.table.no_values());
+        let limit = if buggify!(host, "read.short_lookup") { 1 } else { WEIGHT_MAX };
+        self.lookups.under_way += 1;
+        host.errand(Box::new(move |_| {
+            Box::new(LookedUp(waiting, Found { of, values: find(&*view, keys, values, limit) }))
+        }));
+    }
+
+    /// Answers false if a checkpoint has ended meanwhile, so that the keys must be looked up again.
+    pub(crate) fn learn(
+        &mut self,
+        host: &mut dyn Host,
+        found: Found,
+    ) -> Result<bool, StorageError> {
+        let lookups = &mut self.lookups;
+        (lookups.under_way, lookups.ticks_waited) = (lookups.under_way - 1, 0);
+        lookups.next_is_looked_up = false;
+        let (values, weight) = found.values?;
+        if found.of != self.checkpoint {
+            sometimes!(host, "lookup.outdated");
+            return Ok(false);
+        }
+        let limit = self.config.settings.cache_bytes / CACHE_DIVISOR;
+        self.table.learn(values, weight, limit as usize);
+        Ok(true)
+    }
+
+    /// Whether the next entry has its keys in memory. If not, a lookup for it is under way.
+    pub(super) fn look_up_next(&mut self, host: &mut dyn Host) -> bool {
+        if self.lookups.holds_up_writes {
+            return false;
+        }
+        let applied = self.applied().index;
+        let mut ready = self.log.unapplied_after(applied).take((self.ready() - applied) as usize);
+        let next = ready.next().map_or(&[][..], Entry::commands);
+        if core::mem::take(&mut self.lookups.next_is_looked_up) || !self.lacks(next) {
+            return true;
+        }
+        let mut keys = Vec::new();
+        self.list_keys(next, &mut keys);
+        while let Some(later) = ready.next().filter(|_| keys.len() < WRITE_KEYS) {
+            self.list_keys(later.commands(), &mut keys);
+        }
+        drop(ready);
+        self.lookups.holds_up_writes = true;
+        self.look_up(host, keys, Writes);
+        false
+    }
+
+    pub(crate) fn writes_looked_up(
+        &mut self,
+        host: &mut dyn Host,
+        LookedUp(Writes, found): LookedUp<Writes>,
+    ) -> Result<(), StorageError> {
+        self.lookups.next_is_looked_up = self.learn(host, found)?;
+        self.lookups.holds_up_writes = false;
+        Ok(())
+    }
+
+    /// Whether any lookup holds a view of the engine.
+    pub(super) fn is_looking_up(&self) -> bool {
+        self.lookups.under_way > 0
+    }
+
+    /// To be called at each tick. Answers whether lookups have stood still since the last.
+    pub(crate) fn tick_lookups(&mut self) -> bool {
+        self.lookups.ticks_waited += u64::from(self.is_looking_up());
+        self.lookups.ticks_waited > 1
+    }
+}
+
+fn find(
+    view: &dyn View,
+    keys: Vec<Key>,
+    mut values: Values,
+    limit: usize,
+) -> Result<(Values, usize), StorageError> {
+    let mut weight = 0;
+    for key in keys {
+        if weight < limit && !values.contains_key(&key) {
+            let value = view.get(&key)?;
+            weight += KEY_WEIGHT + key.len() + value.as_ref().map_or(0, |value| value.len());
+            values.insert(key, value);
+        }
+    }
+    Ok((values, weight))
+}

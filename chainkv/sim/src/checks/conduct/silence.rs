@@ -1,0 +1,47 @@
+//! Verifies that a running process goes on sending heartbeats, whatever its disk does. They come
+//! from the tick, which also answers the clients whose time is up.
+//!
+//! It leaves alone a process that has not finished booting, or was paused.
+
+use super::troubles::has_fired;
+use crate::checks::liveness::PROPERTY;
+use chainkv_core::NODES;
+use reprise_host::{NodeId, Span};
+use reprise_plan::{Action, Violation};
+use reprise_sim::{Inspector, Strike};
+
+/// Heartbeats are half a second apart, and timers may be a little late.
+const GAP_MAX: Span = Span::secs(1);
+/// The second makes a request read the disk in its handler, as one for very long values does.
+const EXCUSING_SITES: [&str; 2] = ["heartbeat.skip", "read.short_lookup"];
+
+#[derive(Default)]
+pub struct Silence {
+    last_heartbeat: [Option<Span>; NODES],
+}
+
+impl Silence {
+    pub fn down(&mut self, node: NodeId) {
+        self.last_heartbeat[node.index()] = None;
+    }
+
+    pub fn heartbeat(&mut self, world: &dyn Inspector, node: NodeId) -> Result<(), Violation> {
+        let now = world.now();
+        let last = self.last_heartbeat[node.index()].replace(now);
+        let Some(since) = last.filter(|&last| now > last + GAP_MAX) else { return Ok(()) };
+        let stopped_it = |strike: &Strike<'_>| {
+            matches!(strike.action, Action::Pause | Action::Suspend)
+                && strike.nodes.contains(&node)
+                && strike.until + GAP_MAX >= since
+        };
+        if world.strikes().iter().any(stopped_it)
+            || EXCUSING_SITES.iter().any(|site| has_fired(world, site, since))
+        {
+            return Ok(());
+        }
+        let gap = now.saturating_sub(since);
+        let summary = format!("{node} sent no heartbeat for {gap}, though it was not paused");
+        let broken = Violation::new(PROPERTY.0, "a running node falls silent", summary);
+        Err(Violation { nodes: vec![node], ..broken })
+    }
+}
