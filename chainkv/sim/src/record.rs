@@ -28,6 +28,9 @@ pub struct Record {
     /// How many of them were called, and how many refused.
     pub called: u64,
     pub refused: u64,
+    /// How many ended because their clients lost patience, and the longest that any took.
+    pub abandoned: u64,
+    pub longest_wait: Span,
 }
 
 /// The circumstances of one operation.
@@ -89,6 +92,8 @@ impl Record {
             in_flight: 0,
             called: 0,
             refused: 0,
+            abandoned: 0,
+            longest_wait: Span::ZERO,
         }
     }
 
@@ -135,7 +140,10 @@ impl Record {
     pub fn end(&mut self, op: OpId, outcome: Outcome<Reply>, moment: Moment) {
         let details = &mut self.details[op.0 as usize];
         details.ended = Some(moment);
-        self.in_flight -= u32::from(details.client < FIRST_OWN_CLIENT);
+        if details.client < FIRST_OWN_CLIENT {
+            self.in_flight -= 1;
+            self.longest_wait = self.longest_wait.max(moment.at.saturating_sub(details.called.at));
+        }
         match outcome {
             Outcome::Returned(reply) => self.history.finish(op, reply),
             Outcome::Refused => {

@@ -58,6 +58,8 @@ impl Stats {
             ("ops_ok", reads + writes),
             ("ops_refused", refused),
             ("ops_unknown", unknown),
+            ("ops_abandoned", record.abandoned),
+            ("longest_wait_ms", record.longest_wait.as_micros() / 1_000),
             ("writes_acked", writes),
             ("reads_ok", reads),
             ("lease_reads", leased),

@@ -240,7 +240,9 @@ impl Connections {
                 liveness::check_answered(record, oldest, waited, self.request_timeout)?;
             } else if waited >= PATIENCE[connection.lane.client as usize % PATIENCE.len()] {
                 clients.close(conn);
+                let before = record.in_flight;
                 self.lost(clients, record, conn);
+                record.abandoned += u64::from(before - record.in_flight);
             }
         }
         Ok(())

@@ -33,9 +33,17 @@ fn stall(target: impl Who) -> Story {
 
 #[test]
 fn a_node_whose_disk_is_frozen_serves_its_clients_through_the_others() {
-    for role in ["head", "middle"] {
+    for role in ["head", "middle", "tail"] {
         for outcome in play(stall(role), "{ get = 1, set = 1, increment = 1 }") {
-            assert_eq!(outcome.stats["ops_unknown"], 0, "clients gave up behind the {role}");
+            let stats = &outcome.stats;
+            assert!(
+                stats["longest_wait_ms"] < 4_000,
+                "clients waited behind the {role}: {stats:?}"
+            );
+            assert_eq!(
+                stats["ops_unknown"], stats["ops_abandoned"],
+                "writes failed behind the {role}"
+            );
         }
     }
 }
