@@ -48,7 +48,13 @@ fn writes_go_on_without_a_member_whose_checkpoints_have_stopped() {
     for role in ["head", "middle", "tail"] {
         let story = Story::new().wait("3s").inject(role, Action::JobStall).wait("20s");
         for outcome in play(&story.reaches("proposal.to_drop_straggler"), SOON_FULL) {
-            assert_eq!(outcome.stats["ops_unknown"], 0, "writes timed out behind the {role}");
+            // Some clients hang up after two to three seconds, so `stall_ms` alone may lose them.
+            let stats = &outcome.stats;
+            assert!(stats["longest_wait_ms"] < 2_750, "writes waited behind the {role}: {stats:?}");
+            assert_eq!(
+                stats["ops_unknown"], stats["ops_abandoned"],
+                "writes failed behind the {role}"
+            );
         }
     }
 }
