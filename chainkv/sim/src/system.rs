@@ -70,6 +70,7 @@ impl System for ChainKv {
             max: info.max,
         });
         let switch = |name: &str| Setting { name: name.into(), default: 0, min: 0, max: 1 };
+        let long_values = Setting { max: 1 << 20, ..switch("long_values") };
         Spec {
             name: "chainkv",
             nodes: NODES as u8,
@@ -77,7 +78,10 @@ impl System for ChainKv {
             message_kinds: &Message::KINDS,
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
-            settings: settings.chain(["password", "transactions", "patrol"].map(switch)).collect(),
+            settings: settings
+                .chain(["password", "transactions", "patrol"].map(switch))
+                .chain([long_values])
+                .collect(),
             reference_profile: include_str!("../reference.toml"),
         }
     }

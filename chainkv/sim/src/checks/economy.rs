@@ -8,10 +8,10 @@
 use super::Chains;
 use crate::record::Record;
 use chainkv_core::{Message, NODES};
-use reprise_host::Span;
+use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
-use reprise_sim::Setup;
+use reprise_sim::{Inspector, Setup};
 
 pub const PROPERTY: (&str, &str) = (
     "economy",
@@ -44,6 +44,9 @@ pub struct Economy {
     fastest: Option<(Span, OpId)>,
     cheapest: Option<(u64, OpId)>,
     quietest: Option<(u64, OpId)>,
+    thriftiest: Option<(u64, OpId)>,
+    /// The syncs and errands of all nodes, when the last write at rest was answered.
+    disk_work: u64,
     /// The reads at rest, and those that were slow.
     reads: usize,
     slow_reads: Vec<OpId>,
@@ -60,6 +63,8 @@ impl Economy {
             fastest: None,
             cheapest: None,
             quietest: None,
+            thriftiest: None,
+            disk_work: 0,
             reads: 0,
             slow_reads: Vec::new(),
         }
@@ -82,13 +87,18 @@ impl Economy {
     }
 
     /// One of the writes that are sent to a store at rest has succeeded.
-    pub fn answered(&mut self, record: &Record, op: OpId, now: Span) {
+    pub fn answered(&mut self, world: &dyn Inspector, record: &Record, op: OpId) {
+        let works = (0..NODES as u8).map(|node| world.disk_work(NodeId(node)));
+        let so_far = works.map(|work| u64::from(work.syncs + work.errands)).sum();
+        let disk =
+            (u64::saturating_sub(so_far, std::mem::replace(&mut self.disk_work, so_far)), op);
         let [messages, background] = std::mem::take(&mut self.messages).map(|count| (count, op));
         if record.in_flight == 0 {
-            let took = (now.saturating_sub(record.details(op).called.at), op);
+            let took = (world.now().saturating_sub(record.details(op).called.at), op);
             self.writes += 1;
             self.fastest = Some(self.fastest.map_or(took, |best| best.min(took)));
             self.cheapest = Some(self.cheapest.map_or(messages, |best| best.min(messages)));
+            self.thriftiest = Some(self.thriftiest.map_or(disk, |best| best.min(disk)));
             self.quietest = Some(self.quietest.map_or(background, |best| best.min(background)));
         }
     }
@@ -112,19 +122,25 @@ impl Economy {
             let broken = Violation::new(PROPERTY.0, "most reads are slow", summary);
             return Err(record.cite(&self.slow_reads[..1], broken));
         }
-        let (symptom, op, best) = match (self.fastest, self.cheapest, self.quietest) {
-            _ if writes < WRITES_MIN => return Ok(()),
-            (Some((took, op)), ..) if took > self.time_max() => {
-                ("every write is slow", op, format!("{took}, though a pass takes about {pass}"))
-            }
-            (_, Some((messages, op)), _) if messages > MESSAGES_MAX => {
-                ("every write takes too many messages", op, format!("{messages} messages"))
-            }
-            (.., Some((messages, op))) if messages > BACKGROUND_MAX => {
-                ("an idle store chatters", op, format!("turns with {messages} other messages"))
-            }
-            _ => return Ok(()),
-        };
+        let (symptom, op, best) =
+            match (self.fastest, self.cheapest, self.quietest, self.thriftiest) {
+                _ if writes < WRITES_MIN => return Ok(()),
+                (Some((took, op)), ..) if took > self.time_max() => {
+                    ("every write is slow", op, format!("{took}, though a pass takes about {pass}"))
+                }
+                (_, Some((messages, op)), ..) if messages > MESSAGES_MAX => {
+                    ("every write takes too many messages", op, format!("{messages} messages"))
+                }
+                (.., Some((messages, op)), _) if messages > BACKGROUND_MAX => {
+                    ("an idle store chatters", op, format!("turns with {messages} other messages"))
+                }
+                (.., Some((count, op))) if count > NODES as u64 => (
+                    "every write takes too much disk work",
+                    op,
+                    format!("{count} syncs and errands"),
+                ),
+                _ => return Ok(()),
+            };
         let summary =
             format!("with no faults and no load, the best of {writes} writes took {best}");
         Err(record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary)))

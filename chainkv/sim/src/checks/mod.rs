@@ -128,7 +128,7 @@ impl Checks {
             money::check_audit(record, op)
         } else {
             if record.details(op).client >= RESTING_CLIENTS {
-                self.economy.answered(record, op, world.now());
+                self.economy.answered(world, record, op);
             }
             self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)?;
             self.conduct.acknowledged(conduct_scene!(self, world, record), op);
@@ -172,7 +172,11 @@ impl Checks {
                 self.durability.damaged(node);
                 membership::check_damage_is_real(&self.chains, node)
             }
-            Fact::Booted(_) => self.durability.audit(scene, node, Occasion::Boot),
+            Fact::Booted(_) => {
+                self.durability.audit(scene, node, Occasion::Boot)?;
+                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+                Ok(())
+            }
             Fact::ChainStarted(ref chain) => {
                 self.durability.audit_all(scene, Occasion::NewChain)?;
                 self.conduct.announced(conduct_scene!(self, world, record), node, fact);

@@ -31,12 +31,14 @@ pub struct Generator {
     keys: u32,
     skew: u32,
     value_bytes: (u32, u32),
+    /// One value in so many is very long, whatever the plan's workload says. With 0, none is.
+    long_values: u64,
     /// What clients last wrote to or heard of each key; `None` if it is untouched.
     latest: Vec<Option<Value>>,
 }
 
 impl Generator {
-    pub fn new(workload: &Workload) -> Result<Generator, PlanError> {
+    pub fn new(workload: &Workload, long_values: u64) -> Result<Generator, PlanError> {
         for (field, value, max) in [
             ("workload.keys", workload.keys, KEYS_MAX),
             ("workload.value_bytes_max", workload.value_bytes_max, VALUE_BYTES_MAX),
@@ -52,6 +54,7 @@ impl Generator {
             keys: workload.keys,
             skew: workload.key_skew,
             value_bytes: (workload.value_bytes_min, workload.value_bytes_max),
+            long_values,
             latest: Vec::new(),
         })
     }
@@ -172,7 +175,9 @@ impl Generator {
     /// Short values are the commoner, so that a few long ones do not make every run slow. But those
     /// too short to be unique are rare, since a repeated value can excuse a stale read.
     fn value(&self, dice: &mut Dice) -> Value {
-        let (min, max) = self.value_bytes;
+        let is_long = self.long_values > 0 && dice.below(self.long_values) == 0;
+        let (min, max) =
+            if is_long { (VALUE_BYTES_MAX / 2, VALUE_BYTES_MAX) } else { self.value_bytes };
         let min = if dice.below(32) == 0 { min } else { min.max(UNIQUE_BYTES.min(max)) };
         Value::text(dice.roll() as u32, min + dice.skewed(max.saturating_sub(min) + 1, 3))
     }

@@ -69,7 +69,7 @@ impl Workload {
     ) -> Result<Workload, PlanError> {
         let request_timeout = Span::millis(settings.request_timeout_ms);
         Ok(Workload {
-            generator: Generator::new(setup.workload)?,
+            generator: Generator::new(setup.workload, setup.settings["long_values"])?,
             connections: Connections::new(setup.calm_at, request_timeout, manners),
             operator: Operator::default(),
             visitor: is_brisk(setup, settings).then(|| Visitor::new(manners.password)),

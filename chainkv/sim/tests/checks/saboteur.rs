@@ -20,8 +20,10 @@ pub trait Sabotage: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
     const SETTINGS: &[(&str, u64)] = &[];
 
-    /// Buggify sites that always fire, though the plan does not say so.
-    const SITES: &[&str] = &[];
+    /// Whether a buggify site fires, though the plan does not say so.
+    fn misfires(&mut self, _site: &str) -> bool {
+        false
+    }
 
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
@@ -203,9 +205,12 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 
     fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        let synced = self.sabotage.sync(&*self.host.disk(), file);
+        if Arc::ptr_eq(&synced, file) {
+            return self.host.write_and_sync(file, offset, bytes, token);
+        }
         file.write(offset, bytes).unwrap();
-        let file = self.sabotage.sync(&*self.host.disk(), file);
-        self.host.sync(&file, token);
+        self.host.sync(&synced, token);
     }
 
     fn errand(&mut self, job: Job) {
@@ -231,7 +236,7 @@ impl<S: Sabotage> Instruments for Tap<'_, S> {
     }
 
     fn buggify(&mut self, site: &'static Site) -> bool {
-        self.host.buggify(site) || S::SITES.contains(&site.name)
+        self.host.buggify(site) || self.sabotage.misfires(site.name)
     }
 
     fn announce(&mut self, fact: &dyn Any) {

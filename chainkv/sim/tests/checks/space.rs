@@ -21,9 +21,12 @@ impl Sabotage for Weighs {
         message: Message,
     ) -> Vec<(NodeId, Message)> {
         if let Message::SnapshotFetch { .. } = message {
-            let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
-            let _ = SIZES[0].compare_exchange(0, size, Relaxed, Relaxed);
-            SIZES[1].store(size, Relaxed);
+            host.errand(Box::new(|host| {
+                let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
+                let _ = SIZES[0].compare_exchange(0, size, Relaxed, Relaxed);
+                SIZES[1].store(size, Relaxed);
+                Box::new(())
+            }));
         }
         vec![(from, message)]
     }

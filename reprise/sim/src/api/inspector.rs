@@ -25,6 +25,9 @@ pub trait Inspector {
     /// How many jobs a node has started, in all, since the run began.
     fn jobs_spawned(&self, node: NodeId) -> u32;
 
+    /// What a node's present process has asked of its disk.
+    fn disk_work(&self, node: NodeId) -> DiskWork;
+
     /// The faults that have struck so far, for checks that excuse what a fault can explain.
     fn strikes(&self) -> Vec<Strike<'_>>;
 
@@ -96,6 +99,30 @@ pub enum Observation<'a> {
         /// What.
         fact: &'a dyn Any,
     },
+}
+
+/// What a process has asked of its disk, for checks of how it goes about that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskWork {
+    /// The calls that its boot and its handlers have made themselves, and so waited for.
+    pub handler_calls: u32,
+    /// The errands that it has sent.
+    pub errands: u32,
+    /// Those of them that it has not been told the end of.
+    pub errands_under_way: u32,
+    /// The background syncs that it has been told the end of.
+    pub syncs: u32,
+    /// When it began the latest, unless it has been told of an end since.
+    pub syncing_since: Option<Span>,
+    /// That time as it last was, and when it was told.
+    pub last_sync: Option<(Span, Span)>,
+}
+
+impl DiskWork {
+    /// Whether it waits for neither an errand nor a sync.
+    pub fn is_idle(&self) -> bool {
+        self.errands_under_way == 0 && self.syncing_since.is_none()
+    }
 }
 
 /// A fault that has struck.

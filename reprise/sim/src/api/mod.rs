@@ -7,7 +7,7 @@ mod system;
 mod watcher;
 
 pub use clients::{Arrival, ClientEvent, Clients, Dice};
-pub use inspector::{Damage, DamageKind, Inspector, Observation, Strike};
+pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, Handler, LogSource, Watcher};

@@ -18,6 +18,8 @@ pub(crate) struct Mount {
     drive: Fragile<RefCell<Drive>>,
     /// How often the drive has been taken by anyone but a check.
     uses: AtomicU64,
+    /// How many calls have been made for which the caller waits.
+    calls: AtomicU64,
     /// The caller's time, which blocking calls advance.
     now: AtomicU64,
     /// The hash of the calls that the world has not yet collected; zero if there are none.
@@ -37,6 +39,7 @@ impl Mount {
         Arc::new(Mount {
             drive: Fragile::new(RefCell::new(drive)),
             uses: AtomicU64::new(0),
+            calls: AtomicU64::new(0),
             now: AtomicU64::new(0),
             digest: AtomicU64::new(0),
             eventful: AtomicBool::new(false),
@@ -58,6 +61,10 @@ impl Mount {
     #[inline]
     pub fn uses(&self) -> u64 {
         self.uses.load(Relaxed)
+    }
+
+    pub fn calls(&self) -> u32 {
+        self.calls.load(Relaxed) as u32
     }
 
     /// The drive, for a caller that will change nothing.
@@ -117,7 +124,9 @@ impl Mount {
         let mut drive = self.drive();
         let before = self.now();
         drive.admit(gravity);
-        if gravity > Gravity::Read && !self.unstalled.load(Relaxed) {
+        let waits = !self.unstalled.load(Relaxed);
+        self.calls.store(self.calls.load(Relaxed) + u64::from(waits), Relaxed);
+        if gravity > Gravity::Read && waits {
             self.set_now(drive.sit_out_stall(before));
         }
         let mut content = Digest(gravity as u64);

@@ -5,7 +5,7 @@ use crate::Observation;
 use crate::digest::hash_bytes;
 use crate::disk::sync_error;
 use crate::world::{Context, Due, Flow, Input, Parcel, Power, Task};
-use reprise_host::{ConnId, DiskError, Event, NodeId};
+use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
 
 impl Simulation<'_, '_> {
@@ -148,6 +148,10 @@ impl Simulation<'_, '_> {
                 let label = if failed { "sync_failed" } else { "synced" };
                 let content = token.rotate_left(1) ^ u64::from(failed);
                 self.begin(actor, EventKind::Synced, label, content, cause);
+                let now = Span::micros(self.world.now);
+                let work = &mut self.world.machine(node).disk_work;
+                work.syncs += 1;
+                work.last_sync = work.syncing_since.take().map(|began| (began, now));
                 let mount = &self.world.machines[node.index()].mount;
                 self.world.recorder.note(|| {
                     let verb = if failed { "failed to sync" } else { "synced" };
@@ -166,9 +170,10 @@ impl Simulation<'_, '_> {
             Input::Job { job, .. } => self.start_job(node, job, parcel),
             Input::JobDone { job, .. } => {
                 self.begin(actor, EventKind::JobDone, "job_done", job.into(), cause);
-                let outputs = &mut self.world.machine(node).outputs;
-                let place = outputs.iter().position(|&(id, _)| id == job).expect("the job ran");
-                let (_, output) = outputs.remove(place);
+                let machine = self.world.machine(node);
+                let place = machine.outputs.iter().position(|&(id, ..)| id == job);
+                let (_, is_errand, output) = machine.outputs.remove(place.expect("the job ran"));
+                machine.disk_work.errands_under_way -= u32::from(is_errand);
                 self.handle(node, || Event::JobDone(output));
             }
         }
@@ -204,14 +209,15 @@ impl Simulation<'_, '_> {
         self.world.counts.jobs += 1;
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
-        let job = machine.jobs.remove(place);
+        let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
         self.begin(Actor::Node(node), EventKind::Job, "job", id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
         let output = (job.work)(&mut host);
         host.leave();
 
         let machine = self.world.machine(node);
-        machine.outputs.push((id, output));
+        machine.job_calls += machine.mount.calls() - calls;
+        machine.outputs.push((id, job.is_errand, output));
         let (at, life) = (machine.mount.now() + job.remaining, machine.life);
         self.world.schedule(at, Due::Inbound(node, Input::JobDone { life, job: id }));
     }

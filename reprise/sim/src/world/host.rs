@@ -107,6 +107,7 @@ impl<'c, 'a> Context<'c, 'a> {
         let machine = &mut world.machines[node.index()];
         let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
         let mut ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        machine.disk_work.syncing_since = Some(Span::micros(now));
         let drag = machine.mount.inspect().drag(now);
         world.recorder.digest.add(token ^ point.digest());
         world.recorder.note(|| {
@@ -125,6 +126,8 @@ impl<'c, 'a> Context<'c, 'a> {
         let machine = &mut world.machines[node.index()];
         let (id, life) = (machine.jobs_spawned + machine.errands_sent, machine.life);
         *(if is_errand { &mut machine.errands_sent } else { &mut machine.jobs_spawned }) += 1;
+        machine.disk_work.errands += u32::from(is_errand);
+        machine.disk_work.errands_under_way += u32::from(is_errand);
         let (remaining, cause) = (duration - before, world.recorder.current());
         machine.jobs.push(PendingJob { id, work, is_errand, remaining, cause });
         let call = if is_errand { "send an errand" } else { "spawn a job" };

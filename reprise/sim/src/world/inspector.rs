@@ -2,7 +2,7 @@
 
 use super::World;
 use crate::disk::{Drive, Mount};
-use crate::{Damage, Inspector, Strike, Survival};
+use crate::{Damage, DiskWork, Inspector, Strike, Survival};
 use reprise_host::{Disk, NodeId, Span};
 use std::cell::RefMut;
 use std::sync::Arc;
@@ -39,6 +39,12 @@ impl Inspector for World<'_> {
 
     fn jobs_spawned(&self, node: NodeId) -> u32 {
         self.machines[node.index()].jobs_spawned
+    }
+
+    fn disk_work(&self, node: NodeId) -> DiskWork {
+        let machine = &self.machines[node.index()];
+        let handler_calls = machine.mount.calls() - machine.job_calls;
+        DiskWork { handler_calls, ..machine.disk_work }
     }
 
     fn strikes(&self) -> Vec<Strike<'_>> {

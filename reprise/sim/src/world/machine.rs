@@ -9,6 +9,7 @@ use super::timers::Timer;
 use super::triggers::Fuse;
 use super::{Due, Input, NEVER, Parcel, World};
 use crate::Dice;
+use crate::DiskWork;
 use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
@@ -65,9 +66,13 @@ pub(crate) struct Machine {
     pub directory: Arc<dyn Disk>,
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
-    pub outputs: Vec<(u32, Box<dyn Any + Send>)>,
+    /// Each with its job's ID, and whether that was an errand.
+    pub outputs: Vec<(u32, bool, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
     pub errands_sent: u32,
+    /// For the present process. Its calls are counted by its mount, and so many were by jobs.
+    pub disk_work: DiskWork,
+    pub job_calls: u32,
 
     pub random_draws: Draws,
     pub sync_draws: Draws,
@@ -113,6 +118,8 @@ impl Machine {
             outputs: Vec::new(),
             jobs_spawned: 0,
             errands_sent: 0,
+            disk_work: DiskWork::default(),
+            job_calls: 0,
             random_draws: Draws::default(),
             sync_draws: Draws::default(),
             job_draws: Draws::default(),
@@ -138,6 +145,7 @@ impl Machine {
         self.timers.clear();
         self.jobs.clear();
         self.outputs.clear();
+        (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);
     }
 }

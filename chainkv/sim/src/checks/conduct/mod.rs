@@ -8,6 +8,7 @@ mod chunks;
 mod churn;
 mod copying;
 mod files;
+mod handlers;
 mod handover;
 mod jobs;
 mod level;
@@ -31,6 +32,7 @@ use chainkv_core::{Fact, Message, Recovered, Settings};
 use churn::Churn;
 use copying::Copying;
 use files::Files;
+use handlers::Handlers;
 use handover::Handover;
 use jobs::Jobs;
 use level::Level;
@@ -88,6 +90,7 @@ pub struct Conduct {
     has_served: bool,
     service: Service,
     churn: Churn,
+    handlers: Handlers,
     handover: Handover,
     resends: Resends,
     silence: Silence,
@@ -124,6 +127,7 @@ impl Conduct {
             has_served: false,
             service: Service::new(settings),
             churn: Churn::new(settings),
+            handlers: Handlers::new(setup.workload),
             handover: Handover::default(),
             resends: Resends::new(is_brisk),
             silence: Silence::default(),
@@ -199,6 +203,7 @@ impl Conduct {
                 verdict = (self.files.checkpointed(scene, node, index))
                     .and(self.jobs.checkpointed(scene.world, node));
             }
+            Fact::Booted(_) => self.handlers.booted(scene.world, node),
             Fact::LogTrimmed => self.files.trimmed(scene, node),
             Fact::SnapshotInstalled => self.files.forget(node),
             _ => return,
@@ -226,7 +231,7 @@ impl Conduct {
             }
             _ => (self.storms.sent(scene.world, (from, to), kind, bytes))
                 .and_then(|()| self.control_sent(scene, (from, to), kind, bytes))
-                .and(self.talk.sent(scene, (from, to), kind, bytes)),
+                .and(self.talk.sent(scene.world, (from, to), kind, bytes)),
         };
         self.note(scene.world, verdict);
     }
@@ -243,6 +248,8 @@ impl Conduct {
             // Each heartbeat goes to every peer, and is counted once.
             Kind::Heartbeat if to.0 == u8::from(from.0 == 0) => {
                 self.silence.heartbeat(world, from)?;
+                self.handlers.heartbeat(world, from);
+                self.talk.heartbeat(scene, from, bytes)?;
                 self.level.heartbeat(scene, from, bytes)?;
                 self.resends.heartbeat(from, || {
                     matches!(Message::decode(bytes), Some(Message::Heartbeat(status))
@@ -300,13 +307,16 @@ impl Conduct {
     ) {
         match self.kinds[kind] {
             Kind::Append | Kind::Traffic => return,
+            Kind::Heartbeat => {
+                return self.talk.heartbeat_delivered(world.now(), (from, to), bytes);
+            }
             Kind::Ack => self.resends.settled(to),
             Kind::Request | Kind::Chunk if Message::KINDS[kind].starts_with("snapshot") => {
                 self.jobs.excuse(to);
             }
             _ => {}
         }
-        self.talk.delivered(world, (from, to), kind, bytes);
+        self.talk.delivered(world.now(), (from, to), kind, bytes);
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -326,7 +336,7 @@ impl Conduct {
     }
 
     pub fn verdict(&mut self) -> Result<(), Violation> {
-        self.lapse.take().map_or(Ok(()), Err)
+        self.lapse.take().or(self.handlers.lapse.take()).map_or(Ok(()), Err)
     }
 
     /// How near the store came to the limits that leave room for bad luck.

@@ -274,3 +274,32 @@ fn economy_catches_entries_that_are_resent_at_once() {
     }
     fires::<Stutters>(&quiet(), "economy", "entries are resent at once");
 }
+
+/// Looks at its directory, either in the handler or in an errand, whenever entries arrive.
+#[derive(Default)]
+struct Rummages<const IN_HANDLER: bool>;
+
+impl<const IN_HANDLER: bool> Sabotage for Rummages<IN_HANDLER> {
+    fn receive(
+        &mut self,
+        host: &mut dyn Host,
+        from: NodeId,
+        message: Message,
+    ) -> Vec<(NodeId, Message)> {
+        match message {
+            Message::Append { .. } if IN_HANDLER => drop(host.disk().list()),
+            Message::Append { .. } => host.errand(Box::new(|host| {
+                drop(host.disk().list());
+                Box::new(())
+            })),
+            _ => {}
+        }
+        vec![(from, message)]
+    }
+}
+
+#[test]
+fn economy_catches_needless_disk_work() {
+    fires::<Rummages<true>>(&quiet(), "economy", "a handler waits for the disk");
+    fires::<Rummages<false>>(&idle(), "economy", "every write takes too much disk work");
+}

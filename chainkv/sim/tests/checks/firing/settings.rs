@@ -150,7 +150,9 @@ fn settings_catches_a_loan_that_stays_on_one_checkpoint() {
     #[derive(Default)]
     struct Stays;
     impl Sabotage for Stays {
-        const SITES: &[&str] = &["snapshot.stays"];
+        fn misfires(&mut self, site: &str) -> bool {
+            site == "snapshot.stays"
+        }
     }
     fires::<Stays>(&snapshot(), "settings", "a loan never moves on");
 }

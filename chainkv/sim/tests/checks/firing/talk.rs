@@ -1,11 +1,12 @@
 //! Stores that say, or do, what their own knowledge contradicts.
 
-use super::{fires, quiet, restarts, slow_return, snapshot, with};
+use super::{fires, quiet, restarts, slow_return, snapshot, unloaded, with};
 use crate::plan;
 use crate::saboteur::Sabotage;
-use chainkv_core::{Epoch, Message, Status};
-use reprise_host::{Host, NodeId, Span};
-use serde_json::json;
+use chainkv_core::{Epoch, Fact, Message, Status};
+use reprise_host::{Disk, Host, NodeId, Span};
+use reprise_plan::Plan;
+use serde_json::{Value, json};
 
 /// A sabotage that edits the status in each heartbeat that is sent, given how many have been.
 macro_rules! says {
@@ -234,4 +235,111 @@ fn replies_catches_an_outsider_that_denies_the_chain() {
     }
     let plan = with(slow_return(), &[("patrol", 1)]);
     fires::<Denies>(&plan, "replies", "status denies a serving chain");
+}
+
+#[test]
+fn economy_catches_a_proposer_that_does_not_wait() {
+    #[derive(Default)]
+    struct Hurries(bool);
+    impl Sabotage for Hurries {
+        fn misfires(&mut self, site: &str) -> bool {
+            site == "proposal.no_grace" && !std::mem::replace(&mut self.0, true)
+        }
+    }
+    fires::<Hurries>(&restarts(), "economy", "a proposer does not wait for a node");
+}
+
+#[test]
+fn economy_catches_a_node_that_asks_for_what_it_has() {
+    mishears!(|status| status.rank.index += u64::from(status.content));
+    let mut plan = restarts();
+    plan.workload.only_during = Some(Vec::new());
+    fires::<Mishears>(&plan, "economy", "a node asks for what it has");
+}
+
+#[test]
+fn economy_catches_an_outsider_that_sits_idle() {
+    /// Sends none of its first requests.
+    #[derive(Default)]
+    struct Idles(u32);
+    impl Sabotage for Idles {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            let is_request = matches!(message, Message::Fetch { .. });
+            self.0 += u32::from(is_request);
+            (!is_request || self.0 > 12).then_some(message)
+        }
+    }
+    fires::<Idles>(&slow_return(), "economy", "an outsider does not catch up");
+}
+
+/// Node 4 comes back to a disk with this fault, just after it has booted.
+fn returns_to(fault: Value) -> Plan {
+    plan(json!([
+        { "at": "2s", "lasts": "3s", "target": { "nodes": [4] }, "do": "crash" },
+        { "at": "5.1s", "lasts": "8s", "target": { "nodes": [4] }, "do": fault },
+    ]))
+}
+
+#[test]
+fn economy_catches_a_node_that_understates_its_syncs() {
+    says!(|status, _| status.sync_ms /= 2);
+    let slow = json!({ "disk_slow": { "by": "100ms" } });
+    fires::<Says>(&returns_to(slow), "economy", "a node understates its syncs");
+}
+
+#[test]
+fn economy_catches_a_node_that_overstates_its_syncs() {
+    says!(|status, _| status.sync_ms += 1);
+    fires::<Says>(&unloaded(), "economy", "a node overstates its syncs");
+}
+
+#[test]
+fn economy_catches_a_node_with_a_slow_disk_that_asks_to_join() {
+    says!(|status, _| status.level |= status.sync_ms > 600);
+    let slow = json!({ "disk_slow": { "by": "700ms" } });
+    fires::<Says>(&returns_to(slow), "economy", "a node with a slow disk asks to join");
+}
+
+#[test]
+fn economy_catches_a_proposer_that_seals_others_before_itself() {
+    /// Takes its own report for granted, at the first message after it has proposed.
+    #[derive(Default)]
+    struct Jumps {
+        me: u8,
+        status: Status,
+        proposed: Option<Epoch>,
+    }
+    impl Sabotage for Jumps {
+        fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+            self.me = me.0;
+        }
+
+        fn announce(&mut self, fact: Fact) -> Option<Fact> {
+            if let Fact::Proposed { epoch, is_forced: false } = fact {
+                self.proposed = Some(epoch);
+            }
+            Some(fact)
+        }
+
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) = message {
+                self.status = status;
+            }
+            Some(message)
+        }
+
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            let own = |promised| Message::Sealed(Status { promised, ..self.status });
+            let report = self.proposed.take().map(|epoch| (NodeId(self.me), own(epoch)));
+            report.into_iter().chain([(from, message)]).collect()
+        }
+    }
+    let stall =
+        json!({ "at": "5s", "lasts": "8s", "target": { "role": "head" }, "do": "disk_stall" });
+    fires::<Jumps>(&plan(json!([stall])), "economy", "a node with a stuck disk proposes");
 }

@@ -4,10 +4,11 @@
 //!
 //! Only brisk runs are judged.
 
+use super::hearsay::Hearsay;
 use crate::checks::conduct::Scene;
 use crate::checks::conduct::troubles::is_disturbed;
 use crate::checks::{economy, liveness};
-use chainkv_core::{Epoch, NODES, Status};
+use chainkv_core::{Epoch, Fact, Message, NODES, Status};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
@@ -44,28 +45,43 @@ struct Attempt {
 }
 
 impl FollowThrough {
-    pub fn proposed(&mut self, node: NodeId, epoch: Epoch, is_forced: bool, began: Span) {
-        self.ordered_at = self.ordered_at.or(is_forced.then_some(began));
-        if self.attempt.as_ref().is_none_or(|highest| highest.epoch < epoch) {
-            self.attempt =
-                Some(Attempt { epoch, node, began, voters: [false; NODES], has_picked: false });
+    pub fn announced(&mut self, now: Span, (node, knows): (NodeId, &Hearsay), fact: &Fact) {
+        match *fact {
+            Fact::Booted(_) => self.caught_up_at[node.index()] = None,
+            Fact::CaughtUp if knows.is_surely_outside() => {
+                self.caught_up_at[node.index()] = Some(now)
+            }
+            Fact::Proposed { epoch, is_forced } => {
+                self.ordered_at = self.ordered_at.or(is_forced.then_some(now));
+                if self.attempt.as_ref().is_none_or(|highest| highest.epoch < epoch) {
+                    let voters = [false; NODES];
+                    self.attempt =
+                        Some(Attempt { epoch, node, began: now, voters, has_picked: false });
+                }
+            }
+            _ => {}
         }
     }
 
-    pub fn reported(&mut self, (from, to): (NodeId, NodeId), status: &Status) {
-        let is_for = |it: &&mut Attempt| (it.node, it.epoch) == (to, status.promised);
-        if let Some(attempt) = self.attempt.as_mut().filter(is_for) {
-            attempt.voters[from.index()] = status.voter;
+    pub fn sent(&mut self, from: NodeId, message: &Message) {
+        if let Message::Confirm { chain, .. } = message {
+            self.caught_up_at[from.index()] = None;
+            self.attempt.iter_mut().for_each(|it| it.has_picked |= it.epoch == chain.epoch);
         }
     }
 
-    pub fn picked(&mut self, epoch: Epoch) {
-        self.attempt.iter_mut().for_each(|it| it.has_picked |= it.epoch == epoch);
-    }
-
-    /// With `None`, the node has stopped, or turned to something else.
-    pub fn caught_up(&mut self, node: NodeId, at: Option<Span>) {
-        self.caught_up_at[node.index()] = at;
+    pub fn delivered(&mut self, (from, to): (NodeId, NodeId), message: &Message) {
+        match (message, &mut self.attempt) {
+            (Message::Sealed(status), Some(attempt))
+                if (attempt.node, attempt.epoch) == (to, status.promised) =>
+            {
+                attempt.voters[from.index()] = status.voter;
+            }
+            (Message::Confirm { .. } | Message::SnapshotOffer { .. }, _) => {
+                self.caught_up_at[to.index()] = None;
+            }
+            _ => {}
+        }
     }
 
     pub fn heartbeat(

@@ -3,65 +3,53 @@
 
 mod candour;
 mod dialogue;
+mod disks;
 mod follow_through;
+mod grace;
 mod grounds;
 mod hearsay;
 mod pace;
+mod process;
+mod sources;
 mod stalls;
 
 use super::Scene;
-use super::troubles::has_fired;
-use chainkv_core::{BootId, Chain, Fact, Message, NODES, Settings, Status};
-use dialogue::Dialogue;
+use chainkv_core::{Fact, Message, NODES, Settings, Status};
 use follow_through::FollowThrough;
-use hearsay::Hearsay;
-use pace::Pace;
+use process::Process;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
-use stalls::Stall;
 
-/// What a kind of message needs.
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Ack,
-    Heartbeat,
-    Fetched,
-    Decoding,
-    Nothing,
-}
+/// The kinds of message that are decoded when they are sent, and when they arrive.
+const SENT: [&str; 7] =
+    ["seal", "sealed", "confirm", "fetch", "snapshot_fetch", "snapshot_chunk", "snapshot_keep"];
+const DELIVERED: [&str; 8] = [
+    "ack",
+    "seal",
+    "sealed",
+    "confirm",
+    "fetched",
+    "snapshot_offer",
+    "snapshot_fetch",
+    "snapshot_chunk",
+];
 
 pub struct Talk {
     settings: Settings,
-    kinds: [Kind; Message::KINDS.len()],
-    processes: [Process; NODES],
+    is_decoded: [(bool, bool); Message::KINDS.len()],
+    processes: [Option<Process>; NODES],
     /// Each node's last heartbeat. It goes to four peers, and is often the same as the one before.
     heartbeats: [(Vec<u8>, Option<Status>); NODES],
     follow_through: Option<FollowThrough>,
 }
 
-#[derive(Default)]
-struct Process {
-    boot: BootId,
-    knows: Hearsay,
-    dialogue: Dialogue,
-    pace: Pace,
-    stall: Stall,
-}
-
 impl Talk {
     pub fn new(settings: &Settings, is_brisk: bool) -> Talk {
-        let kinds = Message::KINDS.map(|name| match name {
-            "ack" => Kind::Ack,
-            "heartbeat" => Kind::Heartbeat,
-            "fetched" => Kind::Fetched,
-            "seal" | "sealed" | "confirm" => Kind::Decoding,
-            "snapshot_offer" | "snapshot_fetch" | "snapshot_chunk" => Kind::Decoding,
-            _ => Kind::Nothing,
-        });
         Talk {
             settings: *settings,
-            kinds,
+            is_decoded: Message::KINDS
+                .map(|kind| (SENT.contains(&kind), DELIVERED.contains(&kind))),
             processes: Default::default(),
             heartbeats: Default::default(),
             follow_through: is_brisk.then(FollowThrough::default),
@@ -75,142 +63,69 @@ impl Talk {
         fact: &Fact,
     ) -> Result<(), Violation> {
         let process = &mut self.processes[node.index()];
-        match *fact {
-            Fact::Booted(boot) => {
-                *process =
-                    Process { boot, knows: Hearsay::new(&self.settings), ..Process::default() };
-                self.caught_up(node, None);
-            }
-            Fact::CaughtUp if process.knows.is_surely_outside() => {
-                self.caught_up(node, Some(world.now()));
-            }
-            Fact::Proposed { epoch, is_forced } => {
-                let (now, knows) = (world.now(), &mut process.knows);
-                let verdict = grounds::check(&self.settings, (node, knows), now);
-                knows.promises(epoch);
-                if let Some(follow_through) = &mut self.follow_through {
-                    follow_through.proposed(node, epoch, is_forced, now);
-                }
-                let lately = knows.said.map_or(Span::ZERO, |(_, at)| at);
-                if verdict.is_err() && !is_forced && !has_fired(world, "proposal.needless", lately)
-                {
-                    return verdict;
-                }
-            }
-            _ => {}
+        if let Fact::Booted(boot) = *fact {
+            *process = Some(Process::new(&self.settings, node, boot));
         }
-        Ok(())
-    }
-
-    #[inline]
-    pub fn sent(
-        &mut self,
-        scene: &Scene<'_>,
-        (from, to): (NodeId, NodeId),
-        kind: usize,
-        bytes: &[u8],
-    ) -> Result<(), Violation> {
-        match self.kinds[kind] {
-            Kind::Heartbeat if to.0 == u8::from(from.0 == 0) => {
-                self.status(from, bytes).map_or(Ok(()), |it| self.heartbeat(scene, from, &it))
-            }
-            Kind::Decoding => self.decode_sent(scene.world, (from, to), bytes),
+        let Some(process) = process else { return Ok(()) };
+        if let Some(follow_through) = &mut self.follow_through {
+            follow_through.announced(world.now(), (node, &process.knows), fact);
+        }
+        match *fact {
+            Fact::Proposed { epoch, is_forced } => process.proposes(world, epoch, is_forced),
             _ => Ok(()),
         }
     }
 
-    fn heartbeat(
+    /// To be called for one of the four copies.
+    pub fn heartbeat(
         &mut self,
         scene: &Scene<'_>,
         node: NodeId,
-        status: &Status,
-    ) -> Result<(), Violation> {
-        let (world, now) = (scene.world, scene.world.now());
-        let Process { knows, pace, stall, .. } = &mut self.processes[node.index()];
-        knows.says(*status, now);
-        knows.sends_heartbeat();
-        let followed = self.follow_through.as_mut().map(|it| it.heartbeat(scene, node, status));
-        candour::check_content(world, &self.settings, (node, knows), status)?;
-        candour::check_level((node, knows), status, false, now)?;
-        stall.heartbeat(world, &self.settings, (node, knows), status)?;
-        pace.heartbeat(world, node, status.promised)?;
-        followed.unwrap_or(Ok(()))
-    }
-
-    fn decode_sent(
-        &mut self,
-        world: &dyn Inspector,
-        (from, to): (NodeId, NodeId),
         bytes: &[u8],
     ) -> Result<(), Violation> {
-        let Process { knows, dialogue, .. } = &mut self.processes[from.index()];
-        match Message::decode(bytes) {
-            Some(Message::Sealed(status)) => {
-                knows.says(status, world.now());
-                if dialogue.reports((from, to), status.promised)? {
-                    knows.sealed_by(to);
-                }
-                candour::check_level((from, knows), &status, true, world.now())?;
-            }
-            Some(Message::Confirm { chain, .. }) => {
-                self.follow_through.iter_mut().for_each(|it| it.picked(chain.epoch));
-                self.invited(from, &chain);
-            }
-            Some(Message::SnapshotFetch { loan, number }) => {
-                dialogue.asks_for_chunk(from, loan, number)?;
-            }
-            Some(Message::SnapshotChunk { .. }) => dialogue.sends_chunk((from, to))?,
-            _ => {}
-        }
-        Ok(())
+        let status = self.status(node, bytes);
+        let (Some(status), Some(process)) = (status, &mut self.processes[node.index()]) else {
+            return Ok(());
+        };
+        let followed = self.follow_through.as_mut().map(|it| it.heartbeat(scene, node, &status));
+        process.heartbeat(scene.world, &status).and(followed.unwrap_or(Ok(())))
     }
 
-    #[inline]
-    pub fn delivered(
+    pub fn heartbeat_delivered(&mut self, now: Span, (from, to): (NodeId, NodeId), bytes: &[u8]) {
+        let status = self.status(from, bytes);
+        if let (Some(status), Some(process)) = (status, &mut self.processes[to.index()]) {
+            process.told(now, from, &status);
+        }
+    }
+
+    pub fn sent(
         &mut self,
         world: &dyn Inspector,
         (from, to): (NodeId, NodeId),
         kind: usize,
         bytes: &[u8],
-    ) {
-        match self.kinds[kind] {
-            Kind::Nothing => {}
-            Kind::Ack => {
-                if let Some(Message::Ack { epoch, index }) = Message::decode(bytes) {
-                    self.processes[to.index()].knows.acknowledged(epoch, index, world.now());
-                }
-            }
-            Kind::Fetched => self.processes[to.index()].knows.fed = Some(0),
-            Kind::Heartbeat => {
-                if let Some(status) = self.status(from, bytes) {
-                    self.told(world, (from, to), status);
-                }
-            }
-            Kind::Decoding => self.decode_delivered(world, (from, to), bytes),
-        }
+    ) -> Result<(), Violation> {
+        let process = self.processes[from.index()].as_mut().filter(|_| self.is_decoded[kind].0);
+        let Some((process, message)) = process.and_then(|it| Some((it, Message::decode(bytes)?)))
+        else {
+            return Ok(());
+        };
+        self.follow_through.iter_mut().for_each(|it| it.sent(from, &message));
+        process.sends(world, to, &message)
     }
 
-    fn decode_delivered(
+    pub fn delivered(
         &mut self,
-        world: &dyn Inspector,
+        now: Span,
         (from, to): (NodeId, NodeId),
+        kind: usize,
         bytes: &[u8],
     ) {
-        let Process { knows, dialogue, .. } = &mut self.processes[to.index()];
-        match Message::decode(bytes) {
-            Some(Message::Seal { epoch }) => dialogue.sealed_by(from, epoch),
-            Some(Message::Sealed(status)) => {
-                self.told(world, (from, to), status);
-                self.follow_through.iter_mut().for_each(|it| it.reported((from, to), &status));
-            }
-            Some(Message::Confirm { chain, .. }) => self.invited(to, &chain),
-            Some(Message::SnapshotOffer { .. }) => self.caught_up(to, None),
-            Some(Message::SnapshotFetch { .. }) => dialogue.asked_for_chunk(from),
-            Some(Message::SnapshotChunk { loan, number, .. }) => {
-                knows.fed = Some(0);
-                dialogue.given_chunk(loan, number);
-            }
-            _ => {}
+        let process = self.processes[to.index()].as_mut().filter(|_| self.is_decoded[kind].1);
+        if let Some((process, message)) = process.and_then(|it| Some((it, Message::decode(bytes)?)))
+        {
+            self.follow_through.iter_mut().for_each(|it| it.delivered((from, to), &message));
+            process.receives(now, from, &message);
         }
     }
 
@@ -221,26 +136,8 @@ impl Talk {
         says_serving: bool,
         times: (Span, Span),
     ) -> Result<(), Violation> {
-        candour::check_serving((node, &self.processes[node.index()].knows), says_serving, times)
-    }
-
-    fn told(&mut self, world: &dyn Inspector, (from, to): (NodeId, NodeId), status: Status) {
-        let process = &mut self.processes[to.index()];
-        let is_unbroken = process.knows.told(from, status, world.now());
-        process.stall.told(from, &status, is_unbroken);
-        process.dialogue.told_by(from);
-    }
-
-    fn invited(&mut self, node: NodeId, chain: &Chain) {
-        let process = &mut self.processes[node.index()];
-        if chain.members.iter().any(|member| member.boot == process.boot) {
-            process.knows.invited(chain);
-            self.caught_up(node, None);
-        }
-    }
-
-    fn caught_up(&mut self, node: NodeId, at: Option<Span>) {
-        self.follow_through.iter_mut().for_each(|it| it.caught_up(node, at));
+        let Some(process) = &self.processes[node.index()] else { return Ok(()) };
+        candour::check_serving((node, &process.knows), says_serving, times)
     }
 
     fn status(&mut self, from: NodeId, bytes: &[u8]) -> Option<Status> {

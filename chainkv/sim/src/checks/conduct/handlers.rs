@@ -1,0 +1,55 @@
+//! Verifies that, once a node has booted, its handlers leave the disk to errands and jobs. One that
+//! does not holds up all else for as long as the disk takes, which shows only when that stalls.
+//!
+//! It leaves alone workloads of values so long that one request may need megabytes of them.
+
+use super::troubles::has_fired;
+use crate::checks::economy::PROPERTY;
+use chainkv_core::NODES;
+use reprise_host::{NodeId, Span};
+use reprise_plan::{Violation, Workload};
+use reprise_sim::Inspector;
+
+/// A process marks damage as it ends, and may look a key up itself as a last resort.
+const CALLS_MAX: u32 = 10;
+/// The 512 keys of a request then come to a megabyte, half of what an errand fetches.
+const VALUE_BYTES_MAX: u32 = 2_048;
+
+pub struct Handlers {
+    is_judged: bool,
+    /// How many calls each running process made in booting.
+    booted: [Option<u32>; NODES],
+    /// It is reported last, since any silence or outage that comes of it says more.
+    pub lapse: Option<Violation>,
+}
+
+impl Handlers {
+    pub fn new(workload: &Workload) -> Handlers {
+        Handlers {
+            is_judged: workload.value_bytes_max <= VALUE_BYTES_MAX,
+            booted: [None; NODES],
+            lapse: None,
+        }
+    }
+
+    pub fn booted(&mut self, world: &dyn Inspector, node: NodeId) {
+        self.booted[node.index()] = self.is_judged.then(|| world.disk_work(node).handler_calls);
+    }
+
+    pub fn heartbeat(&mut self, world: &dyn Inspector, node: NodeId) {
+        let booted = &mut self.booted[node.index()];
+        let calls = booted.map_or(0, |then| world.disk_work(node).handler_calls - then);
+        if booted.take_if(|_| calls > CALLS_MAX).is_none()
+            || has_fired(world, "read.short_lookup", Span::ZERO)
+        {
+            return;
+        }
+        let summary = format!("{node}'s handlers have made {calls} disk calls since it booted");
+        self.lapse.get_or_insert(Violation {
+            nodes: vec![node],
+            events: vec![world.event_number()],
+            at: Some(world.now()),
+            ..Violation::new(PROPERTY.0, "a handler waits for the disk", summary)
+        });
+    }
+}
