@@ -3,7 +3,7 @@
 
 use crate::engine::StorageError;
 use crate::io::Io;
-use crate::storage::{Chunk, Outgoing, Step, Store};
+use crate::storage::{Chunk, LOT_BYTES_MIN, Outgoing, Step, Store};
 use crate::{Fact, Message, Position, Settings};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -101,7 +101,8 @@ impl Loan {
             io.send(peer, Message::SnapshotChunk { loan, number, changes, last });
         }
         let Settings { checkpoint_bytes, chunk_bytes, .. } = store.config.settings;
-        let count = (checkpoint_bytes / READ_DIVISOR).div_ceil(chunk_bytes) as usize;
+        let count =
+            (checkpoint_bytes / READ_DIVISOR).max(LOT_BYTES_MIN).div_ceil(chunk_bytes) as usize;
         let Some(mut outgoing) = self.outgoing.take_if(|_| self.chunks.len() <= count) else {
             return;
         };

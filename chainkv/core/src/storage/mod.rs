@@ -24,7 +24,7 @@ pub(crate) use lookups::{LookedUp, Writes};
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Outgoing, Step};
 pub(crate) use segments::SegmentCreated;
-pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming};
+pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming, LOT_BYTES_MIN};
 pub(crate) use table::{Checkpointed, Staging};
 pub(crate) use warming::Viewed;
 

@@ -10,6 +10,10 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use reprise_host::{Host, JobHost, sometimes};
 
+/// However small checkpoints are, a job may read or write this much of a snapshot. Smaller lots would
+/// make a rebuild crawl.
+pub(crate) const LOT_BYTES_MIN: u64 = 2 << 10;
+
 /// Part of a snapshot. A key may come again, in this chunk or a later one.
 #[derive(Clone, Default)]
 pub(crate) struct Chunk {
@@ -30,7 +34,8 @@ impl Chunk {
     /// Whether it holds as much as one checkpoint should.
     pub(crate) fn is_full(&self, settings: &Settings) -> bool {
         self.changes.len() as u64 >= settings.checkpoint_keys
-            || self.changes.iter().map(Chunk::weight).sum::<u64>() >= settings.checkpoint_bytes
+            || self.changes.iter().map(Chunk::weight).sum::<u64>()
+                >= settings.checkpoint_bytes.max(LOT_BYTES_MIN)
     }
 
     /// Adds the chunk that follows.

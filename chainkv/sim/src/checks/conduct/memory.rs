@@ -19,7 +19,7 @@ const STARTS_BYTES: u64 = 256;
 
 pub struct Memory {
     checkpoint_bytes: u64,
-    /// A quarter of `checkpoint_bytes`, which is twice what is read ahead, and two for rounding.
+    /// A quarter of `checkpoint_bytes` or 8 KiB, which is twice what is read ahead, and two for rounding.
     chunks_max: u64,
     processes: [Process; NODES],
 }
@@ -35,7 +35,7 @@ struct Process {
 
 impl Memory {
     pub fn new(&Settings { checkpoint_bytes, chunk_bytes, .. }: &Settings) -> Memory {
-        let chunks_max = checkpoint_bytes / 4 / chunk_bytes + 2;
+        let chunks_max = (checkpoint_bytes / 4).max(8 << 10) / chunk_bytes + 2;
         Memory { checkpoint_bytes, chunks_max, processes: Default::default() }
     }
 
