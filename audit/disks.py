@@ -34,7 +34,7 @@ class SmallDisk:
 
 
 class FragileDisk:
-    """A real file system, which can lose all that was not synced."""
+    """A real file system, which can freeze, or lose all that was not synced."""
 
     def __init__(self, t, path):
         self.path, self.image = path, path.with_suffix(".image")
@@ -48,6 +48,15 @@ class FragileDisk:
 
     def mount(self):
         subprocess.run(["mount", "-o", "loop", self.image, self.path], check=True)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        """Meanwhile every write, sync and change of a name waits."""
+        subprocess.run(["/usr/sbin/fsfreeze", "--freeze", self.path], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["/usr/sbin/fsfreeze", "--unfreeze", self.path], check=True)
 
     def lose_power(self):
         """Whether that really lost an unsynced file."""

@@ -1,13 +1,14 @@
-"""Faults of the machine that chainkv/audit cannot make: power cuts, and clocks that disagree."""
+"""Faults of the machine that chainkv/audit cannot make: power cuts, frozen disks, skewed clocks."""
 
+import contextlib
 import random
 import time
 from pathlib import Path
 
 from clusters import Machines
 from disks import FragileDisk
-from resp import Rewriters, Writers
-from trial import ROOT, promise, wait_for
+from resp import SILENT, Rewriters, Writers
+from trial import ROOT, Abandoned, promise, together, wait_for
 
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
 
@@ -52,6 +53,43 @@ def through_power_cuts(t, five, workload):
             file.unlink()
     five.found()
     writers.progress()
+    writers.judge()
+
+
+@promise
+def frozen_disks(t):
+    """A node whose disk is frozen serves its clients through the others, or answers with an error."""
+    five = Machines(t, "cache_bytes=65536")
+    disks = [FragileDisk(t, five.folder / f"node{it}/data") for it in range(5)]
+    five.found()
+    writers, clients, waits = Rewriters(t, five.client), [five.client(it) for it in range(5)], []
+
+    def ask(node, *words):
+        began = time.monotonic()
+        reply = clients[node](*words)
+        waits.append(time.monotonic() - began)
+        if reply == SILENT:
+            raise Abandoned(f"node {node} does not answer while its disk is frozen")
+        return reply
+
+    for place in 0, 2, 4:
+        five.await_all()
+        writers.progress()
+        node = int(five.status()[1]["nodes"][0]["status"]["chain"].split(">")[place][1])
+        with disks[node].frozen():
+            wait_for("a write", lambda: ask(node, "SET", "place", place) == "OK", patience=60)
+            found = wait_for("a read", lambda: isinstance(it := ask(node, "GET", "place"), bytes) and it)
+            t.same("a read through the frozen node", found, b"%d" % place)
+            writers.progress()
+    five.await_all()
+    with contextlib.ExitStack() as freezer:
+        for disk in disks:
+            freezer.enter_context(disk.frozen())
+        for _ in range(2):
+            for reply in together(lambda node: ask(node, "SET", "nowhere", "saved"), range(5)):
+                t.require(reply in ("UNKNOWN", "UNAVAILABLE"), f"with no disk, a write got {reply}")
+    five.await_all()
+    t.note(f"the slowest answer took {max(waits):.2f} s")
     writers.judge()
 
 
