@@ -6,3 +6,4 @@ mod killing;
 mod operating;
 mod secured;
 mod serving;
+mod stuck_log;
