@@ -75,7 +75,10 @@ impl Protocol {
         } else if self.knows_serving_chain(now) {
             return Err(ForceError::Serving);
         }
-        warning!(io.host, "an operator forces recovery with {boots:?}");
+        // `chainkv recover` repeats its order until a chain serves.
+        if self.force.as_ref().is_none_or(|standing| standing.boots != boots) {
+            warning!(io.host, "an operator forces recovery with {boots:?}");
+        }
         self.force = Some(Force { boots, until: now + FORCE_STANDS });
         if self.proposal.is_none() {
             self.propose(io, Reason::Forced);
