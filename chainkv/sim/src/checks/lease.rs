@@ -11,7 +11,7 @@
 use super::Chains;
 use super::rising_map::RisingMap;
 use crate::record::{Hint, Moment, Record};
-use chainkv_core::{Chain, Epoch, NODES, ReadId, ReadMode};
+use chainkv_core::{Chain, Epoch, Message, NODES, ReadId, ReadMode};
 use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
@@ -161,6 +161,13 @@ impl Leases {
 
     pub fn sealed(&mut self, node: NodeId) {
         self.tails[node.index()].held = None;
+    }
+
+    /// A tail that tells of a later promise has given its lease up.
+    pub fn heartbeat(&mut self, node: NodeId, bytes: &[u8]) {
+        self.tails[node.index()].held.take_if(|round| {
+            matches!(Message::decode(bytes), Some(Message::Heartbeat(it)) if it.promised > round.epoch)
+        });
     }
 
     pub fn chain_started(

@@ -211,7 +211,13 @@ impl Checks {
         match self.watched[kind] {
             Watched::Probed | Watched::Decoding => return self.decode_sent(world, from, bytes),
             Watched::ReadDone => return self.leases.answer_sent(from),
-            Watched::Heartbeat => self.log_size.heartbeat(from),
+            Watched::Heartbeat => {
+                self.log_size.heartbeat(from);
+                // Each heartbeat goes to every peer, and is read once.
+                if to.0 == u8::from(from.0 == 0) {
+                    self.leases.heartbeat(from, bytes);
+                }
+            }
             Watched::Loan => self.log_size.lent(from),
             Watched::Nothing => {}
         }
