@@ -19,11 +19,15 @@ impl Protocol {
     pub(super) fn promise(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         self.store.log.promise(epoch);
         self.duty = None;
-        if let Some(member) = self.membership.take() {
-            info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
-        }
         if self.proposal.take().is_some() {
             sometimes!(io.host, "proposal.overtaken");
+        }
+        if let Some(member) = self.membership.take() {
+            info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
+            if self.sync_timer.is_stuck(io.host.now()) {
+                // It cannot report, but the others need wait neither for it nor for its lease.
+                self.heartbeat(io);
+            }
         }
     }
 

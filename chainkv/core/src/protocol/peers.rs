@@ -2,7 +2,7 @@
 //! for safety.
 
 use crate::chain::all_nodes;
-use crate::{NODES, Status};
+use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
 pub(super) struct Peers {
@@ -32,6 +32,14 @@ impl Peers {
     /// A peer's last status, and when it came.
     pub(super) fn last_word(&self, node: NodeId) -> Option<&(Status, Instant)> {
         self.latest[node.index()].as_ref()
+    }
+
+    /// Whether the very process that was this chain's tail has told of a later promise. A lease
+    /// lives in memory, so that ended it even if the promise never reaches the disk.
+    pub(super) fn tail_has_left(&self, chain: &Chain) -> bool {
+        let tail = chain.members.last().expect("a chain has members");
+        let word = self.last_word(tail.node);
+        word.is_some_and(|(it, _)| it.boot == tail.boot && it.promised > chain.epoch)
     }
 
     /// The peers that have been heard from lately.

@@ -96,12 +96,12 @@ impl Protocol {
         let highest = promises.fold(self.store.log.promised(), Epoch::max);
         let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
         info!(io.host, "proposing {epoch:?} because {reason}");
+        announce!(io.host, Fact::Proposed { epoch, is_forced: self.force.is_some() });
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
         self.proposal =
             Some(Proposal { epoch, reason, reports: Vec::new(), phase, progress_at: now });
         io.send(io.me, Message::Seal { epoch });
-        announce!(io.host, Fact::Proposed { epoch, is_forced: self.force.is_some() });
     }
 
     pub(super) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
@@ -222,9 +222,10 @@ impl Protocol {
         let chain = Chain { epoch: proposal.epoch, members };
 
         // The last START was created only after all earlier leases had ended. If its tail is
-        // sealed, or has restarted, then no lease is left.
-        let lease_may_stand =
-            self.store.last_chain().is_some_and(|last| !proposal.has_report(last.route().tail));
+        // sealed, has restarted or has left, then no lease is left.
+        let lease_may_stand = self.store.last_chain().is_some_and(|last| {
+            !proposal.has_report(last.route().tail) && !self.peers.tail_has_left(last)
+        });
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
         let wait = if waits { LEASE_WAIT } else { Span::ZERO };
         sometimes!(io.host, lease_may_stand, "proposal.waits_for_lease");

@@ -18,7 +18,7 @@ const COLD: &str = "
     settings.sync_latency_us = 100
     settings.sync_tail_us = 5000
     settings.job_latency_us = 1000
-    settings.stall_ms = 750
+    settings.stall_ms = 2000
     settings.request_timeout_ms = 4250
     settings.retry_ms = 500
 ";
