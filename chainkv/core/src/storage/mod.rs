@@ -319,7 +319,6 @@ impl Store {
         let (engine, summary) = incoming.complete.expect("it is complete");
         let position = summary.applied;
         assert!(self.can_install() && position.index > self.committed);
-        sometimes!(host, "snapshot.installing");
         let outdated = core::mem::replace(&mut self.table, Table::new(engine, host.random()));
         self.summary = summary;
         self.log.restart_after(position);
@@ -327,6 +326,7 @@ impl Store {
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
         self.lookups = Lookups::default();
         host.errand(Box::new(move |host| {
+            sometimes!(host, "snapshot.installing");
             let adopted = directory::adopt_incoming(&*host.disk());
             // Closing the old file frees its blocks, which takes the disk too.
             drop(outdated);
