@@ -2,6 +2,7 @@
 
 mod copies;
 mod firing;
+mod guided;
 mod hints;
 mod overload;
 mod porcupine;

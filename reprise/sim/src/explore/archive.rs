@@ -8,8 +8,6 @@ use reprise_plan::Plan;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-/// How many features are drawn, for the rarest of them to be chosen.
-const CONTESTANTS: usize = 16;
 /// What a run costs apart from its events, in events.
 pub(super) const OVERHEAD: u64 = 1_000;
 /// Beyond this many features of one signal, new ones are ignored. It bounds the memory.
@@ -60,23 +58,35 @@ impl Archive {
     }
 
     /// A feature that has had little attention, and is cheap to get back to.
-    pub fn choose(&mut self, dice: &mut Dice) -> Option<&Cell> {
+    pub fn choose(&mut self, dice: &mut Dice) -> Option<(Signal, &Cell)> {
         // Signals take turns by weight, so that one with countless features cannot drown the rest.
         let turns = self.signals.keys().flat_map(|&it| std::iter::repeat_n(it, weight(it)));
         let signal = *dice.pick(&turns.collect::<Vec<_>>())?;
         let cells = self.signals.get_mut(&signal)?;
-        let contestants = (0..CONTESTANTS).map(|_| dice.below(cells.len() as u64) as usize);
+        let contestants = (0..contestants(signal)).map(|_| dice.below(cells.len() as u64) as usize);
         let spent = |&place: &usize| cells[place].visits * (OVERHEAD + cells[place].events);
         let place = contestants.min_by_key(spent)?;
         cells[place].visits += 1;
-        Some(&cells[place])
+        Some((signal, &cells[place]))
     }
 }
 
 fn weight(signal: Signal) -> usize {
     match signal {
-        Signal::Probes | Signal::Standings => 4,
+        Signal::Probes | Signal::Standings | Signal::Ignorance => 4,
         Signal::Sequences | Signal::Disks => 3,
+        Signal::Echoes => 2,
         Signal::States => 1,
+    }
+}
+
+/// How many features are drawn, for the rarest of them to be chosen.
+fn contestants(signal: Signal) -> usize {
+    match signal {
+        // A step that only some nodes have taken is a good place to divide them, however common.
+        Signal::Echoes => 1,
+        // There are few of these, and the next step from one takes hundreds of branches.
+        Signal::Ignorance => 64,
+        _ => 16,
     }
 }

@@ -1,11 +1,13 @@
 //! Guided search: a seed stands for an *expedition* of thousands of short runs, some of them fresh
 //! and the rest branches off the rarest moments of earlier ones. See `docs/guided-search.md`.
 //!
-//! `scout` says what a run showed, with `gauges` to compare the nodes. `archive` remembers it and
-//! chooses where to go back to, and `expand::breed` makes the plans.
+//! `scout` says what a run showed, with `gauges` to compare the nodes and `hearsay` to tell who
+//! could know what. `archive` remembers it and chooses where to go back to, and `expand::breed`
+//! makes the plans.
 
 mod archive;
 mod gauges;
+mod hearsay;
 mod scout;
 
 use crate::expand::{Breeder, Style, beat};
@@ -13,7 +15,7 @@ use crate::luck::{Purpose, mix};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
 use crate::{Dice, Profile, System, Watcher, catalog};
-use archive::{Archive, OVERHEAD};
+use archive::{Archive, Cell, OVERHEAD};
 use reprise_plan::{Catalog, Logbook, Plan, PlanError, Seed, Span};
 use scout::Scout;
 
@@ -111,8 +113,8 @@ impl Expedition {
         let is_fresh = logbook.runs < FRESH_AT_FIRST || dice.percent(rules.guided.fresh_percent);
         let seed = Seed(dice.roll());
         let plan = match (!is_fresh).then(|| archive.choose(dice)).flatten() {
-            Some(cell) => {
-                Breeder::new(rules, catalog, seed, *style, Some(&cell.plan)).branch(&cell.moment)
+            Some((signal, Cell { plan, moment, .. })) => {
+                Breeder::new(rules, catalog, seed, *style, Some(plan)).branch(moment, signal)
             }
             None => Breeder::new(rules, catalog, seed, *style, None).fresh(),
         };

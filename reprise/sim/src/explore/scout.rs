@@ -2,6 +2,7 @@
 //! happened, free of times and node numbers, so that runs can be compared by them.
 
 use super::gauges::Gauges;
+use super::hearsay::Hearsay;
 use crate::digest::hash_bytes;
 use crate::expand::Moment;
 use crate::luck::mix;
@@ -52,6 +53,9 @@ pub(super) struct Scout<'a> {
     nodes: Vec<Node>,
     state: u64,
     gauges: Gauges,
+    hearsay: Hearsay,
+    /// For each probe, until when a hit echoes an earlier one, and how many nodes have had one.
+    echoes: Vec<(Span, u64)>,
     /// The present handler's probes that were news. Its node can be described only once it returns.
     news: Vec<usize>,
     listed: Vec<u64>,
@@ -80,6 +84,8 @@ impl<'a> Scout<'a> {
             nodes: vec![node; catalog.nodes.into()],
             state: 0,
             gauges: Gauges::new(catalog.nodes),
+            hearsay: Hearsay::new(catalog.nodes),
+            echoes: vec![(Span::ZERO, 0); catalog.probes.len()],
             news: Vec::new(),
             listed: vec![0; REMEMBERED],
             sightings: Vec::new(),
@@ -119,6 +125,18 @@ impl<'a> Scout<'a> {
                 self.sight(Signal::Probes, what);
                 self.happened(what);
             }
+        }
+    }
+
+    /// When a step is going round the nodes, some have taken it and the others have not.
+    fn count_echo(&mut self, probe: usize) {
+        let (until, hits) = &mut self.echoes[probe];
+        if self.present.at >= *until {
+            (*until, *hits) = (self.present.at + self.lull / 8, 0);
+        }
+        *hits += 1;
+        if let hits @ 2.. = *hits {
+            self.sight(Signal::Echoes, mix(probe as u64, hits));
         }
     }
 
@@ -168,6 +186,7 @@ impl Watcher for Scout<'_> {
         present.at = handler.at;
         if handler.at >= self.lulls.2 {
             self.lulls = (self.lulls.1, handler.number, handler.at + self.lull);
+            self.hearsay.lull_ended();
         }
         match handler.actor {
             Actor::Node(node) => present.node = node,
@@ -176,9 +195,16 @@ impl Watcher for Scout<'_> {
             }
             _ => return,
         }
+        let sent_in = handler.cause.filter(|_| handler.kind == EventKind::Message);
+        self.hearsay.handles(present.node, handler.number, sent_in);
         match handler.kind {
             EventKind::Boot => self.node().booted = handler.number,
-            EventKind::Fault => self.happened(hash_bytes(handler.label.as_bytes())),
+            EventKind::Fault => {
+                if matches!(handler.label, "wipe" | "rollback") {
+                    self.hearsay.forgets(present.node);
+                }
+                self.happened(hash_bytes(handler.label.as_bytes()));
+            }
             EventKind::Message => self.receives(handler),
             EventKind::Job => {
                 present.on_disk = true;
@@ -214,6 +240,10 @@ impl Watcher for Scout<'_> {
         if count <= 2 {
             self.sight(Signal::Probes, mix(probe as u64, count.into()));
         }
+        if let Some(ignorance) = self.hearsay.ignorance(self.present.node) {
+            self.sight(Signal::Ignorance, mix(probe as u64, ignorance.key()));
+        }
+        self.count_echo(probe);
         self.happened(probe as u64);
         self.news.push(probe);
         self.present.probe = None;
@@ -235,7 +265,10 @@ impl Watcher for Scout<'_> {
         let any_did = (0..conditions.len()).any(took_a_role);
         for (index, node) in self.nodes.iter_mut().enumerate() {
             node.missed_a_change |= any_did && conditions[index].is_away();
-            node.missed_a_change &= !took_a_role(index);
+            if took_a_role(index) {
+                node.missed_a_change = false;
+                self.hearsay.took_a_role(NodeId(index as u8));
+            }
         }
         // A sum is the same whichever node is which.
         let state = (0..conditions.len()).fold(0u64, |sum, node| sum.wrapping_add(self.key(node)));

@@ -128,6 +128,10 @@ pub(crate) enum Signal {
     States,
     /// A node hit a probe while it was behind so many others, by some number in its description.
     Standings,
+    /// A node hit a probe when it, and so many others, had not heard that roles had changed.
+    Ignorance,
+    /// A node was the second, the third or a later one to hit a probe in quick succession.
+    Echoes,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -1,13 +1,13 @@
 //! Short plans that are dense with faults, for a guided search.
 //!
-//! `patterns` and `relay` have the figures that they are made of, `mutation` makes a plan's
+//! `patterns` and `schism` have the figures that they are made of, `mutation` makes a plan's
 //! children, and `draws` has the small choices. All times are shares of a *beat*, the profile's
 //! longest gap within an episode, which stands for the time that the system takes to react to a fault.
 
 mod draws;
 mod mutation;
 mod patterns;
-mod relay;
+mod schism;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};
@@ -16,6 +16,9 @@ use reprise_plan::{Action, Catalog, Fault, NodeId, Plan, Seed, Span, Target, Wor
 
 /// The most nodes that a system may have.
 const NODES_MAX: usize = 16;
+/// The share of patterns that are schisms. They are long, and on a branch would crowd out the rest.
+const SCHISMS_IN_FRESH_PERCENT: u32 = 15;
+const SCHISMS_IN_BRANCH_PERCENT: u32 = 5;
 
 /// A point in a run, around which faults are placed.
 #[derive(Clone, Copy)]
@@ -43,7 +46,7 @@ impl Moment {
 pub(crate) enum Style {
     /// Many faults of all kinds, loosely around the moment.
     Broad,
-    /// Also blows at the very moment, relays and the smallest sizes, with more of the parent kept.
+    /// Also blows at the very moment and the smallest sizes, with more of the parent kept.
     Pointed,
 }
 
@@ -94,7 +97,7 @@ impl<'a> Breeder<'a> {
             self.use_smallest_sizes();
         }
         let count = self.dice.log_uniform(4, 40);
-        self.add_patterns(&moment, count);
+        self.add_patterns(&moment, count, SCHISMS_IN_FRESH_PERCENT);
         let sites = if self.dice.percent(35) { self.dice.log_uniform(1, 8) } else { 0 };
         for _ in 0..sites {
             if let Some(action) = self.buggify() {

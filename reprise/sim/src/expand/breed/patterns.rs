@@ -7,14 +7,14 @@ use reprise_plan::{Action, Chance, Fault, NodeId, Pick, Span, Target};
 
 impl Breeder<'_> {
     /// Adds patterns, one after another, until there are about `count` more faults.
-    pub(super) fn add_patterns(&mut self, moment: &Moment, count: u64) {
+    pub(super) fn add_patterns(&mut self, moment: &Moment, count: u64, schism_percent: u32) {
         let (mut moment, enough) = (*moment, self.plan.faults.len() as u64 + count);
         for _ in 0..count {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
-            } else if self.if_pointed(30) && self.minority() > 0 {
-                self.add_relay(&moment)
+            } else if self.can_divide() && self.dice.percent(schism_percent) {
+                self.add_schism(&moment)
             } else if self.dice.percent(25) {
                 self.add_hold(&moment)
             } else if self.dice.percent(40) {
