@@ -48,11 +48,11 @@ impl Protocol {
     ) {
         // An offer may be old. If each could restart a copy whose chunks are flowing, the requests
         // that follow would bring more offers, and repeats would multiply them without end.
-        let mut is_stale = false;
-        if let (Some(copy), Some(source)) = (&self.copier.snapshot, &self.copier.source) {
+        let under_way = self.copier.snapshot.as_ref().zip(self.copier.source.as_ref());
+        let is_stale = under_way.is_some_and(|(copy, source)| {
             let is_flowing = io.host.now().since(source.answered_at) < TICK;
-            is_stale = copy.loan == loan || copy.has_all || is_flowing;
-        }
+            copy.loan == loan || copy.has_all || is_flowing
+        });
         if is_stale || self.source_answered(io, from).is_none() {
             return;
         }
