@@ -88,6 +88,7 @@ pub(super) struct Flight {
 
 /// One path's traffic.
 pub(super) struct Lanes {
+    /// Not always in the order of their deadlines, since some runs join at the front.
     pub(super) queue: VecDeque<Run>,
     /// Reads that are likely to have long answers. They take turns at joining the queue.
     pub(super) long_reads: VecDeque<Run>,
@@ -114,9 +115,9 @@ impl Lanes {
 
     /// Takes out a queued run whose time is up.
     pub(super) fn pop_late(&mut self, now: Instant) -> Option<Run> {
-        self.queue.pop_front_if(|run| run.deadline <= now).or_else(|| {
-            self.long_reads.remove(self.long_reads.iter().position(|run| run.deadline <= now)?)
-        })
+        [&mut self.queue, &mut self.long_reads]
+            .into_iter()
+            .find_map(|runs| runs.remove(runs.iter().position(|run| run.deadline <= now)?))
     }
 
     /// A free lane, if there is one and something is queued for it.
@@ -145,16 +146,16 @@ impl Lanes {
     ) -> (Vec<u8>, Vec<Origin>, Instant) {
         let Run { origin, mut load, mut deadline, .. } =
             self.queue.pop_front().expect("one is queued");
-        let (mut origins, latest) = (alloc::vec![origin], deadline + TICK);
+        let (mut origins, mut earliest) = (alloc::vec![origin], deadline);
         while let Some(run) = self.queue.pop_front_if(|next| {
             !alone
-                && next.deadline <= latest
+                && deadline.max(next.deadline) <= earliest.min(next.deadline) + TICK
                 && load.has_room(next.load.keys, next.load.commands.len(), settings)
         }) {
             load.commands.extend_from_slice(&run.load.commands);
             load.keys += run.load.keys;
             origins.push(run.origin);
-            deadline = run.deadline;
+            (earliest, deadline) = (earliest.min(run.deadline), deadline.max(run.deadline));
         }
         (load.commands, origins, deadline)
     }

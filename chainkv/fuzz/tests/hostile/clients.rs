@@ -158,6 +158,28 @@ fn long_reads_do_not_starve_a_short_one() {
 }
 
 #[test]
+fn a_long_read_that_goes_ahead_changes_nobodys_deadline() {
+    for has_late_reader in [false, true] {
+        let mut rig = Rig::serving(Settings { lanes: 1, ..Settings::default() });
+        let [first, early, late, greedy] = [(); 4].map(|()| rig.log_in());
+        rig.ask(greedy, &set("a", 60_000));
+        rig.ask(greedy, &format!("MGET{}\n", " a".repeat(15)));
+        rig.partition(true);
+        rig.send(first, b"GET b\n");
+        rig.wait(Span::secs(1));
+        rig.send(early, b"GET b\n");
+        rig.wait(Span::secs(3));
+        if has_late_reader {
+            rig.send(late, b"GET b\n");
+        }
+        rig.send(greedy, b"GET a\n");
+        rig.wait(Span::millis(1_750));
+        assert!(rig.hear(early).starts_with(b"-UNAVAILABLE"), "it was kept waiting");
+        assert!(rig.hear(greedy).is_empty() && rig.hear(late).is_empty(), "it failed too soon");
+    }
+}
+
+#[test]
 fn metrics_need_a_secret_and_count_what_happened() {
     let mut rig = usual();
     let stranger = rig.connect();
