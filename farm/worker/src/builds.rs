@@ -9,10 +9,14 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 const CACHED_BUILDS_MAX: usize = 128;
 const CACHED_BYTES_MAX: u64 = 2 << 30;
+/// How long a core waits for a download before it gives its lease back.
+const FARM_PATIENCE: Duration = Duration::from_secs(20);
+/// A mirror is only a convenience, so the farm is soon asked instead.
+const MIRROR_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A verified executable in memory. There it cannot be damaged or evicted while it runs, and it
 /// needs neither free space nor a disk that allows programs.
@@ -38,14 +42,20 @@ impl Executable {
 type Slot = Arc<Mutex<Weak<Executable>>>;
 
 pub struct Builds {
-    client: Client,
+    farm: Client,
+    mirror: Option<Client>,
     folder: PathBuf,
     in_use: Mutex<BTreeMap<BuildId, Slot>>,
 }
 
 impl Builds {
-    pub fn new(client: Client, home: &Path) -> Builds {
-        Builds { client, folder: home.join("builds"), in_use: Mutex::default() }
+    pub fn new(farm: Client, mirror: Option<Client>, home: &Path) -> Builds {
+        Builds {
+            farm: farm.with_patience(FARM_PATIENCE),
+            mirror: mirror.map(|it| it.with_patience(MIRROR_PATIENCE)),
+            folder: home.join("builds"),
+            in_use: Mutex::default(),
+        }
     }
 
     /// The build, from memory, the disk or the farm.
@@ -86,7 +96,7 @@ impl Builds {
 
     /// The copy on disk is not synced, since it is verified whenever it is read.
     fn fetch(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
-        let contents = self.client.download(id)?;
+        let contents = self.download(id)?;
         tracing::info!(build = id.short(), bytes = contents.len(), "fetched a build");
         self.make_room(contents.len() as u64);
         let path = self.folder.join(id.as_str());
@@ -97,6 +107,17 @@ impl Builds {
             let _ = fs::remove_file(path);
         }
         Ok(contents)
+    }
+
+    fn download(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
+        match self.mirror.as_ref().map(|mirror| mirror.download(id)) {
+            Some(Ok(contents)) => return Ok(contents),
+            Some(Err(error)) => {
+                tracing::warn!(%error, "--builds-from gave no build; asking the farm instead")
+            }
+            None => {}
+        }
+        self.farm.download(id)
     }
 
     fn make_room(&self, mut bytes: u64) {
@@ -121,14 +142,14 @@ impl Builds {
 #[test]
 fn the_cache_drops_what_was_used_longest_ago_and_trusts_nothing_damaged() {
     let home = tempfile::tempdir().unwrap();
-    let builds = Builds::new(Client::new("http://127.0.0.1:9", "", None).unwrap(), home.path());
+    let nowhere = Client::new("http://127.0.0.1:9", "", None).unwrap();
+    let builds = Builds::new(nowhere, None, home.path());
     fs::create_dir(&builds.folder).unwrap();
     let ids: Vec<_> = (0..CACHED_BUILDS_MAX as u8).map(|byte| BuildId::of(&[byte])).collect();
     for (byte, id) in (0..).zip(&ids) {
         let mut file = File::create(builds.folder.join(id.as_str())).unwrap();
         file.write_all(&[byte]).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_secs(byte.into()))
-            .unwrap();
+        file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(byte.into())).unwrap();
     }
     assert_eq!(builds.read(&ids[0]), Some(vec![0]));
     builds.make_room(1);

@@ -58,7 +58,10 @@ impl Core {
 
     fn prepare(&self, build_id: &BuildId) -> Result<Bench, End> {
         let executable = self.builds.get(build_id).map_err(|error| match error {
-            Error::Unreachable(_) => End::Done,
+            Error::Unreachable(_) => {
+                tracing::warn!(%error, build = build_id.short(), "cannot fetch a build");
+                End::Done
+            }
             error => End::Failed(format!("cannot get the build: {error}")),
         })?;
         let (build_id, run_limit) = (build_id.clone(), self.run_limit);

@@ -14,15 +14,12 @@ use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::Duration;
 
-/// How long a core waits for a download before it gives its lease back.
-const FETCH_PATIENCE: Duration = Duration::from_secs(20);
-
 /// How a worker is set up.
 pub struct Config {
     /// The farm, with a worker's token.
     pub client: Client,
-    /// Where it fetches builds. It may be the same.
-    pub mirror: Client,
+    /// Where it asks for builds first.
+    pub mirror: Option<Client>,
     /// What people call this worker.
     pub name: String,
     /// Its machine. Results are confirmed on another.
@@ -76,7 +73,7 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     thread::spawn(move || left.iter().for_each(|file| execute(&executor.0, &executor.1, file)));
 
     let ledger = Arc::new(Ledger::default());
-    let builds = Arc::new(Builds::new(mirror.with_patience(FETCH_PATIENCE), &home.path));
+    let builds = Arc::new(Builds::new(client.clone(), mirror, &home.path));
     for _ in 0..cores {
         let (ledger, builds, program) = (Arc::clone(&ledger), Arc::clone(&builds), program.clone());
         thread::spawn(move || Core { ledger, builds, program, run_limit }.work());

@@ -18,6 +18,7 @@ mod dashboard;
 mod desk;
 mod hostile;
 mod hunting;
+mod mirrors;
 mod one_machine;
 mod outages;
 mod rig;

@@ -59,7 +59,11 @@ impl Rig {
 
     /// Starts a worker whose state directory, machine and log all have this name.
     pub fn work(&self, name: &str) -> Running {
-        let farm = format!("--farm {} --token-file worker-token", self.url);
+        self.work_with(name, "")
+    }
+
+    pub fn work_with(&self, name: &str, options: &str) -> Running {
+        let farm = format!("--farm {} --token-file worker-token {options}", self.url);
         let words = format!("farm work {farm} --jobs 1 --state {name} --machine {name} --json");
         let log = File::create(self.desk.path(&format!("{name}.log"))).unwrap();
         Running::start(self.desk.command(&words).stderr(log))

@@ -14,7 +14,7 @@ pub struct Args {
     farm: FarmChoice,
     #[command(flatten)]
     jobs: Jobs,
-    /// Fetch builds from these addresses instead, such as the nearest of its coordinators
+    /// Ask these addresses for builds first, such as the nearest of its coordinators
     #[arg(long, value_name = "URL")]
     builds_from: Option<String>,
     /// What to call this worker [default: its machine and process ID]
@@ -38,8 +38,8 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let client = args.farm.require()?.client;
     let mirror = args.builds_from.map(|url| args.farm.connect_to(&url)).transpose()?;
     let config = Config {
-        mirror: mirror.map_or_else(|| client.clone(), |it| it.client),
         client,
+        mirror: mirror.map(|it| it.client),
         name: name.clone(),
         machine,
         cores: args.jobs.count() as u32,

@@ -1,0 +1,30 @@
+//! Workers that fetch their builds from another coordinator than the one that they report to.
+
+use crate::desk::wait_until;
+use crate::rig::Rig;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+fn has_been_asked_for_a_build(url: &str, token: &str) -> bool {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    write!(stream, "GET /metrics HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    stream.read_to_string(&mut metrics).unwrap();
+    metrics.contains(r#"route="/v1/builds/{id}""#)
+}
+
+#[test]
+fn builds_come_from_the_mirror_and_once_that_is_gone_from_the_farm() {
+    let rig = Rig::on_sqlite();
+    let (mirror, url) = rig.serve("127.0.0.1:0");
+    let _worker = rig.work_with("east", &format!("--builds-from {url}"));
+    rig.json(0, "hunt --build CLEAN --seeds 0..3");
+    wait_until(|| has_been_asked_for_a_build(&url, &rig.token));
+
+    drop(mirror);
+    let name = rig.detach("--build BUGGY --seeds 0..100 --no-shrink");
+    wait_until(|| rig.latest()["status"] == "finished");
+    assert_eq!(rig.json(0, &format!("report {name}"))["seeds_checked"], 100);
+    let log = rig.desk.read("east.log");
+    assert!(log.contains("asking the farm instead"), "{log}");
+}
