@@ -1,5 +1,6 @@
 """Files with one line of JSON for each moment, and the threads that fill them."""
 
+import contextlib
 import json
 import os
 import threading
@@ -16,7 +17,11 @@ def note(path, **facts):
 
 def read(path):
     """A machine that was fetched from, or lost its power, may have left half a line."""
-    return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
+    whole = []
+    for line in path.read_text().splitlines():
+        with contextlib.suppress(json.JSONDecodeError):
+            whole.append(json.loads(line))
+    return whole
 
 
 def keep(path, every, look):
