@@ -88,7 +88,13 @@ class Writers:
                 client = client or self.connect(node)
             except OSError:
                 continue
-            client = None if self.turn(client, node, nth) in (CLOSED, SILENT) else client
+            try:
+                outcome = self.turn(client, node, nth)
+            except ValueError as error:
+                # Raised on this thread, it would only end one writer, and the check would hold.
+                outcome = CLOSED
+                self.t.require(False, f"node {node}: {error}")
+            client = None if outcome in (CLOSED, SILENT) else client
 
     def turn(self, client, node, nth):
         key = f"{node}:{nth}:"
