@@ -15,9 +15,12 @@ impl Check<'_> {
     /// Prepares the process in which a seed is about to have its second run.
     pub fn vary_past(&mut self, place: usize, other_was_new: bool) -> Result<(), RunError> {
         let Input::Seed { seed, profile } = *self.input else { return Ok(()) };
-        if !other_was_new && self.runner.turn <= EARLY_SEEDS {
+        if self.runner.turn > EARLY_SEEDS {
+            return Ok(());
+        }
+        if !other_was_new {
             self.runner.processes[place] = None;
-        } else if other_was_new && self.runner.needs_process(place) {
+        } else if self.runner.needs_process(place) {
             // It usually changes the same variables, and so spares the seed a third run.
             let stranger = Input::seed(Seed(!seed.0), profile);
             match self.runner.attempt(place, &stranger, Tracing::Off, &mut |_| Ok(())) {
