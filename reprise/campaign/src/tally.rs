@@ -35,6 +35,9 @@ pub struct Totals {
     pub slowest_run: Option<(Duration, Seed)>,
     /// The most memory that one of the build's processes held, in bytes.
     pub peak_memory: u64,
+    /// The seed with which that process reached its size, unless a later one was counted first.
+    #[serde(default)]
+    pub peak_memory_seed: Option<Seed>,
     /// The work done, by the stat's name.
     pub stats: BTreeMap<String, Count>,
     /// How often faults made a difference, by kind, or by `buggify:` and the site.
@@ -79,7 +82,7 @@ impl Tally {
         totals.seeds_failed += u64::from(run.failure.is_some());
         totals.cpu += run.cpu;
         totals.slowest_run = totals.slowest_run.max(Some((run.slowest, seed)));
-        totals.peak_memory = totals.peak_memory.max(run.peak_memory);
+        totals.add_peak(run.peak_memory, Some(seed));
         if let Some(outcome) = &run.outcome {
             self.add_outcome(outcome);
         }
@@ -139,6 +142,13 @@ impl Totals {
         self.stats.get(GUIDED_RUNS).map_or(0, |count| count.total)
     }
 
+    /// A process keeps its memory, so the seeds that follow there show the same peak.
+    fn add_peak(&mut self, bytes: u64, seed: Option<Seed>) {
+        if bytes > self.peak_memory {
+            (self.peak_memory, self.peak_memory_seed) = (bytes, seed);
+        }
+    }
+
     /// Adds the totals of other seeds.
     pub fn add(&mut self, other: &Totals) {
         self.seeds_checked += other.seeds_checked;
@@ -148,7 +158,7 @@ impl Totals {
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
         self.slowest_run = self.slowest_run.max(other.slowest_run);
-        self.peak_memory = self.peak_memory.max(other.peak_memory);
+        self.add_peak(other.peak_memory, other.peak_memory_seed);
         add_by_name(&mut self.stats, &other.stats, |sum, &count| sum.add(count));
         add_by_name(&mut self.faults, &other.faults, |sum, &count| sum.add(count));
         self.add_probes(other.probes.iter().copied());

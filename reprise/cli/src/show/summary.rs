@@ -91,10 +91,9 @@ fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
         let (each, all) = (time(cpu_per_seed(totals)), time(totals.cpu));
         line("CPU", format!("{each} a checked seed; {all} in all{shrinking}"));
         line("slowest run", format!("{}, seed {seed}", time(slowest)));
-        line(
-            "peak memory",
-            format!("{} in one process", indicatif::HumanBytes(totals.peak_memory)),
-        );
+        let peak = indicatif::HumanBytes(totals.peak_memory);
+        let since = totals.peak_memory_seed.map_or(String::new(), |seed| format!(", seed {seed}"));
+        line("peak memory", format!("{peak} in one process{since}"));
     }
     text
 }
@@ -184,6 +183,7 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "slowest_run_ms": slowest.unwrap_or_default().as_secs_f64() * 1e3,
         "slowest_seed": slowest_seed,
         "peak_memory_bytes": totals.peak_memory,
+        "peak_memory_seed": totals.peak_memory_seed,
         "findings": findings.collect::<Vec<_>>(),
         "earlier_findings": earlier.collect::<Vec<_>>(),
         "stats": stats,

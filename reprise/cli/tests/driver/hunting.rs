@@ -12,6 +12,7 @@ fn a_clean_hunt_reports_its_work_and_what_never_fired() {
     for cost in ["cpu_seconds", "slowest_run_ms", "peak_memory_bytes"] {
         assert!(hunt[cost].as_f64().unwrap() > 0.0, "{cost}");
     }
+    assert!((0x10..0x74).contains(&text(&hunt["peak_memory_seed"]).parse().unwrap()));
     let never = list(&hunt["never_fired"]["faults"]);
     assert!(never.contains(&json!("wipe")) && !never.contains(&json!("crash")));
     assert!(list(&hunt["coverage"]["buggify_sites"]).iter().all(|site| site["seeds"] != 0));
