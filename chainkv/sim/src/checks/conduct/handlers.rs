@@ -7,8 +7,8 @@ use super::troubles::has_fired;
 use crate::checks::economy::PROPERTY;
 use chainkv_core::NODES;
 use reprise_host::{NodeId, Span};
-use reprise_plan::{Violation, Workload};
-use reprise_sim::Inspector;
+use reprise_plan::Violation;
+use reprise_sim::{Inspector, Setup};
 
 /// A process marks damage as it ends, and may look a key up itself as a last resort.
 const CALLS_MAX: u32 = 10;
@@ -24,12 +24,10 @@ pub struct Handlers {
 }
 
 impl Handlers {
-    pub fn new(workload: &Workload) -> Handlers {
-        Handlers {
-            is_judged: workload.value_bytes_max <= VALUE_BYTES_MAX,
-            booted: [None; NODES],
-            lapse: None,
-        }
+    pub fn new(setup: &Setup<'_>) -> Handlers {
+        let is_judged =
+            setup.workload.value_bytes_max <= VALUE_BYTES_MAX && setup.settings["long_values"] == 0;
+        Handlers { is_judged, booted: [None; NODES], lapse: None }
     }
 
     pub fn booted(&mut self, world: &dyn Inspector, node: NodeId) {

@@ -127,7 +127,7 @@ impl Conduct {
             has_served: false,
             service: Service::new(settings),
             churn: Churn::new(settings),
-            handlers: Handlers::new(setup.workload),
+            handlers: Handlers::new(setup),
             handover: Handover::default(),
             resends: Resends::new(is_brisk),
             silence: Silence::default(),

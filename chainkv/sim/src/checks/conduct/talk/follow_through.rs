@@ -12,14 +12,16 @@ use chainkv_core::{Epoch, Fact, Message, NODES, Status};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
-/// A newcomer may have copied past the chain's log, or copy for long from a third node. Before a
-/// chain is picked, nothing of the kind can go wrong.
+/// A newcomer may have copied past the chain's log. Before a chain is picked, nothing of the kind
+/// can go wrong.
 const ABANDONED_MAX: usize = 2;
 /// Twice what the steps of a first chain take if each meets the longest delay of a brisk run. The
 /// operator repeats the order after four seconds.
 const FIRST_CHAIN: Span = Span::millis(3_500);
 /// A node that had all of a peer's log stays level for a second.
 const LEVEL_FOR: Span = Span::millis(900);
+/// A node that remembers a sync of half a second does not ask to join.
+const SLOW_SYNC_MS: u32 = 450;
 const DENIALS_MAX: usize = 1;
 
 #[derive(Default)]
@@ -42,6 +44,8 @@ struct Attempt {
     /// The other voters that have reported to it.
     voters: [bool; NODES],
     has_picked: bool,
+    /// Whether some node has waited for a checkpoint or copied a snapshot, which can take any time.
+    is_excused: bool,
 }
 
 impl FollowThrough {
@@ -54,9 +58,14 @@ impl FollowThrough {
             Fact::Proposed { epoch, is_forced } => {
                 self.ordered_at = self.ordered_at.or(is_forced.then_some(now));
                 if self.attempt.as_ref().is_none_or(|highest| highest.epoch < epoch) {
-                    let voters = [false; NODES];
-                    self.attempt =
-                        Some(Attempt { epoch, node, began: now, voters, has_picked: false });
+                    self.attempt = Some(Attempt {
+                        epoch,
+                        node,
+                        began: now,
+                        voters: [false; NODES],
+                        has_picked: false,
+                        is_excused: false,
+                    });
                 }
             }
             _ => {}
@@ -64,9 +73,15 @@ impl FollowThrough {
     }
 
     pub fn sent(&mut self, from: NodeId, message: &Message) {
-        if let Message::Confirm { chain, .. } = message {
-            self.caught_up_at[from.index()] = None;
-            self.attempt.iter_mut().for_each(|it| it.has_picked |= it.epoch == chain.epoch);
+        match message {
+            Message::Confirm { chain, .. } => {
+                self.caught_up_at[from.index()] = None;
+                self.attempt.iter_mut().for_each(|it| it.has_picked |= it.epoch == chain.epoch);
+            }
+            Message::SnapshotFetch { .. } | Message::SnapshotKeep { .. } => {
+                self.attempt.iter_mut().for_each(|it| it.is_excused = true);
+            }
+            _ => {}
         }
     }
 
@@ -114,6 +129,7 @@ impl FollowThrough {
         node: NodeId,
         status: &Status,
     ) -> Result<(), Violation> {
+        self.attempt.iter_mut().for_each(|it| it.is_excused |= status.congested);
         let is_over = |it: &&mut Attempt| {
             let voters = it.voters.iter().filter(|&&it| it).count() + usize::from(status.voter);
             (it.node, it.epoch) == (node, status.promised)
@@ -122,7 +138,10 @@ impl FollowThrough {
         };
         let Some(attempt) = self.attempt.as_mut().filter(is_over) else { return Ok(()) };
         attempt.voters = [false; NODES];
-        if scene.chains.of_epoch(attempt.epoch).is_some() || !is_quiet(scene, attempt.began) {
+        if attempt.is_excused
+            || scene.chains.of_epoch(attempt.epoch).is_some()
+            || !is_quiet(scene, attempt.began)
+        {
             return Ok(());
         }
         self.abandoned.push(scene.world.event_number());
@@ -138,7 +157,8 @@ impl FollowThrough {
         status: &Status,
     ) -> Result<(), Violation> {
         let Some(at) = self.caught_up_at[node.index()].take() else { return Ok(()) };
-        if status.level || world.now() > at + LEVEL_FOR || is_disturbed(*world, at) {
+        let is_slow = status.sync_ms >= SLOW_SYNC_MS;
+        if status.level || is_slow || world.now() > at + LEVEL_FOR || is_disturbed(*world, at) {
             return Ok(());
         }
         self.denials.push(world.event_number());
