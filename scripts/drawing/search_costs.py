@@ -66,14 +66,17 @@ def summary(costs):
 
 def commits(costs):
     measured = {}
-    for ways in costs.values():
+    for bug, ways in costs.items():
         for cost in ways.values():
-            measured.setdefault((cost.way, cost.commit), []).append(cost)
-    yield "| Way | Measured at | Bugs | CPU a seed, ms |\n|---|---|--:|--:|"
-    for (way, commit), group in sorted(measured.items()):
+            measured.setdefault((cost.way, cost.commit), {})[bug] = cost
+    yield "| Way | Measured at | Bugs | CPU a seed, ms |\n|---|---|---|--:|"
+    for (way, commit), bugs in sorted(measured.items()):
+        group = bugs.values()
+        is_largest = all(len(others) < len(bugs) for key, others in measured.items() if key[0] == way and key[1] != commit)
+        names = f"{len(bugs)}, not named here" if is_largest else ", ".join(f"`{bug}`" for bug in bugs)
         seeds = sum(cost.seeds for cost in group) if way in ("baseline", "blind") else 0
         each = f"{1000 * sum(cost.cpu for cost in group) / seeds:.0f}" if seeds else ""
-        yield f"| {way} | `{commit}` | {len(group)} | {each} |"
+        yield f"| {way} | `{commit}` | {names} | {each} |"
 
 
 def plot(costs, path):
