@@ -30,6 +30,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [What a hunt writes down, and when](campaign-record.md)
 - [Finding deep bugs](guided-search.md)
 - [Bugs of many steps](multi-step-bugs.md)
+- [Dividing a cluster](divided-clusters.md)
 
 ## From a failure to a fix
 

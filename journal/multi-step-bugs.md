@@ -71,7 +71,7 @@ It lost: 1.25 times the cost, as a geometric mean over the eleven harder bugs. B
 twelve. So it became the *pointed* style of 35% of expeditions, which by these figures costs any bug at most
 a third more, and finds the stale log five times sooner. That mixture was reckoned, not tuned.
 
-## Why `only-members-confirm` is still missed
+## Why `only-members-confirm` was still missed
 
 Its steps were counted by temporary counters, in runs with only that bug. Each needs the one before.
 
@@ -87,7 +87,7 @@ takes hold. There are some 7,300 standings, so each rare one gets a handful of b
 step seems to take hundreds. Spending nearly half of the branches on the promised epoch or the log's epoch alone, chosen
 by hand as a best case, did not get there. Nor did adding damage to the standings, which half of the
 middle column had. Both were dropped. One archive shared by all cores is the next thing to try, but a seed would then no longer
-stand for its expedition.
+stand for its expedition. [It was found in another way](divided-clusters.md).
 
 ## Two things that measuring turned up
 
