@@ -4,10 +4,11 @@ use crate::desk::{CLEAN, REPRISE};
 use crate::hostile;
 use reprise_farm_sandbox::{Patience, Sandbox};
 use reprise_plan::{Seed, TraceOptions};
-use reprise_runner::{Build, BuildCache, Input, Limits, Runner, Source};
+use reprise_runner::{Build, BuildCache, BuildId, Input, Limits, Runner, Source};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -17,8 +18,14 @@ fn confined(build: &Build, patience: Patience) -> Runner {
     Runner::new(&Sandbox::new(REPRISE, patience).unwrap().confine(build))
 }
 
+/// Another process makes the cache's copy. If this one did, a child that another test was starting
+/// could still have it open for writing, and the kernel would refuse to run it.
 fn import(folder: &TempDir, executable: impl AsRef<Path>) -> Build {
-    BuildCache::new(folder.path()).import(executable.as_ref()).unwrap()
+    let id = BuildId::of(&std::fs::read(&executable).unwrap());
+    let mut install = Command::new("install");
+    install.arg("-D").arg(executable.as_ref()).arg(folder.path().join(format!("builds/{id}")));
+    assert!(install.status().unwrap().success());
+    BuildCache::new(folder.path()).find(id.as_str()).unwrap()
 }
 
 /// Why the runner gave up on a hostile executable.
@@ -98,7 +105,7 @@ fn a_machine_without_seccomp_is_refused() {
     let emulated = folder.path().join("emulated");
     // Written by another process, so that no child of this one can have it open.
     let script = format!("#!/bin/sh\nexec /usr/bin/qemu-x86_64 {REPRISE} $1\n");
-    let mut write = std::process::Command::new("sh");
+    let mut write = Command::new("sh");
     write.args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#]).arg(&emulated).arg(script);
     assert!(write.status().unwrap().success());
     let refusal = Sandbox::new(emulated, Patience::default()).unwrap_err().to_string();
