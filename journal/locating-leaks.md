@@ -40,7 +40,7 @@ processes, and could never see a cache.
 
 Now a job's first seed follows a stranger in its second process, and each of the next seven has a new process for its second
 run. The stranger takes the place of the repeat, which is needed only if *both* runs changed something new, so the cost is
-mostly that of starting six more processes in each job.
+mostly that of starting more processes: once for each job, 0.04 to 0.3 core-s on chainkv in four trials. A hunt of a dozen seeds a job pays up to 9%.
 
 We meant to try several strangers whenever a named static changed. But the clean store changes some too, in `memchr` and `fragile`, so
 every hunt would have paid a few core-seconds, about what a common bug costs. That was not built. Our first rule asked whether

@@ -80,6 +80,31 @@ None of these was committed.
 Locked instructions drew 5% of the samples, but removing them gave under 2%, and the watchdog's
 thread would have needed another way to be safe.
 
+A third look came after the disk had left the handlers. The profile was as flat as before, with about 9% in encoding and
+7% in checksums and hashes. Two more ideas lost, on three cores with 160 seeds each; a copy of the same build gave 0.998 to 1.003.
+
+| Idea | Time |
+|---|--:|
+| Varints read and written eight bytes at a time, with no branch on their length | 1.02 to 1.03 |
+| That, with the event's path forced inline and short keys compared in halves | 1.03 to 1.05 |
+
+## The toy did not slow down
+
+[The toy benchmark](../docs/peers.md) was recorded at 87 ms, and later at 101. We built it at 16 commits, from just after it was written,
+and let them take turns on 30 seeds. Their best runs took 86 to 92 ms, and the last's median ratio to the first was 0.99. Between
+`94d4e64` and `c707636` it gained 3.6% in instructions, and took 0.98 of the time.
+
+So the two figures were not of the same thing. A hunt of 20 seeds also starts processes, makes extra runs, fills new memory
+with garbage and keeps a record, and the best such hunts gave 99 and 97 ms a run for those two commits. The 87 is near a bare run's time, though how it
+was taken was not written down. Forcing the event's path inline gained 1.6% here, and was dropped with the row above. Thin LTO gained nothing, and a tuning 15%.
+
+## The largest process
+
+One process in 3.5 million seeds held 139 MiB. Only its size was recorded, so **its seed is not known**; it was none of its campaign's three
+failing ones, nor the slowest. In 4,800 more runs the largest process held 73 MiB. Six seeds that raised a process's peak took 38 to 52 MiB alone,
+and 13 to 24 more there, in memory that earlier runs had freed. Replacing processes sooner could save that much at most, and was not
+done. A hunt now names the seed of its peak.
+
 ## What we chose not to build
 
 - **Fewer ticks, heartbeats and probes.** A seed with no load and no faults has 57,000 events and takes
