@@ -163,12 +163,13 @@ impl Segments {
     /// Where the durable entries are that follow index `after`, up to `last` or about `limit` bytes.
     pub(super) fn passage(&self, after: u64, last: u64, limit: u64) -> Passage {
         let (mut batches, mut size, mut reached) = (Vec::new(), 0, after);
-        // Entries weigh somewhat less than their batches, and few of the first may be wanted.
-        while reached < last && size < 2 * limit {
+        // Entries weigh less than their batches, and most of a batch may be void or not wanted. Naming
+        // too many costs little, since reading stops at the limit.
+        while reached < last && size < 4 * limit {
             let next = self.places.partition_point(|place| place.after.index <= reached);
             let place = self.places[next - 1];
             let segment = &self.segments[(place.segment - self.segments[0].number) as usize];
-            size += if batches.is_empty() { 0 } else { place.size as u64 };
+            size += (place.size as u64).min(limit / 4);
             reached = self.places.get(next).map_or(last, |next| next.after.index.min(last));
             batches.push((segment.file.clone(), place, reached));
         }
