@@ -147,11 +147,10 @@ class Process:
             raise Abandoned(f"{said} and no JSON object; {self.stderr()[-300:]!r}") from None
         self.trial.require(code in (0, 1, 2, 125), said)
         self.trial.require(("error" in answer) == (code >= 2), f"{said}, with {list(answer)}")
-        if status is not None and not self.trial.require(
-            code == status, f"{said}, not {status}; {answer.get('error', '')[:300]}"
-        ):
-            if code >= 2:
-                raise Abandoned("so the check could not go on")
+        wrong = f"{said}, not {status}; {answer.get('error', '')[:300]}"
+        if status is not None and not self.trial.require(code == status, wrong) and code >= 2:
+            # With the reason, since a build is made in another trial than the check that needs it.
+            raise Abandoned(wrong)
         return answer
 
 
