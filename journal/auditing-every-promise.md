@@ -49,6 +49,22 @@ By someone who made none of them. Each old check was wrong, but two of the new o
 - **The thread-local and the memory: right,** by reading. A process that runs one seed has only that seed's luck to keep, and
   only `memory` is excused, and only for the workload's rate.
 
+Those two repairs (`cfd1f71`) were tried in turn by someone who had made neither, and are as strict as the first checks.
+Both hold with nothing planted.
+
+| Planted | The first check | The repaired one |
+|---|---|---|
+| `status` never exits with 0 | would wait in vain | fails; it held without the repair |
+| `status` exits with 0 while a node is out of the chain (A7) | took that for a rejoin | fails, in both checks tried |
+| The same, only until all are voters (A11) | likewise | **held** in both: it must happen to ask in that moment |
+| No seed's words are compared | fails | fails |
+| One seed in 2,048 is | passes, on seed 674 | fails, with 5 |
+| One in 1,024 | passes | passes, with 9 |
+
+The first checks were not run again; for the leak, their column follows from which seeds showed it. By chance alone,
+half the promised rate fails the first check in 14% of builds and the repaired one in 24%, and a quarter in 37% and 88%.
+Only at rates better than about one in 820 does the first fail more often, by under three builds in a hundred.
+
 Three corrections to the simulation's own checks (`d1910aa`, `44f6749`) were looked at too. Each kept plan fails on the old
 check and passes on the new, with the same trace: copies that were given up were added together, one chunk was counted three
 times, and a later process's report was taken for an earlier one's. A repeated request now sets the count to zero, which
