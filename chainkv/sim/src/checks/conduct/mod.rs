@@ -316,7 +316,7 @@ impl Conduct {
             }
             _ => {}
         }
-        self.talk.delivered(world.now(), (from, to), kind, bytes);
+        self.talk.delivered(world, (from, to), kind, bytes);
     }
 
     pub fn down(&mut self, node: NodeId) {

@@ -343,3 +343,46 @@ fn economy_catches_a_proposer_that_seals_others_before_itself() {
         json!({ "at": "5s", "lasts": "8s", "target": { "role": "head" }, "do": "disk_stall" });
     fires::<Jumps>(&plan(json!([stall])), "economy", "a node with a stuck disk proposes");
 }
+
+#[test]
+fn economy_catches_a_lender_that_ends_a_loan_in_use() {
+    /// Takes one request for a chunk for that of another loan.
+    #[derive(Default)]
+    struct Forgets(bool);
+    impl Sabotage for Forgets {
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            mut message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            if let Message::SnapshotFetch { loan, number: 3 } = &mut message {
+                *loan ^= u64::from(!std::mem::replace(&mut self.0, true));
+            }
+            vec![(from, message)]
+        }
+    }
+    fires::<Forgets>(&snapshot(), "economy", "a loan ends while it is in use");
+}
+
+#[test]
+fn economy_catches_a_borrower_that_gives_up_for_no_reason() {
+    /// Changes its source once, after a few chunks.
+    #[derive(Default)]
+    struct Fidgets {
+        chunks: u32,
+        has_changed: bool,
+    }
+    impl Sabotage for Fidgets {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            self.chunks += u32::from(matches!(message, Message::SnapshotFetch { .. }));
+            Some(message)
+        }
+
+        fn misfires(&mut self, site: &str) -> bool {
+            let is_due = site == "copy.change_source" && self.chunks > 5;
+            is_due && !std::mem::replace(&mut self.has_changed, true)
+        }
+    }
+    fires::<Fidgets>(&snapshot(), "economy", "a snapshot is given up for no reason");
+}

@@ -8,6 +8,7 @@ mod follow_through;
 mod grace;
 mod grounds;
 mod hearsay;
+mod loans;
 mod pace;
 mod process;
 mod sources;
@@ -21,19 +22,11 @@ use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::Inspector;
 
-/// The kinds of message that are decoded when they are sent, and when they arrive.
-const SENT: [&str; 7] =
-    ["seal", "sealed", "confirm", "fetch", "snapshot_fetch", "snapshot_chunk", "snapshot_keep"];
-const DELIVERED: [&str; 8] = [
-    "ack",
-    "seal",
-    "sealed",
-    "confirm",
-    "fetched",
-    "snapshot_offer",
-    "snapshot_fetch",
-    "snapshot_chunk",
-];
+/// Whether a kind of message is decoded when it is sent, and when it arrives.
+fn is_decoded(kind: &str) -> (bool, bool) {
+    let is_always = matches!(kind, "seal" | "sealed" | "confirm") || kind.starts_with("snapshot");
+    (is_always || kind == "fetch", is_always || matches!(kind, "ack" | "fetched"))
+}
 
 pub struct Talk {
     settings: Settings,
@@ -48,8 +41,7 @@ impl Talk {
     pub fn new(settings: &Settings, is_brisk: bool) -> Talk {
         Talk {
             settings: *settings,
-            is_decoded: Message::KINDS
-                .map(|kind| (SENT.contains(&kind), DELIVERED.contains(&kind))),
+            is_decoded: Message::KINDS.map(is_decoded),
             processes: Default::default(),
             heartbeats: Default::default(),
             follow_through: is_brisk.then(FollowThrough::default),
@@ -116,7 +108,7 @@ impl Talk {
 
     pub fn delivered(
         &mut self,
-        now: Span,
+        world: &dyn Inspector,
         (from, to): (NodeId, NodeId),
         kind: usize,
         bytes: &[u8],
@@ -125,7 +117,7 @@ impl Talk {
         if let Some((process, message)) = process.and_then(|it| Some((it, Message::decode(bytes)?)))
         {
             self.follow_through.iter_mut().for_each(|it| it.delivered((from, to), &message));
-            process.receives(now, from, &message);
+            process.receives(world, from, &message);
         }
     }
 

@@ -6,6 +6,7 @@ use super::disks::Disk;
 use super::grace::Grace;
 use super::grounds;
 use super::hearsay::Hearsay;
+use super::loans::Loans;
 use super::pace::Pace;
 use super::sources::Sources;
 use super::stalls::Stall;
@@ -22,6 +23,7 @@ pub struct Process {
     dialogue: Dialogue,
     disk: Disk,
     grace: Grace,
+    loans: Loans,
     pace: Pace,
     sources: Sources,
     stall: Stall,
@@ -36,6 +38,7 @@ impl Process {
             dialogue: Dialogue::default(),
             disk: Disk::default(),
             grace: Grace::default(),
+            loans: Loans::default(),
             pace: Pace::default(),
             sources: Sources::default(),
             stall: Stall::default(),
@@ -81,6 +84,7 @@ impl Process {
         message: &Message,
     ) -> Result<(), Violation> {
         let (node, now, knows) = (self.me.node, world.now(), &mut self.knows);
+        self.loans.sends(world, (node, knows), to, message)?;
         match *message {
             Message::Seal { epoch } => {
                 self.grace.seals((node, knows), epoch, now);
@@ -112,7 +116,9 @@ impl Process {
         }
     }
 
-    pub fn receives(&mut self, now: Span, from: NodeId, message: &Message) {
+    pub fn receives(&mut self, world: &dyn Inspector, from: NodeId, message: &Message) {
+        let now = world.now();
+        self.loans.receives(world, from, message);
         match *message {
             Message::Ack { epoch, index } => self.knows.acknowledged(epoch, index, now),
             Message::Seal { epoch } => self.dialogue.sealed_by(from, epoch),
