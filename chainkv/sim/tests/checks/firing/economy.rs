@@ -3,7 +3,7 @@
 use super::{absence, fires, quiet, restarts, unloaded, with};
 use crate::plan;
 use crate::saboteur::{Sabotage, encoded};
-use chainkv_core::{Fact, Message};
+use chainkv_core::{Fact, Message, Status};
 use reprise_host::{Disk, File, Host, NodeId, Span};
 use reprise_plan::Plan;
 use serde_json::json;
@@ -55,19 +55,9 @@ fn economy_catches_acknowledgements_that_depend_on_resending() {
 
 #[test]
 fn economy_catches_a_chain_that_never_settles() {
-    /// Every few heartbeats, seems to have restarted.
-    #[derive(Default)]
-    struct Flickers(u32);
-    impl Sabotage for Flickers {
-        fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) = &mut message {
-                self.0 += 1;
-                status.boot.0 ^= u64::from(self.0 % 20 < 4);
-            }
-            Some(message)
-        }
-    }
-    fires::<Flickers>(&idle(), "economy", "a healthy chain keeps changing");
+    // Every few heartbeats, it seems to have restarted.
+    says!(|status, nth| status.boot.0 ^= u64::from(nth % 5 == 0));
+    fires::<Says>(&idle(), "economy", "a healthy chain keeps changing");
 }
 
 #[test]
@@ -178,19 +168,9 @@ fn economy_catches_sound_members_that_are_left_out() {
 
 #[test]
 fn economy_catches_a_chain_that_changes_under_load() {
-    /// Now and then in its first twenty seconds, seems to have restarted.
-    #[derive(Default)]
-    struct Flickers(u32);
-    impl Sabotage for Flickers {
-        fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) = &mut message {
-                self.0 += 1;
-                status.boot.0 ^= u64::from(self.0 < 160 && self.0 % 20 >= 16);
-            }
-            Some(message)
-        }
-    }
-    fires::<Flickers>(&quiet(), "economy", "the chain changes for no reason");
+    // Now and then in its first twenty seconds, it seems to have restarted.
+    says!(|status, nth| status.boot.0 ^= u64::from(nth < 40 && nth % 5 == 4));
+    fires::<Says>(&quiet(), "economy", "the chain changes for no reason");
 }
 
 #[test]

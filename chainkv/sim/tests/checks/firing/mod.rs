@@ -1,5 +1,45 @@
 //! One sabotage for each way in which a check can fire, and one file for each property.
 
+/// A sabotage that edits the status in each heartbeat that is sent, given how many have been.
+macro_rules! says {
+    ($edit:expr) => {
+        #[derive(Default)]
+        struct Says(u32);
+        impl Sabotage for Says {
+            fn send(&mut self, mut message: Message) -> Option<Message> {
+                if let Message::Heartbeat(status) = &mut message {
+                    let edit: fn(&mut Status, u32) = $edit;
+                    edit(status, self.0 / 4);
+                    self.0 += 1;
+                }
+                Some(message)
+            }
+        }
+    };
+}
+
+/// A sabotage that edits the status in each heartbeat that arrives.
+macro_rules! mishears {
+    ($edit:expr) => {
+        #[derive(Default)]
+        struct Mishears;
+        impl Sabotage for Mishears {
+            fn receive(
+                &mut self,
+                _: &mut dyn Host,
+                from: NodeId,
+                mut message: Message,
+            ) -> Vec<(NodeId, Message)> {
+                if let Message::Heartbeat(status) = &mut message {
+                    let edit: fn(&mut Status) = $edit;
+                    edit(status);
+                }
+                vec![(from, message)]
+            }
+        }
+    };
+}
+
 mod agreement;
 mod durability;
 mod economy;
