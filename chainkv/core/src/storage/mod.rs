@@ -142,8 +142,9 @@ impl Store {
 
     /// Whether applying has fallen so far behind that no entries should be taken for now.
     pub(crate) fn is_congested(&self) -> bool {
-        let backlog = || self.ready() - self.applied().index;
-        self.is_full() || (self.lookups.holds_up_writes && backlog() > BACKLOG_MAX)
+        let has_backlog =
+            || self.ready() - self.applied().index > BACKLOG_MAX || !self.can_hold_unapplied();
+        self.is_full() || (self.lookups.holds_up_writes && has_backlog())
     }
 
     /// Whether memory is full until the checkpoint gets further.
