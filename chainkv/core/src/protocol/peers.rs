@@ -1,5 +1,5 @@
-//! What heartbeats say about the other nodes. It steers liveness only: nothing here is relied on
-//! for safety.
+//! What heartbeats say about the other nodes. It steers liveness only, but for
+//! [`Peers::tail_has_left`], which rests on what was said and not on when.
 
 use crate::chain::all_nodes;
 use crate::{Chain, NODES, Status};
