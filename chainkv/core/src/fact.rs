@@ -37,8 +37,8 @@ pub enum Fact {
     SnapshotInstalled,
     /// It copied entries until it was level with a peer.
     CaughtUp,
-    /// At a tick, it is waiting for a checkpoint, with so much log after the entry `applied`.
-    Congested { applied: u64, unapplied_bytes: u64 },
+    /// At a tick, it is waiting for a checkpoint or else a lookup, with so much log after `applied`.
+    Congested { applied: u64, unapplied_bytes: u64, for_checkpoint: bool },
     /// It made a loan of its checkpoint up to `index`.
     Lent { loan: u64, index: u64 },
     /// It is sending a loan's chunk `number`, and reading the checkpoint up to `index`. For that

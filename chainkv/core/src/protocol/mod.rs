@@ -168,7 +168,11 @@ impl Protocol {
             let (applied, store) = (self.store.applied().index, &self.store);
             announce!(
                 io.host,
-                Fact::Congested { applied, unapplied_bytes: store.unapplied_bytes() }
+                Fact::Congested {
+                    applied,
+                    unapplied_bytes: store.unapplied_bytes(),
+                    for_checkpoint: store.is_full()
+                }
             );
         }
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) && !buggify!(io.host, "heartbeat.skip") {

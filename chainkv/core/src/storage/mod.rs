@@ -151,7 +151,7 @@ impl Store {
     ///
     /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a slow
     /// checkpoint slows writes down, where it would otherwise stop them until its end.
-    fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.holds_percent_of_a_checkpoint(100 + self.staged_percent)
     }
 

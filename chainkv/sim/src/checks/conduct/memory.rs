@@ -26,8 +26,9 @@ pub struct Memory {
 
 #[derive(Default)]
 struct Process {
-    /// Its last applied entry, and the size of the log after it, when that was first too much.
-    full: Option<(u64, u64)>,
+    /// Its last applied entry and what it waited for, and the size of the log after that entry when
+    /// it was first too much. Between a wait for a checkpoint and one for a lookup, there is room.
+    full: Option<((u64, bool), u64)>,
     checkpoint: u64,
     /// Each loan's first checkpoint, and how far it had got when a later one was first there.
     loans: BTreeMap<u64, (u64, Option<u64>)>,
@@ -48,10 +49,13 @@ impl Memory {
         let Memory { checkpoint_bytes, chunks_max, .. } = *self;
         let process = &mut self.processes[node.index()];
         let (symptom, what) = match *fact {
-            Fact::Congested { applied, unapplied_bytes: bytes } if bytes >= checkpoint_bytes => {
+            Fact::Congested { applied, unapplied_bytes: bytes, for_checkpoint }
+                if bytes >= checkpoint_bytes =>
+            {
                 // A boot may find any amount in the log, so only growth counts.
-                process.full.take_if(|(then, _)| *then != applied);
-                if bytes <= process.full.get_or_insert((applied, bytes)).1 + STARTS_BYTES {
+                let wait = (applied, for_checkpoint);
+                process.full.take_if(|(then, _)| *then != wait);
+                if bytes <= process.full.get_or_insert((wait, bytes)).1 + STARTS_BYTES {
                     return Ok(());
                 }
                 ("log piles up in memory", format!("{bytes} bytes that it cannot apply"))
