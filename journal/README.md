@@ -82,6 +82,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Strangers, floods and what clients can cost](strangers-and-overload.md)
 - [Checkpoints and reads on 3 GiB](large-checkpoints.md)
 - [Several keys to a page](sorted-runs.md): sorted runs inside redb, and simulated reads that take time
+- [Keeping the event loop off the disk](off-the-loop.md)
 - [A snapshot that follows the checkpoints](moving-snapshots.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [Auditing the store from outside](outside-audit.md)
