@@ -2,6 +2,7 @@
 
 use crate::desk::wait_until;
 use crate::rig::Rig;
+use reprise_farm_fixtures::own_address;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
@@ -16,7 +17,7 @@ fn has_been_asked_for_a_build(url: &str, token: &str) -> bool {
 #[test]
 fn builds_come_from_the_mirror_and_once_that_is_gone_from_the_farm() {
     let rig = Rig::on_sqlite();
-    let (mirror, url) = rig.serve("127.0.0.1:0");
+    let (mirror, url) = rig.serve(own_address());
     let _worker = rig.work_with("east", &format!("--builds-from {url}"));
     rig.json(0, "hunt --build CLEAN --seeds 0..3");
     wait_until(|| has_been_asked_for_a_build(&url, &rig.token));
