@@ -28,6 +28,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 
 - [Sharing cores between searching and shrinking](hunt-scheduling.md)
 - [What a hunt writes down, and when](campaign-record.md)
+- [Tests that race](tests-that-race.md), and a lock that outlived its process
 - [Finding deep bugs](guided-search.md)
 - [Bugs of many steps](multi-step-bugs.md)
 - [Dividing a cluster](divided-clusters.md)
