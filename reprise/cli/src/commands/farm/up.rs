@@ -7,6 +7,8 @@ use crate::show::{counted, quoted};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
+use nix::sys::prctl::set_child_subreaper;
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use reprise_farm_api::{Client, NewToken, Role};
 use reprise_farm_coordinator::{Record, Tokens};
 use serde_json::{Value, json};
@@ -66,10 +68,24 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         workers.iter_mut().chain([&mut coordinator]).for_each(Part::revive);
         std::thread::sleep(TICK);
     }
+    // Builds die a moment after their workers. Adopting them lets this process be the last to end.
+    let _ = set_child_subreaper(true);
     // The workers first, so that they can give their leases back.
     part::stop(&mut workers);
     part::stop(&mut [coordinator]);
+    soon(has_no_children);
     answer
+}
+
+/// Collects those that have ended.
+fn has_no_children() -> bool {
+    loop {
+        match waitpid(None, Some(WaitPidFlag::WNOHANG)) {
+            Ok(WaitStatus::StillAlive) => return false,
+            Ok(_) => {}
+            Err(_) => return true,
+        }
+    }
 }
 
 fn soon(mut condition: impl FnMut() -> bool) -> bool {
