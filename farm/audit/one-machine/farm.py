@@ -144,20 +144,30 @@ class Farm:
 
         wait_for(f"the leases of {names} to expire", expired)
 
-    def progress(self, *names):
-        """Waits until each of these workers, or else anyone, has had failures acknowledged anew."""
-        since, heard = time.time(), set()
+    def await_failures(self, since, is_enough):
+        """Waits until the workers that have had failures acknowledged, each with those seeds, will do."""
+        heard = {}
         with open(self.directory / "record") as record:
 
-            def is_enough():
-                for line in iter(record.readline, ""):
-                    call = line.endswith("\n") and line.startswith('{"sent"') and json.loads(line)
+            def look():
+                while (line := record.readline()).endswith("\n"):
+                    call = line.startswith('{"sent"') and json.loads(line)
                     it = call and call["sent"] > since and call["call"].get("exchange")
-                    if it and it["orders"] and any(piece["failing"] for piece in it["pieces"]):
-                        heard.add(it["worker"])
-                return heard and heard >= set(names)
+                    for piece in it["pieces"] if it and it["orders"] else []:
+                        for seed in piece["failing"]:
+                            heard.setdefault(it["worker"], set()).add(str(seed))
+                # The tap may be halfway through a line.
+                record.seek(record.tell() - len(line.encode()))
+                return is_enough(heard)
 
-            wait_for("failures to be acknowledged", is_enough)
+            wait_for("failures to be acknowledged", look)
+
+    def progress(self, *names):
+        """Waits until each of these workers, or else anyone, has had failures acknowledged anew."""
+        self.await_failures(time.time(), lambda heard: heard and heard.keys() >= set(names))
+
+    def await_report(self, name, seeds):
+        self.await_failures(0, lambda heard: seeds <= heard.get(name, set()))
 
     def finish(self):
         (self.directory / "enough").touch()
