@@ -38,6 +38,15 @@ another had run those seeds again. They became the seeds' results, and a piece h
 
 None but the last was built. It also ends a cascade: the seed's new holder used to lose its lease, which made its own failures late.
 
+## Two more, with three or four threads to a core
+
+**`farm up` could end before its builds had.** They are killed when their parents die, which takes a moment. Having the test wait would have
+loosened it, so `farm up` now adopts them as it stops, and waits.
+
+**A story of the farm's audit said that a late failure was lost,** once in five runs. The tap showed that it had never been sent. The story
+waited for any failure from the worker, and got one from a request that was made before the crash and delivered when the network healed.
+It then cancelled the campaign. It now waits until those very seeds have been acknowledged.
+
 ## Tests that could have raced
 
 These were found by reading. None was seen to fail unaided.
@@ -51,7 +60,7 @@ These were found by reading. None was seen to fail unaided.
 - **A build that a test has just written may still be open in another test's starting child,** and then cannot be run. The runner
   waits for that, but the sandbox does not, so its tests have another process make the copy.
 
-Two tests hunt in the clean testbed with fresh seeds. We left them, after 475,148 such seeds had passed.
+Three tests hunt in the clean testbed with fresh seeds. We left them, after 475,148 such seeds and 163 short guided hunts had passed.
 
 ## Wrong leads
 
