@@ -98,6 +98,9 @@ So the two figures were not of the same thing. A hunt of 20 seeds also starts pr
 with garbage and keeps a record, and the best such hunts gave 99 and 97 ms a run for those two commits. The 87 is near a bare run's time, though how it
 was taken was not written down. Forcing the event's path inline gained 1.6% here, and was dropped with the row above. Thin LTO gained nothing, and a tuning 15%.
 
+All of that was on a Xeon, where `c2ff0a3` later took 0.997 of `94d4e64`'s time. On an EPYC its hunts gave 112 ms, although the floor and both peers
+are faster there. No older commit was timed on one.
+
 ## The largest process
 
 One process in 3.5 million seeds held 139 MiB. Only its size was recorded, so **its seed is not known**; it was none of its campaign's three
