@@ -6,7 +6,7 @@ import os
 import struct
 import subprocess
 
-from trial import wait_for
+from trial import ROOT, wait_for
 
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
@@ -31,6 +31,36 @@ class SmallDisk:
 
     def free(self):
         (self.path / "ballast").unlink()
+
+
+class SluggishDisk:
+    """One in memory, whose pace is set by a library that a program with `environment` preloads."""
+
+    def __init__(self, t, path):
+        SmallDisk(t, path, 128)
+        self.t, self.order, self.held = t, path.with_suffix(".order"), path.with_suffix(".held")
+        library = path.with_suffix(".so")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "audit/sluggish.c"], check=True)
+        self.environment = {
+            "LD_PRELOAD": library,
+            "SLUGGISH_ORDER": self.order,
+            "SLUGGISH_HELD": self.held,
+        }
+        self.held.touch()
+        self.sync_in(0)
+
+    def sync_in(self, millis):
+        self.t.record(disk=self.order.parent.name, sync_ms=millis)
+        self.t.file("order", str(millis)).replace(self.order)
+
+    @contextlib.contextmanager
+    def hung(self):
+        """Meanwhile every read, write and sync waits, and is listed in `held`."""
+        self.sync_in(-1)
+        try:
+            yield
+        finally:
+            self.sync_in(0)
 
 
 class FragileDisk:
