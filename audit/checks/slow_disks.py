@@ -48,7 +48,9 @@ def all_slow(t):
             disk.sync_in(millis)
         five.commits_without_a_change(0, seconds=20)
         t.same(f"a read, with syncs of {millis} ms", reader("GET", "warm"), b"yes")
-    t.require("UNKNOWN" in five.writers.outcomes.values(), "the disks were not slow")
+        began = time.monotonic()
+        reader("SET", "slow", "yes")
+        t.require(time.monotonic() - began >= 5 * millis / 1000, "a write did not wait for five syncs")
     for disk in five.disks:
         disk.sync_in(0)
     five.writers.progress()
