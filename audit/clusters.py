@@ -76,13 +76,13 @@ class Cluster:
 class Machines:
     """Five nodes as `chainkv init` sets them up, with TLS and a password."""
 
-    def __init__(self, t, *settings, program=CHAINKV):
+    def __init__(self, t, *settings, program=CHAINKV, sizes=SMALL):
         self.program = program
         first, self.t, self.nodes = free_ports(), t, {}
         self.ports, self.spare = [first + 2 * it for it in range(5)], first + 10
         self.environments = [{} for _ in range(5)]
         words = ["init", "--dir=orders", "--cluster=orders"]
-        words += [f"--set={it}" for it in (*SMALL, *settings)]
+        words += [f"--set={it}" for it in (*sizes, *settings)]
         t.same("init", t.start(CHAINKV, *words, *self.addresses()).wait(), 0)
         self.folder = t.directory / "orders"
         self.authority = self.folder / "client/authority.crt"

@@ -74,6 +74,7 @@ class Writers:
 
     def __init__(self, t, connect):
         self.t, self.connect, self.outcomes, self.stopping = t, connect, {}, threading.Event()
+        self.is_paused = False
         self.threads = [threading.Thread(target=self.write, args=[it]) for it in range(5)]
         t.cleanup.callback(self.stop)
         for thread in self.threads:
@@ -84,6 +85,8 @@ class Writers:
         for nth in itertools.count():
             if self.stopping.wait(0.01):
                 return
+            if self.is_paused:
+                continue
             try:
                 client = client or self.connect(node)
             except OSError:
@@ -107,6 +110,12 @@ class Writers:
     def progress(self):
         enough = self.acknowledged() + 300
         wait_for("writes to be acknowledged", lambda: self.acknowledged() >= enough, patience=180)
+
+    @contextlib.contextmanager
+    def paused(self):
+        self.is_paused = True
+        yield
+        self.is_paused = False
 
     def stop(self):
         self.stopping.set()

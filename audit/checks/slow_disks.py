@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from clusters import Machines
+from clusters import SMALL, Machines
 from disks import SluggishDisk
 from resp import SILENT, Rewriters
 from trial import Abandoned, promise, together, wait_for
@@ -12,8 +12,8 @@ from trial import Abandoned, promise, together, wait_for
 class Sluggards(Machines):
     """Five nodes under load, whose data outgrows their caches."""
 
-    def __init__(self, t):
-        super().__init__(t, "cache_bytes=65536")
+    def __init__(self, t, sizes=SMALL):
+        super().__init__(t, "cache_bytes=65536", sizes=sizes)
         self.disks = [SluggishDisk(t, self.folder / f"node{it}/data") for it in range(5)]
         self.environments = [it.environment for it in self.disks]
         self.found()
@@ -60,7 +60,17 @@ def all_slow(t):
 @promise
 def one_slow(t):
     """One slow disk sets the pace until a sync outlasts `stall_ms`. It rejoins below half a second."""
+    slow_down_each(t, Sluggards(t, sizes=[]), while_it_rejoins=contextlib.nullcontext)
+
+
+@promise
+def one_outpaced(t):
+    """With files so small that it cannot keep up, it harms nobody, and rejoins once the load lets up."""
     five = Sluggards(t)
+    slow_down_each(t, five, while_it_rejoins=five.writers.paused)
+
+
+def slow_down_each(t, five, while_it_rejoins):
     for place in 0, 2, 4:
         node = five.chain()[place]
         other = (node + 1) % 5
@@ -72,7 +82,9 @@ def one_slow(t):
         t.require(node not in five.chain(other), f"node {node} is kept, with syncs of 3 s")
         five.commits_without_a_change(other, seconds=12)
         five.disks[node].sync_in(200)
-        five.await_all()
+        five.writers.progress()
+        with while_it_rejoins():
+            five.await_all()
         five.disks[node].sync_in(0)
     five.writers.judge()
 
