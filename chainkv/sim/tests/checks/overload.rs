@@ -50,7 +50,7 @@ fn writes_go_on_without_a_member_whose_checkpoints_have_stopped() {
         for outcome in play(&story.reaches("proposal.to_drop_straggler"), SOON_FULL) {
             // Some clients hang up after two to three seconds, so `stall_ms` alone may lose them.
             let stats = &outcome.stats;
-            assert!(stats["longest_wait_ms"] < 2_750, "writes waited behind the {role}: {stats:?}");
+            assert!(stats["longest_wait_ms"] < 2_600, "writes waited behind the {role}: {stats:?}");
             assert_eq!(
                 stats["ops_unknown"], stats["ops_abandoned"],
                 "writes failed behind the {role}"
