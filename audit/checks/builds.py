@@ -65,6 +65,43 @@ def whatever_the_dates(t):
 
 
 @promise
+def whatever_the_input(t):
+    """So is an included file, a dependency's source, and what a build script depends on."""
+    package = t.subjects.package("old inputs")
+    (package / "words").mkdir(exist_ok=True)
+    manifest = (package / "Cargo.toml").read_text()
+    t.cleanup.callback((package / "Cargo.toml").write_text, manifest)
+    profile = (package / "reference.toml").read_text()
+    t.cleanup.callback((package / "reference.toml").write_text, profile)
+    main, use = (package / "src/main.rs").read_text(), "std::hint::black_box(words::WORDS);"
+    files = {
+        "Cargo.toml": manifest.replace("[dependencies]", '[dependencies]\nwords.path = "words"'),
+        "src/main.rs": main.replace("fn main() {", "fn main() {" + use),
+        "words/Cargo.toml": 'package = { name = "words", edition = "2024" }\nlib.path = "lib.rs"',
+        "words/build.rs": """fn main() {
+            println!("cargo::rerun-if-changed=input");
+            println!("cargo::rustc-env=INPUT={}", std::fs::read_to_string("input").unwrap());
+        }""",
+    }
+    inputs = {
+        "reference.toml": profile + "# MARK\n",
+        "words/lib.rs": 'pub const WORDS: &str = concat!("MARK", env!("INPUT"));',
+        "words/input": "MARK",
+    }
+    marks = {name: f"{name} as it was" for name in inputs}
+    for name, text in files.items():
+        (package / name).write_text(text)
+    for edited in None, *inputs:
+        if edited:
+            marks[edited] = f"{edited} as it is"
+        for name in [edited] if edited else inputs:
+            (package / name).write_text(inputs[name].replace("MARK", marks[name]))
+            os.utime(package / name, (1e9, 1e9))
+        program = Path(t.reprise("build", cwd=package, status=0)["path"]).read_bytes()
+        t.same("what the build lacks", [it for it in marks.values() if it.encode() not in program], [])
+
+
+@promise
 def patches_leave_the_tree_alone(t):
     """Patches are applied to a copy, each to its own, even by several drivers at once."""
     names = ["common", "half-fixed", "two"]

@@ -172,6 +172,28 @@ def full_disk(t):
 
 
 @promise
+def late_failures(t):
+    """A worker that wakes after its lease has expired changes neither results nor statistics."""
+    words = [*t.subjects.build("two"), "--seeds=0..4000"]
+    wanted, farm = undisturbed(t, *words), Farm(t, workers=1)
+    hunt, [worker] = farm.start("hunt", *words), farm.said["worker_pids"]
+
+    def expired():
+        return farm.ask("farm", "status", status=0)["leases_expired"]
+
+    for _ in range(2):
+        farm.progress()
+        before = expired()
+        # So that it has failures which it has not yet reported.
+        time.sleep(0.1)
+        send(worker, signal.SIGSTOP)
+        wait_for("its lease to expire", lambda: expired() > before, patience=90)
+        send(worker, signal.SIGCONT)
+    same_results(t, copied(t, farm, hunt.answer(1)["campaign"], "colleague"), wanted)
+    farm.ask("farm", "audit", status=0)
+
+
+@promise
 def forty_users(t):
     """Forty users hunt at once, and each gets exactly the results of their own seeds."""
     buggy, farm = t.subjects.build("common"), Farm(t)

@@ -1,4 +1,4 @@
-"""What a farm does only when it has many workers or many builds (docs/farm-guarantees.md)."""
+"""What a farm does only when it has many workers, campaigns or builds (docs/farm-guarantees.md)."""
 
 import http.client
 import itertools
@@ -86,6 +86,23 @@ def in_a_crowd(t):
     orders = wait_for("orders", lambda: crowd.exchange(550, holding=[lease]))
     t.same("leases withdrawn", orders["withdrawn"], [lease])
     farm.ask("farm", "audit", status=0)
+
+
+@promise
+def many_campaigns(t):
+    """The list has the running campaigns and the last hundred to finish, however early they began."""
+    clean, farm = t.subjects.build("clean"), Farm(t)
+
+    def listed():
+        return {it["campaign"] for it in farm.ask("campaigns", status=0)["campaigns"]}
+
+    long = farm.ask("hunt", *clean, "--seeds=0..1000000000", "--detach", status=0)["campaign"]
+    for nth in range(105):
+        short = farm.ask("hunt", *clean, f"--seeds={nth}..{nth + 1}", "--detach", status=0)["campaign"]
+        farm.ask("farm", "cancel", short)
+    t.require({long, short} <= listed(), "a running campaign or the latest is not listed")
+    farm.ask("farm", "cancel", long, status=0)
+    t.require({long, short} <= listed(), "the last campaigns to finish are not listed")
 
 
 @promise

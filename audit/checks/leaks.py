@@ -86,8 +86,7 @@ def trapped(t):
 def compared(t):
     """A leak that cannot be trapped shows between a seed's two runs, even in a hunt of one seed."""
     for mistake, named in COMPARED.items():
-        # The thread-local keeps the first run's luck, which does no harm until another seed follows.
-        for seeds in ["0..4"] if mistake == "thread_local" else ["0..4", "2..3"]:
+        for seeds in "0..4", "2..3":
             found = hunt_mistake(t, mistake, seeds=seeds)
             t.same(mistake, (found["kind"], found["property"]), ("nondeterminism", "mismatch"))
             t.require(named in found["symptom"], f"{mistake} is named {found['symptom']!r}")

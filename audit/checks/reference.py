@@ -20,6 +20,14 @@ MEDIANS = {
     "catch_ups": 1,
     "bursts": 20,
 }
+QUIET = """
+duration = "20s"
+only_faults = []
+bursts.count = 0
+siege.percent = 0
+workload = { clients = 1, rate = 1, mix = { set = 1 } }
+settings = { network_tail_us = 2000, sync_tail_us = 5000, stall_ms = 2000 }
+"""
 
 
 @promise
@@ -126,6 +134,31 @@ def a_seed_does_its_work(t):
     short = t.file("short.toml", 'duration = "30s"')
     for seed in seeds[:2]:
         same_everywhere(t, seed, *clean, "--profile", short)
+
+
+@promise
+def seeds_have_bad_disks(t):
+    """Three seeds in ten have slow disks, and in half a stall blocks writes. Clients feel the former."""
+    clean = t.subjects.build("clean", "chainkv")
+    plans = together(lambda it: t.reprise("plan", it, *clean, status=0), range(500), at_once=2)
+    slow = sum("disk_slow" in str(it["faults"]) for it in plans)
+    blocked = sum(it["settings"].get("stalls_block_writes", 0) for it in plans)
+    t.note(f"of 500 seeds, {slow} have slow disks, and {blocked} have stalls that block writes")
+    # Each is four standard deviations wide.
+    t.require(110 <= slow <= 190, f"{slow} seeds of 500 have slow disks")
+    t.require(205 <= blocked <= 295, f"{blocked} seeds of 500 have stalls that block writes")
+
+    quiet = t.file("quiet.toml", QUIET)
+    plan = t.reprise("plan", 0, *clean, "--profile", quiet, status=0)
+    del plan["exit"]
+    for millis in 0, 100, 200:
+        fault = {"at": "5s", "lasts": "10s", "target": "all", "do": {"disk_slow": {"by": f"{millis}ms"}}}
+        edited = t.file("plan.json", plan | {"faults": [fault] if millis else []})
+        stats = t.reprise("replay", edited, *clean, status=0)["stats"]
+        # A write waits for one or two syncs on each of five members.
+        waited = stats["longest_wait_ms"]
+        t.require(5 * millis <= waited <= 10 * millis + 300, f"syncs of {millis} ms cost {waited}")
+        t.same(f"chain changes with syncs of {millis} ms", stats["chain_changes"], 0)
 
 
 @promise
