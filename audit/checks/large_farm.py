@@ -102,6 +102,7 @@ def many_campaigns(t):
         farm.ask("farm", "cancel", short)
     t.require({long, short} <= listed(), "a running campaign or the latest is not listed")
     farm.ask("farm", "cancel", long, status=0)
+    wait_for("it to finish", lambda: farm.ask("farm", "audit", long)["campaigns"][0]["finished"])
     t.require({long, short} <= listed(), "the last campaigns to finish are not listed")
 
 
