@@ -93,7 +93,42 @@ further claim is a hundred times rarer, the old limit would blame a correct stor
 
 **What a passing run had not met.** Sorted runs begin at 128 MiB, so no real power cut here had met one, and the store's
 audit did only when its seed was odd. Workers reach their slowest pace only in a farm of 500. Both now have
-checks, and both held. The audit freezes no disk: a process that waits for one cannot be killed, so an interrupted run would leave it behind.
+checks, and both held. At first the audit froze no disk: a process that waits for one cannot be killed, so an interrupted run may leave it behind.
+
+## The changes that came with slow disks
+
+Someone who made none of them read every change to an existing test or check since `09f838f`. Where the table gives no
+numbers, the verdict is by reading.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `219fadb`: a tail's heartbeat gives up its lease | Yes, once the store relied on that: it blames 5 of 200 seeds. | It excuses only a tail that has left. With a short lease wait planted, 20 of 200 seeds fail, and 27 did. A read by a lease that has outlived its chain is judged as before. |
+| `5b37c6f`: writes wait under 2.75 s behind a straggler | Yes. A sound store fails 3 of its 24 runs, since some clients hang up after 2 s. | **No.** Sound runs wait up to 2.42 s, and a drop that came 250 ms late passed all 24. The limit is now 2.6 s, at which 4 of them fail. |
+| `8fe16b8`: a wait for a lookup is not one for a checkpoint | Yes. Its plan fails the old one on a sound store. | With congestion ignored, 214 of 300 dense seeds fail, and 215 did. |
+| `2bff4ae`: a proposal may wait for a checkpoint or a snapshot | Yes, since those can take any time. None of our 200 seeds showed it. | With a proposal in four given up, 46 of 200 fail either way. Any node's congestion excuses a proposal, which is more than it must. Handlers go unjudged in the 3% of seeds with long values. |
+| `c2e8b4e`: a lender may hold 8 KiB | The store's rule changed. | Twice what is read ahead, as before. Unchanged from checkpoints of 32 KiB up. |
+| `3f0345a`: level for two more syncs | The store's rule changed. | Unchanged while syncs take under 50 ms. |
+| `3b00650`, `3ddffa6`, `c6c16fc`, `7d92290`: other sabotages | They no longer, or not always, led to the symptom; or they were only tidied. | Each still demands its own symptom. |
+| `2e62c81`: a stall must be noticed in time | It was too narrow. | It judges the complaint, within a second, where the old one gave the drop about seven. A story times the drop itself. |
+| `f221ac9`, `fa9e579`: hunts are killed while they have no end | Yes. They could finish first. | The same comparisons. More time passes before `--resume`, so they would miss the lock of `8b92e21`, which has a test of its own. |
+| `13b09f5`, `b728970`, `9f49e0f`: a farm's hunt is struck midway | Yes, likewise. | Stricter: the fault is now sure to meet a lease. |
+| `db91632`: shrinking is judged on one core | Yes. Timing chose the seed. | One seed and the same limit, as before. |
+| `83811fc`: a story waits for its late failure | Yes. It could cancel the campaign first, and such a one does not reopen. | A failure that is never sent, or is acknowledged and dropped, still fails it. |
+| `95857bd`, `aa79928`, `9e4e38d`: own addresses, and a copy by another process | They could meet other tests. | No demand changed. |
+| `e1fd6be`: a planted bug's plan has larger sizes | `c2e8b4e` had spoiled it. | It fails under 16 of 16 lucks, and under none without its bug. |
+| `88ff8fa`, `9026398`, `a2c5a6a`, `24d0c1c`, `aa910ee` | No. | They only add, tidy, or move to the default settings. |
+
+**The store may skip the lease wait for a tail that has left.** A process's promise only rises, and its lease ends with its
+membership, in the same call. No other process can take its place in that chain, since members are named by boot. So a
+heartbeat that shows such a promise stays true however late it comes, and whatever becomes of the disk.
+
+**Slow disks, really.** A frozen file system still serves reads, and is never merely slow. So a preloaded library now delays a node's
+syncs, or holds up all its disk calls. The data is in memory, so that the machine's own disk adds nothing.
+
+Three of the new checks were wrong at first. `one_slow` demanded a rejoin that the document promised and the disk could not
+deliver (A13); it became two checks under the same load, one with the shipped file sizes, and one in which the load pauses.
+`all_slow` took a timed-out write as its proof that the disks were slow, and none timed out; it now times one.
+`many_campaigns` held with its bug planted, because it looked before the campaign had finished.
 
 ## What was learned
 
