@@ -16,11 +16,11 @@ const MEMORY: Span = Span::secs(10);
 const SPREAD: u64 = 2;
 
 /// How much slower than most a disk may be. It is harder to get into a chain than to stay in one,
-/// by more than `SPREAD`, so that a disk at either limit does not go in and out.
+/// by `SPREAD`, so that a disk at either limit does not go in and out.
 #[derive(Clone, Copy)]
 enum Tolerance {
     Proposal = 2,
-    Chain = 5,
+    Chain = 4,
 }
 
 /// Times the syncs of this node's log.

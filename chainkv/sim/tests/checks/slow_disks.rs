@@ -60,3 +60,11 @@ fn a_member_with_a_far_slower_disk_is_dropped_and_stays_out_until_that_recovers(
         assert_eq!(outcome.stats["chain_changes"], 2);
     }
 }
+
+#[test]
+fn a_member_whose_disk_gets_slower_step_by_step_is_dropped_all_the_same() {
+    let slowish = Story::new().wait("3s").inject(2, slow_by(600)).wait("5s");
+    for outcome in play(&slowish.inject(2, slow_by(2_300)).wait("30s")) {
+        assert_eq!(outcome.stats["chain_changes"], 2);
+    }
+}
