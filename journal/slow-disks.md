@@ -23,7 +23,7 @@ with *one* slow disk, the head sent for that node every second, did not wait for
 We built only the third. The second was our first idea, and was dropped on the arithmetic.
 
 **Whom to wait for.** Any chain has a member as slow as the third quickest node, so that much cannot be avoided. A disk is
-waited for while it is within a multiple of that time plus half a second: two for a proposal, five for a chain. A node whose
+waited for while it is within a multiple of that time plus half a second: two for a proposal, four for a chain. A node whose
 own syncs take half a second does not ask to join. So slow disks everywhere are lived with, and one that is far slower is left out.
 
 | Seeds that fail | Before | After |
@@ -32,8 +32,9 @@ own syncs take half a second does not ask to join. So slow disks everywhere are 
 | Sieges of slow disks | 7 of 400 | 0 of 2,000 |
 
 **What went wrong.** We first allowed one sync for each member. Longer sieges under more load then failed 4 of 6,000. In three,
-nodes fell silent, which was the other half. But a batch that begins a new file also takes two syncs. So the waits are doubled, and the two multiples are more than a factor of two apart, or a disk
-near a limit would be dropped and taken back without end.
+nodes fell silent, which was the other half. But a batch that begins a new file also takes two syncs. So the waits are doubled, and the two multiples are a factor of two apart, or a disk
+near a limit would be dropped and taken back without end. We first left a wider gap, with five for a chain. The audit then showed that one disk
+which crept up to 2.3 s was kept for good, while a quarter of the writes timed out (`6b4861f`).
 
 **What it does not do.** Five syncs of 450 ms, each behind another, can outlast a client's 4.25 s. The chain then commits and
 serves reads, but some writes end in doubt. With a window of one entry, or a shorter timeout, none may succeed. We do not shorten a chain to make it quicker.
