@@ -72,3 +72,40 @@ rested at first on `disk_version`, which tracing changes, so a catch was reporte
 survivors we had expected some 87%; the mutants that it had not held gave 75.8%. Of the 51 that survive, 33
 break no promise. To catch those, a check would have to repeat the store's tuning, and would fail at each
 change of it. The other 18 are worth closing: a lender's memory, and steady load far from any fault, come first.
+
+## Judging a node by what it knew
+
+**Problem.** Most of those 51 had one thing in common. The checks excused whatever a fault could explain,
+let a few lapses pass, and judged timing in four seeds of ten. A store that repairs itself slips through that.
+
+| Option | Outcome |
+|---|---|
+| Lower those limits, or excuse less | Not tried. That is where a rare false alarm would come from. |
+| Follow on the wire what each process has been told, and hold it to that | Taken, as `conduct/talk/`. A node that proposes while it knows of a rival is wrong under any fault, so one lapse is enough and every seed is judged. Most of the old survivors that it catches fell within ten seeds. |
+| Decode only a sample of acknowledgements | No. A late one would then look like progress. |
+| Have the store announce what it holds for catching up | Taken, in place of the allocator. It is the store's word, but not the figure by which the store decides. |
+| Count each process's syncs, errands and disk calls | Taken, as `Inspector::disk_work`. |
+| Check that slow lookups lead to jobs | Built, and dropped before it landed: warming had given way to errands. |
+| Give some seeds settings that go together, such as a slow rebuild | Not built. Such a seed cost 1.05 s against 0.35, and guided search caught four of the six mutants of memory and loans without. |
+| A rare value of 32 to 64 KiB | Taken, in 3% of seeds, which it makes 8% dearer. |
+| Aim stray writes at a batch's first byte | Not built. A batch's number would still give it away, so we saw no harm for a check to find. |
+| Aim drift at the edge of the skew bound | Not built. That mutant survived again. |
+
+**Cost.** Three pairs of 300 seeds, side by side on a busy machine, took 3.3, 2.7 and 0.8% more CPU with
+these changes than without. A profile puts the checks' own code at 0.7%, before the messages that they decode.
+
+**False alarms.** One showed, in the first 30 seeds after a change: the heartbeat that follows a chain's first
+commit comes from no tick, so the stall may not have been forgotten yet. Reading found more: an order to
+recover that names a dead process, a proposal that waits for 64 checkpoints or a long snapshot, and a node that
+still remembers a slow sync. As the checks grew, 34,000 short seeds of dense profiles and 3,200 core-seconds of guided
+search passed, and 4,000 reference seeds passed the last of them. Proposals that were given up never went above one
+in a run, where two are let pass. The one that we traced was a newcomer that had copied past the chain's log.
+
+**Result.** A fresh sample of 250 gave 88.0%, and 86.0% for the mutants that no earlier sample had held. We had
+read the list of edits to the protocol while writing the checks, though not their fates. The new checks were the
+first to catch 52; we did not measure how many of those the old ones would have caught too.
+
+**Our wrong guess** was that one check of stalls could replace two. An earlier one demanded that the chain
+really changes when a member's checkpoints stop. We removed it for one that only demands a complaint, and a
+mutant survives that complains and never proposes. That, and an operator who recovers a cluster after
+first boot, come next.
