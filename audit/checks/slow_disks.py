@@ -90,6 +90,23 @@ def slow_down_each(t, five, while_it_rejoins):
 
 
 @promise
+def one_creeping(t):
+    """A disk that slows by steps is dropped too, once its syncs pass two seconds."""
+    five = Sluggards(t)
+    head, _, node, *_ = five.chain()
+    for millis in 600, 1500:
+        five.disks[node].sync_in(millis)
+        five.commits_without_a_change(head, seconds=6)
+    five.disks[node].sync_in(2300)
+    wait_for("a chain of four", lambda: len(five.chain(head)) == 4, patience=60)
+    five.writers.progress()
+    t.require(node not in five.chain(head), f"node {node} is kept, with syncs of 2.3 s")
+    five.disks[node].sync_in(0)
+    five.await_all()
+    five.writers.judge()
+
+
+@promise
 def hung(t):
     """A node whose disk answers not even reads still answers its clients, and never with an old value."""
     five, waits, stops = Sluggards(t), [], []
