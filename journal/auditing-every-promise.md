@@ -127,7 +127,8 @@ syncs, or holds up all its disk calls. The data is in memory, so that the machin
 
 Three of the new checks were wrong at first. `one_slow` demanded a rejoin that the document promised and the disk could not
 deliver (A13); it became two checks under the same load, one with the shipped file sizes, and one in which the load pauses.
-`all_slow` took a timed-out write as its proof that the disks were slow, and none timed out; it now times one.
+A second reader found those sound, **but they demand less**: nothing now asks for a rejoin under load with tiny files.
+`all_slow` took a timed-out write as its proof that the disks were slow, and none timed out; it now times one, which that reader found as strict.
 `many_campaigns` held with its bug planted, because it looked before the campaign had finished.
 
 ## What was learned
