@@ -126,8 +126,13 @@ impl Protocol {
         io.send(to, Message::SnapshotOffer { snapshot: loan.position, loan: loan.id });
     }
 
-    /// A proposal whose members are still copying is making progress.
+    /// A proposal whose members are still copying is making progress, unless they only ask again for
+    /// what this node's own disk has yet to give. It would hold off its rivals for as long as that lasted.
     fn note_copying(&mut self, io: &mut Io<'_>, peer: NodeId) {
+        let loan = self.lender.loans.get(&peer);
+        if self.reading_log_for.contains(peer) || loan.is_some_and(Loan::owes_answer) {
+            return;
+        }
         if let Some(proposal) = self.proposal.as_mut().filter(|proposal| proposal.awaits(peer)) {
             proposal.note_progress(io.host.now());
         }

@@ -61,6 +61,10 @@ impl Loan {
         self.asked.is_none_or(|number| number == 0)
     }
 
+    pub(super) fn owes_answer(&self) -> bool {
+        self.is_answer_due
+    }
+
     /// Any other number is that of a request that came late.
     pub(super) fn ask(&mut self, number: u64) {
         let asked = self.asked.get_or_insert(0);
