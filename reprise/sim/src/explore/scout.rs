@@ -209,7 +209,8 @@ impl Watcher for Scout<'_> {
             EventKind::Job => {
                 present.on_disk = true;
                 let scar = present.conditions[present.node.index()].scar;
-                self.sight(Signal::Disks, scar.into());
+                // Errands are many, and one of them would otherwise always be the first.
+                self.sight(Signal::Disks, mix(scar.into(), hash_bytes(handler.label.as_bytes())));
             }
             EventKind::Synced => {
                 present.on_disk = true;

@@ -210,7 +210,8 @@ impl Simulation<'_, '_> {
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
-        self.begin(Actor::Node(node), EventKind::Job, "job", id.into(), Some(job.cause));
+        let label = if job.is_errand { "errand" } else { "job" };
+        self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
         let output = (job.work)(&mut host);
         host.leave();
