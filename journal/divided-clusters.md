@@ -78,3 +78,12 @@ On [`raft`](../examples/raft), every mistake takes a fraction of a second either
 | `reply-before-sync` | 4 | 11 |
 
 The comparison also met a real bug: a snapshot that was sent too slowly for a node ever to rejoin ([more](../docs/bugs-found.md)).
+
+## What the final trials showed
+
+The comparison was made before the store's disk work moved into errands, and [the trials](../docs/guided-search.md#what-it-gains) after.
+They found `only-members-confirm` in four of five. But `torn-header-not-mended` was found once in 4,900 core-seconds, and
+the stale log never in 5,000. For the first, the new search was not to blame: the old one, on the same store, found it once in 1,570.
+A run lists each feature once, so `disks` pointed at the first errand after a boot, and not at the checkpoint. With errands
+told apart (`aae193c`), ten trials found it nine times, at 280 a find. No test noticed that a signal had gone blind; only measuring did.
+The stale log was not tried again.
