@@ -176,10 +176,13 @@ def is_alive(pid):
 
 
 def descendants(pid):
-    children = []
-    for listing in Path(f"/proc/{pid}").glob("task/*/children"):
+    tasks, children = [], []
+    # A process, or one of its threads, may end at any moment.
+    with contextlib.suppress(OSError):
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+    for task in tasks:
         with contextlib.suppress(OSError):
-            children += map(int, listing.read_text().split())
+            children += map(int, (task / "children").read_text().split())
     return children + [it for child in children for it in descendants(child)]
 
 
