@@ -79,3 +79,7 @@ though some do after two to three seconds and `stall_ms` is two; 4 of 100 seeds 
 the wait itself, to 2.75 s. The other demands that a congested chain never change, but members that fill up at different
 entries rightly drop the first. Beginning each checkpoint at the very entry that makes it due did not cure that: 11 of 100
 seeds failed before, and 14 after. Its own eight seeds pass, and it was left as it is.
+
+**A stuck proposer used to fall silent too**, which let its rivals in. Now it took a member's repeated requests for progress, and held
+them off for as long as its disk was stuck. 44,000 reference seeds did not show that, but one of 22,000 with cold caches did. A profile
+of long stalls amid reordering then failed 9 of 8,000 seeds, and none of 14,000 after the fix (`e208403`).
