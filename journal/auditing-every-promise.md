@@ -108,7 +108,8 @@ numbers, the verdict is by reading.
 | `2bff4ae`: a proposal may wait for a checkpoint or a snapshot | Yes, since those can take any time. None of our 200 seeds showed it. | With a proposal in four given up, 46 of 200 fail either way. Any node's congestion excuses a proposal, which is more than it must. Handlers go unjudged in the 3% of seeds with long values. |
 | `c2e8b4e`: a lender may hold 8 KiB | The store's rule changed. | Twice what is read ahead, as before. Unchanged from checkpoints of 32 KiB up. |
 | `3f0345a`: level for two more syncs | The store's rule changed. | Unchanged while syncs take under 50 ms. |
-| `3b00650`, `3ddffa6`, `c6c16fc`, `7d92290`: other sabotages | They no longer, or not always, led to the symptom; or they were only tidied. | Each still demands its own symptom. |
+| `3b00650`, `3ddffa6`, `c6c16fc`, `7d92290`: other sabotages | They no longer, or not always, led to the symptom; or they were only tidied. | Each still demands its own symptom. The old boast of being level has a test of its own, under the symptom that now comes first. |
+| `cd9627b`: a file is weighed in an errand | Handlers may no longer touch the disk. | The same limits, and its control still swells. |
 | `2e62c81`: a stall must be noticed in time | It was too narrow. | It judges the complaint, within a second, where the old one gave the drop about seven. A story times the drop itself. |
 | `f221ac9`, `fa9e579`: hunts are killed while they have no end | Yes. They could finish first. | The same comparisons. More time passes before `--resume`, so they would miss the lock of `8b92e21`, which has a test of its own. |
 | `13b09f5`, `b728970`, `9f49e0f`: a farm's hunt is struck midway | Yes, likewise. | Stricter: the fault is now sure to meet a lease. |
@@ -130,6 +131,7 @@ deliver (A13); it became two checks under the same load, one with the shipped fi
 A second reader found those sound, **but they demand less**: nothing now asks for a rejoin under load with tiny files.
 `all_slow` took a timed-out write as its proof that the disks were slow, and none timed out; it now times one, which that reader found as strict.
 `many_campaigns` held with its bug planted, because it looked before the campaign had finished.
+An old helper failed once too, by listing the threads of a process that had just ended (`56fc595`).
 
 ## What was learned
 
