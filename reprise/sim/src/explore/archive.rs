@@ -3,6 +3,7 @@
 use super::scout::Sighting;
 use crate::Dice;
 use crate::expand::Moment;
+use crate::luck::mix;
 use crate::profile::Signal;
 use reprise_plan::Plan;
 use std::collections::BTreeMap;
@@ -32,13 +33,16 @@ pub(super) struct Archive {
 }
 
 impl Archive {
-    pub fn add(&mut self, plan: Plan, sightings: Vec<Sighting>, dice: &mut Dice) {
+    /// Returns the features that were new.
+    pub fn add(&mut self, plan: Plan, sightings: Vec<Sighting>, dice: &mut Dice) -> Vec<u64> {
+        let mut new = Vec::new();
         self.runs += 1;
         let (plan, latest_run) = (Rc::new(plan), self.runs);
         for Sighting { signal, feature, moment, events } in sightings {
             let cells = self.signals.entry(signal).or_default();
             let Some(&place) = self.places.get(&(signal, feature)) else {
                 if cells.len() < CELLS_MAX {
+                    new.push(mix(signal as u64, feature));
                     self.places.insert((signal, feature), cells.len());
                     cells.push(Cell { plan: plan.clone(), moment, events, visits: 1, latest_run });
                 }
@@ -55,6 +59,7 @@ impl Archive {
                 (cell.plan, cell.moment, cell.events) = (plan.clone(), moment, events);
             }
         }
+        new
     }
 
     /// A feature that has had little attention, and is cheap to get back to.
