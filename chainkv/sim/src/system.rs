@@ -132,7 +132,8 @@ impl System for ChainKv {
             self.checks.conduct.visited(clients, seen.node, seen.serves, seen.asked_at);
         }
         let mut answered = self.workload.answered.iter();
-        answered.try_for_each(|&op| self.checks.answered(clients, &self.record, op))
+        answered
+            .try_for_each(|&op| clients.reported(self.checks.answered(clients, &self.record, op)))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {

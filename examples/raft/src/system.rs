@@ -83,8 +83,8 @@ impl System for Store {
         self.invariants.observe(world, &seen)
     }
 
-    fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
-        self.clients.finish().and_then(|()| self.invariants.finish())
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.clients.check(world).and_then(|()| self.invariants.finish())
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {

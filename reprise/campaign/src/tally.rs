@@ -220,6 +220,7 @@ mod tests {
                 stats: value.iter().map(|&value| ("writes".into(), value)).collect(),
                 probe_hits: Vec::new(),
                 probe_last_hit: Vec::new(),
+                ignored: None,
                 faults: Vec::new(),
             });
         }

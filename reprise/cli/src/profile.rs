@@ -13,6 +13,9 @@ pub struct ProfileChoice {
     /// A TOML file that says what seeds do [default: the build's reference profile]
     #[arg(long, value_name = "FILE")]
     pub profile: Option<PathBuf>,
+    /// Report only these properties, besides crashes, hangs, failed assertions and nondeterminism
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    pub properties: Vec<String>,
     /// Let a seed stand for an expedition: thousands of short runs, dense with faults, that branch
     /// from each other's rarest moments. It finds deep bugs far sooner
     #[arg(long)]
@@ -20,8 +23,12 @@ pub struct ProfileChoice {
 }
 
 impl ProfileChoice {
-    /// Reads the file and checks its syntax. Only a build can check its fields.
+    /// The profile, with `--properties` written into it. Only a build can check its fields.
     pub fn read(&self) -> Result<Option<Profile>> {
+        extend_report(self.read_file()?, "properties", &self.properties)
+    }
+
+    fn read_file(&self) -> Result<Option<Profile>> {
         let Some(path) = &self.profile else { return Ok(None) };
         if path == Path::new("reference") && !path.exists() {
             return Ok(None);
@@ -32,6 +39,28 @@ impl ProfileChoice {
         toml.parse::<toml::Table>().with_context(|| format!("profile {name}"))?;
         Ok(Some(Profile { name, toml }))
     }
+}
+
+/// Adds to a list in the profile's `[report]` table. From there it reaches every plan, a farm's
+/// workers and the campaign's stored profile, so that a seed replays as it was hunted.
+pub fn extend_report(
+    profile: Option<Profile>,
+    list: &str,
+    items: &[impl serde::Serialize],
+) -> Result<Option<Profile>> {
+    if items.is_empty() {
+        return Ok(profile);
+    }
+    let Profile { name, toml } =
+        profile.unwrap_or(Profile { name: "reference".into(), toml: String::new() });
+    let mut table: toml::Table = toml.parse()?;
+    let entries = (table.entry("report").or_insert(toml::Table::new().into()).as_table_mut())
+        .and_then(|report| report.entry(list).or_insert(toml::Value::Array(vec![])).as_array_mut())
+        .with_context(|| format!("profile {name}: `report.{list}` must be a list"))?;
+    for item in items {
+        entries.push(toml::Value::try_from(item)?);
+    }
+    Ok(Some(Profile { name, toml: table.to_string() }))
 }
 
 /// A seed's plan. If the build refuses the profile, the error names the file and the field.

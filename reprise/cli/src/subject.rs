@@ -93,6 +93,9 @@ impl SubjectChoice {
         if self.profile.profile.is_some() {
             note("note: --profile is ignored, since only a seed is expanded by one");
         }
+        if !self.profile.properties.is_empty() {
+            note("note: --properties is ignored, since a plan says what it reports in `report`");
+        }
         if self.profile.guided {
             note("note: --guided is ignored, since it only changes what a seed stands for");
         }
@@ -134,9 +137,15 @@ impl Subject {
 
     /// The arguments that name this very run, whatever becomes of the working tree.
     pub fn arguments(&self) -> String {
-        let option = |profile: &Option<Profile>| match profile {
-            Some(profile) => format!(" --profile {}", quoted(Path::new(&profile.name))),
-            None => String::new(),
+        let option = |profile: &Option<Profile>| {
+            let mut options = String::new();
+            if let Some(profile) = profile {
+                options += &format!(" --profile {}", quoted(Path::new(&profile.name)));
+            }
+            if !self.plan.report.properties.is_empty() {
+                options += &format!(" --properties {}", self.plan.report.properties.join(","));
+            }
+            options
         };
         let named = match &self.named {
             Named::Finding(sighting) if sighting.build_id == *self.build.id() => {

@@ -23,6 +23,7 @@ impl Default for Logbook {
             events: 0,
             simulated: Span::ZERO,
             violation: None,
+            ignored: None,
             stats: Default::default(),
             probe_hits: Vec::new(),
             probe_last_hit: Vec::new(),
@@ -39,6 +40,7 @@ impl Logbook {
         let sum = &mut self.sum;
         sum.trace_hash.0 = sum.trace_hash.0.rotate_left(1) ^ run.trace_hash.0;
         sum.events += run.events;
+        sum.ignored = sum.ignored.take().or_else(|| run.ignored.clone());
         sum.simulated += run.simulated;
         for (name, &count) in &run.stats {
             let total = sum.stats.entry(name.clone()).or_default();

@@ -17,6 +17,9 @@ pub struct Outcome {
     pub simulated: Span,
     /// The first broken property, which ended the run.
     pub violation: Option<Violation>,
+    /// The first violation that the plan told the run to ignore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ignored: Option<Violation>,
     /// Counts of the work done, by the simulator's and the system's names for them.
     pub stats: BTreeMap<String, u64>,
     /// The hits of each probe, in the order of [`Catalog::probes`](crate::Catalog::probes).
@@ -69,6 +72,9 @@ pub struct Violation {
 }
 
 impl Violation {
+    /// The symptom of a failed `always!`, whose name stands in for the property.
+    pub const FAILED_ASSERTION: &str = "invariant broken";
+
     /// A violation with no evidence attached yet.
     pub fn new(property: &str, symptom: &str, summary: impl Into<String>) -> Violation {
         Violation {

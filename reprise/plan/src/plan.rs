@@ -1,6 +1,6 @@
 //! A plan: all that decides a run, apart from the build.
 
-use crate::{Fault, Seed, Span, Workload};
+use crate::{Fault, Reporting, Seed, Span, Workload};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -30,6 +30,9 @@ pub struct Plan {
     /// The settings, of the simulator and of the system, that differ from their defaults.
     #[serde(default)]
     pub settings: BTreeMap<String, u64>,
+    /// Which violations the run reports, if not all.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub report: Reporting,
     /// What clients do.
     pub workload: Workload,
     /// What goes wrong. No fault's luck depends on its place in this list.

@@ -1,8 +1,8 @@
 //! Checks that a plan makes sense for a build, so that a run never has to.
 
 use reprise_plan::{
-    Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Setting, SiteInfo, Span, Target,
-    Workload,
+    Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Reporting, Setting, SiteInfo, Span,
+    Target, Workload,
 };
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -29,6 +29,7 @@ pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String
         within(format_args!("luck_changes[{index}].at"), change.at, earliest, MAX_SPAN * 2)?;
         earliest = change.at;
     }
+    reporting(&plan.report, catalog)?;
     workload(&plan.workload, plan.calm_at + plan.calm_for, catalog)?;
     for (index, fault) in plan.faults.iter().enumerate() {
         within(format_args!("faults[{index}].at"), fault.at, plan.starts_at, MAX_SPAN)?;
@@ -45,6 +46,13 @@ pub(crate) fn validate(plan: &Plan, catalog: &Catalog) -> Result<BTreeMap<String
         values.insert(name.clone(), value);
     }
     Ok(values)
+}
+
+/// An ignored symptom is not checked: one that this build cannot show does no harm.
+pub(crate) fn reporting(report: &Reporting, catalog: &Catalog) -> Checked {
+    let known = catalog.properties.iter().map(|(name, _)| name.as_str());
+    (report.properties.iter())
+        .try_for_each(|name| one_of("report.properties", name, known.clone()).map(drop))
 }
 
 pub(crate) fn within<T: PartialOrd + Display>(

@@ -283,7 +283,21 @@ impl Checks {
         record: &Record,
         workload: &Workload,
     ) -> Result<(), Violation> {
-        linearizability::check(record)?;
+        world.reported(linearizability::check(record))?;
+        world.reported(self.check_disks(world, record, workload))?;
+        world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
+        if let Some(rest) = workload.prover.rests_from() {
+            world.reported(self.economy.check(record, &self.chains, rest))?;
+        }
+        self.conduct.verdict()
+    }
+
+    fn check_disks(
+        &mut self,
+        world: &dyn Inspector,
+        record: &Record,
+        workload: &Workload,
+    ) -> Result<(), Violation> {
         let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
         let rest = workload.prover.rests_from();
         for (node, disk) in disks.iter().filter(|_| rest.is_some()) {
@@ -292,8 +306,6 @@ impl Checks {
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
-        liveness::check_recovered(world, record, &self.chains, workload)?;
-        rest.map_or(Ok(()), |rest| self.economy.check(record, &self.chains, rest))?;
-        self.conduct.verdict()
+        Ok(())
     }
 }

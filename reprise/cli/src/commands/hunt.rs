@@ -48,7 +48,7 @@ pub struct Args {
         value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
-            "detach", "background", "guided",
+            "detach", "background", "guided", "properties",
         ]
     )]
     resume: Option<Option<String>>,

@@ -5,7 +5,7 @@ use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::Calls;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
-use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
+use reprise_sim::{Arrival, ClientEvent, Clients, Inspector, Setup};
 use reprise_wire::{decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,6 +88,16 @@ impl RegisterClients {
     /// Checks linearizability, and then liveness.
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.judge.verdict()?;
+        self.check_liveness()
+    }
+
+    /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
+    pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        world.reported(self.judge.verdict())?;
+        world.reported(self.check_liveness())
+    }
+
+    fn check_liveness(&self) -> Result<(), Violation> {
         let (symptom, what) = match self.unread.first() {
             _ if !self.has_written => ("writes stuck", "No write succeeded".into()),
             Some(key) => ("reads stuck", format!("No read of k{key} succeeded")),

@@ -2,7 +2,7 @@
 
 use crate::Survival;
 use reprise_host::{Disk, NodeId, Span};
-use reprise_plan::Action;
+use reprise_plan::{Action, Violation};
 use std::any::Any;
 use std::sync::Arc;
 
@@ -14,6 +14,13 @@ pub trait Inspector {
 
     /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
     fn event_number(&self) -> u64;
+
+    /// Turns a check's violation into `Ok` if the plan does not report it (`--properties`,
+    /// `--ignore`). Write `world.reported(check())?` where later checks are sound without this
+    /// one, so that an unreported violation does not hide them.
+    fn reported(&self, checked: Result<(), Violation>) -> Result<(), Violation> {
+        checked
+    }
 
     /// The least skew that readings of two nodes' wall clocks could show, each taken at some moment
     /// from `since` until now. Unless both clocks moved, that is the least skew that there was.

@@ -23,11 +23,13 @@ pub trait System: Sized {
     /// `Option<Self::Node>`, which is `None` after calling [`Host::exit`].
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
-    /// Acts for the clients.
+    /// Acts for the clients. A violation ends the run even if the plan does not report it; to go
+    /// on instead, pass it through [`Inspector::reported`].
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
 
-    /// Watches the nodes, at the moment when something happens.
+    /// Watches the nodes, at the moment when something happens. The run goes on past a violation
+    /// that the plan does not report.
     fn observe(&mut self, _world: &dyn Inspector, _seen: Observation<'_>) -> Result<(), Violation> {
         Ok(())
     }

@@ -43,6 +43,7 @@ impl Expansion<'_> {
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,
             settings: self.settings(),
+            report: self.rules.report.clone(),
             workload,
             faults,
         };

@@ -3,7 +3,7 @@
 use super::{FaultRule, Range, Rules};
 use crate::validate::{
     MAX_ARRIVALS, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE, MAX_SPAN,
-    MAX_VALUE_BYTES, named, one_of, setting, site, within,
+    MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
 };
 use reprise_plan::{Action, Catalog, Chance, PlanError, Span};
 use std::fmt::Display;
@@ -27,6 +27,7 @@ fn span(field: impl Display, range: Range<Span>) -> Checked {
 pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     within("duration", rules.duration, Span::millis(1), MAX_SPAN)?;
     within("calm", rules.calm, Span::ZERO, MAX_SPAN)?;
+    reporting(&rules.report, catalog)?;
     workload(rules, catalog)?;
     load(rules)?;
     percent("aim.role_percent", rules.aim.role_percent)?;

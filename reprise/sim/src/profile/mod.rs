@@ -7,7 +7,7 @@ mod range;
 pub(crate) use range::Range;
 
 use crate::{System, catalog};
-use reprise_plan::{PlanError, Span};
+use reprise_plan::{PlanError, Reporting, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -45,6 +45,8 @@ pub(crate) struct Rules {
     pub duration: Span,
     pub calm: Span,
     pub only_faults: Option<Vec<String>>,
+    #[serde(default)]
+    pub report: Reporting,
     pub workload: WorkloadRules,
     pub bursts: BurstRules,
     pub spells: SpellRules,

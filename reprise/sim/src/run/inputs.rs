@@ -42,7 +42,7 @@ impl Simulation<'_, '_> {
 
     pub(super) fn wake(&mut self, node: NodeId) {
         let now = self.world.now;
-        while self.world.violation.is_none() {
+        while !self.world.stopped {
             let machine = self.world.machine(node);
             if !machine.blocked || now < machine.held_until {
                 return;
@@ -233,8 +233,7 @@ impl Simulation<'_, '_> {
     /// A process that was cut off has run on, so its state never existed.
     #[cold]
     fn describe_state(&mut self, node: NodeId) {
-        let cut_off =
-            self.world.machine(node).power != Power::Running && self.world.violation.is_none();
+        let cut_off = self.world.machine(node).power != Power::Running && !self.world.stopped;
         let Some(mut state) = self.processes.describe(node).filter(|_| !cut_off) else { return };
         let roles = self.world.vocabulary.spec.roles;
         if !roles.is_empty() {

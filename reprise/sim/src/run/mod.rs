@@ -11,7 +11,7 @@ use crate::clock::true_wall_time;
 use crate::luck::{Purpose, mix};
 use crate::validate::validate;
 use crate::world::{Answers, Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
-use crate::{ClientEvent, Observation, Reaches, Setup, System, Watcher, catalog};
+use crate::{ClientEvent, Inspector, Observation, Reaches, Setup, System, Watcher, catalog};
 use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
 use std::collections::BTreeMap;
@@ -75,7 +75,7 @@ fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Proce
     let mut simulation = Simulation { world, checks, processes, arrivals, states };
     // A violation inside a handler unwinds to here. Anything else is the system's own panic.
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run()))
-        && simulation.world.violation.is_none()
+        && !simulation.world.stopped
     {
         resume_unwind(panic);
     }
@@ -98,7 +98,7 @@ impl Simulation<'_, '_> {
         (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
 
         let mut parcel = Parcel::new(Due::End);
-        while self.world.violation.is_none() {
+        while !self.world.stopped {
             self.world.recorder.end();
             self.world.now = self.world.queue.pop(&mut parcel);
             match parcel.due {
@@ -195,6 +195,7 @@ impl Simulation<'_, '_> {
         self.world.survey_soon();
     }
 
+    /// Even an unreported violation ends the run here, since the clients may have dropped the event.
     #[inline]
     fn drive(&mut self, event: ClientEvent<'_>) {
         if let Err(violation) = self.checks.drive(&mut self.world, event) {
@@ -205,10 +206,10 @@ impl Simulation<'_, '_> {
     /// Says whether the run goes on.
     #[inline]
     fn observe(&mut self, seen: Observation<'_>) -> bool {
-        if let Err(violation) = self.checks.observe(&self.world, seen) {
+        if let Err(violation) = self.world.reported(self.checks.observe(&self.world, seen)) {
             self.world.fail(violation);
         }
-        self.world.violation.is_none()
+        !self.world.stopped
     }
 
     fn strike(&mut self, fault: usize, cause: u64) {
@@ -292,6 +293,7 @@ impl Simulation<'_, '_> {
             probe_hits: probes.map(|probe| probe.hits).collect(),
             probe_last_hit: last_hits.filter(|_| world.violation.is_some()).collect(),
             violation: world.violation,
+            ignored: world.ignored.into_inner(),
             faults: world.faults.into_iter().map(|state| state.effect).collect(),
         }
     }

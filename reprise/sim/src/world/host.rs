@@ -5,6 +5,7 @@ use super::machine::PendingJob;
 use super::network::Letter;
 use super::triggers::Boundary;
 use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
+use crate::Inspector as _;
 use crate::digest::hash_bytes;
 use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
@@ -145,7 +146,7 @@ impl<'c, 'a> Context<'c, 'a> {
 
     #[inline]
     fn observe(&mut self, seen: Observation<'_>) {
-        if let Err(violation) = self.checks.observe(self.world, seen) {
+        if let Err(violation) = self.world.reported(self.checks.observe(self.world, seen)) {
             self.stop(violation);
         }
     }
@@ -361,7 +362,7 @@ impl Instruments for Context<'_, '_> {
             self.stop(Violation {
                 nodes: vec![self.node],
                 events: vec![self.world.recorder.current()],
-                ..Violation::new(invariant, "invariant broken", summary)
+                ..Violation::new(invariant, Violation::FAILED_ASSERTION, summary)
             });
         }
     }

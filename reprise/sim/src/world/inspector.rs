@@ -4,6 +4,7 @@ use super::World;
 use crate::disk::{Drive, Mount};
 use crate::{Damage, DiskWork, Inspector, Strike, Survival};
 use reprise_host::{Disk, NodeId, Span};
+use reprise_plan::Violation;
 use std::cell::RefMut;
 use std::sync::Arc;
 
@@ -26,6 +27,11 @@ impl Inspector for World<'_> {
 
     fn event_number(&self) -> u64 {
         self.recorder.current()
+    }
+
+    #[inline]
+    fn reported(&self, checked: Result<(), Violation>) -> Result<(), Violation> {
+        checked.or_else(|violation| self.filter(violation).map_or(Ok(()), Err))
     }
 
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span {

@@ -33,6 +33,7 @@ use crate::settings::Physics;
 use crate::{Damage, Spec, Survival, System, Watcher};
 use reprise_host::{NodeId, TimerId};
 use reprise_plan::{Catalog, Plan, Violation};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 /// A time that never comes.
@@ -62,7 +63,10 @@ pub(crate) struct World<'a> {
 
     pub damage: Vec<Damage>,
     pub survival: Survival,
+    /// Whether a violation, reported or not, has ended the run.
+    pub stopped: bool,
     pub violation: Option<Violation>,
+    pub ignored: OnceCell<Violation>,
     pub counts: Counts,
 }
 
@@ -163,7 +167,9 @@ impl<'a> World<'a> {
             sites: sites::Sites::new(plan, catalog),
             damage: Vec::new(),
             survival: Survival::Everything,
+            stopped: false,
             violation: None,
+            ignored: OnceCell::new(),
             counts: Counts::default(),
         };
         world.set_luck(plan.luck.0);
@@ -213,8 +219,21 @@ impl<'a> World<'a> {
     }
 
     /// Ends the run, unless an earlier violation already has.
-    pub fn fail(&mut self, mut violation: Violation) {
+    pub fn fail(&mut self, violation: Violation) {
+        if !std::mem::replace(&mut self.stopped, true) {
+            self.violation = self.filter(violation);
+        }
+    }
+
+    /// Gives the violation back, with its time filled in, if the plan reports it.
+    #[cold]
+    fn filter(&self, mut violation: Violation) -> Option<Violation> {
         violation.at.get_or_insert(crate::Inspector::now(self));
-        self.violation.get_or_insert(violation);
+        let report = &self.plan.report;
+        if report.ignores(&violation.property, &violation.symptom) {
+            self.ignored.get_or_init(|| violation);
+            return None;
+        }
+        report.selects(&violation).then_some(violation)
     }
 }

@@ -40,7 +40,7 @@ impl<T: Toy> System for Lab<T> {
             roles: &["leader"],
             message_kinds: &["even", "odd"],
             operations: &["get", "set"],
-            properties: &[],
+            properties: &[("early", ""), ("late", ""), ("unbroken", "")],
             settings: vec![Setting { name: "width".into(), default: 4, min: 1, max: 64 }],
             reference_profile: "duration = \"20s\"\ncalm = \"3s\"\nsettings.width = [1, 64]",
         }

@@ -263,6 +263,7 @@ impl Toy {
             violation: violation.clone(),
             stats: Default::default(),
             probe_hits: PROBES.map(|name| hits(name).count() as u32).into(),
+            ignored: None,
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),
             faults: plan.faults.iter().map(effect).collect(),
         };
@@ -317,6 +318,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         note: String::new(),
         luck: Seed(seed),
         luck_changes: Vec::new(),
+        report: Default::default(),
         starts_at: Span::ZERO,
         calm_at: Span::secs(570),
         calm_for: Span::secs(30),

@@ -183,6 +183,7 @@ impl<'a> Expansion<'a> {
             calm_at: Span::ZERO,
             calm_for: self.rules.calm,
             settings: Default::default(),
+            report: self.rules.report.clone(),
             workload: self.light_workload(),
             faults: Vec::new(),
         }
