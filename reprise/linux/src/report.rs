@@ -1,0 +1,102 @@
+//! What a process tells the system's checks, through `Instruments::announce`.
+
+use std::fmt;
+
+/// Something that a process did, or that happened to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// It printed a line.
+    Line {
+        /// Where it printed the line.
+        stream: Stream,
+        /// The line, without its line break.
+        text: String,
+    },
+    /// It exited. The node's supervisor will start it again.
+    Exited {
+        /// The exit status.
+        code: u8,
+        /// Whether a `terminate` fault had sent it SIGTERM before.
+        terminated: bool,
+    },
+    /// A signal ended it. The node's supervisor will start it again.
+    Killed {
+        /// The signal, such as `SIGSEGV`.
+        signal: &'static str,
+        /// Whether the signal was the SIGTERM of a `terminate` fault, and so is not a crash.
+        terminated: bool,
+        /// The thread that raised the signal, at its first fault.
+        stack: Stack,
+    },
+    /// Some of its threads wait for each other, and nothing can wake them.
+    Deadlock {
+        /// The threads that wait.
+        stacks: Vec<Stack>,
+    },
+    /// A thread used up its CPU time without a system call or an atomic instruction.
+    Hung {
+        /// That thread.
+        stack: Stack,
+    },
+    /// It needs something that the simulator does not emulate. The process runs no further, and
+    /// the run is neither a pass nor a bug.
+    Unsupported {
+        /// The system call, with the argument that is to blame if there is one.
+        call: String,
+        /// The caller.
+        stack: Stack,
+    },
+}
+
+/// Where a line was printed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stream {
+    /// Standard output.
+    Stdout,
+    /// Standard error.
+    Stderr,
+    /// `/dev/antithesis`, where an Antithesis SDK writes its assertions.
+    Sdk,
+}
+
+/// A thread's call stack.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stack {
+    /// The thread's name and number, such as `flusher (3)`.
+    pub thread: String,
+    /// Function names, innermost first. They hold no absolute addresses.
+    pub frames: Vec<String>,
+}
+
+impl Stack {
+    /// The innermost function that is not part of a standard library, by which to group failures.
+    pub fn culprit(&self) -> &str {
+        const LIBRARIES: [&str; 14] = [
+            "std::",
+            "core::",
+            "alloc::",
+            "_",
+            "runtime.",
+            "libc.so",
+            "pthread_",
+            "syscall",
+            "abort",
+            "raise",
+            "gsignal",
+            "rust_",
+            "parking_lot",
+            "lock_api::",
+        ];
+        let is_own = |frame: &&String| {
+            !LIBRARIES.iter().any(|prefix| frame.trim_start_matches('<').starts_with(prefix))
+        };
+        self.frames.iter().find(is_own).or(self.frames.first()).map_or("?", String::as_str)
+    }
+}
+
+impl fmt::Display for Stack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "thread {}", self.thread)?;
+        self.frames.iter().try_for_each(|frame| write!(f, "\n    {frame}"))
+    }
+}
