@@ -1,6 +1,6 @@
 //! What a replica announces to the simulator's checks.
 
-use crate::{BootId, Chain, Epoch, ReadId, RequestId};
+use crate::{BootId, Chain, ReadId, RequestId};
 use reprise_host::ConnId;
 
 /// A hint. Checks use these to find things quickly, and verify what they find.
@@ -25,8 +25,6 @@ pub enum Fact {
     ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
     /// As the tail, it took a lease from this probe round.
     LeaseGranted { round: u64 },
-    /// It began to form a chain, perhaps with an operator's order standing.
-    Proposed { epoch: Epoch, is_forced: bool },
     /// As the head, it created the START of this chain.
     ChainStarted(Chain),
     /// A checkpoint of the log up to `index` is durable.
@@ -37,11 +35,4 @@ pub enum Fact {
     SnapshotInstalled,
     /// It copied entries until it was level with a peer.
     CaughtUp,
-    /// At a tick, it is waiting for a checkpoint or else a lookup, with so much log after `applied`.
-    Congested { applied: u64, unapplied_bytes: u64, for_checkpoint: bool },
-    /// It made a loan of its checkpoint up to `index`.
-    Lent { loan: u64, index: u64 },
-    /// It is sending a loan's chunk `number`, and reading the checkpoint up to `index`. For that
-    /// loan it holds the changes of so many checkpoints, and so many chunks.
-    Lending { loan: u64, index: u64, number: u64, checkpoints: u64, chunks: u64 },
 }

@@ -7,7 +7,7 @@ use crate::stats::Stats;
 use crate::workload::{Manners, OPERATIONS, SWEEP, Workload};
 use crate::{describe, guard};
 use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Secrets, Settings, Timer};
-use reprise_host::{Host, NodeId, TimerId};
+use reprise_host::{Host, NodeId, Span, TimerId};
 use reprise_linearizability::History;
 use reprise_plan::{PlanError, Setting, Violation};
 use reprise_sim::{
@@ -79,6 +79,7 @@ impl System for ChainKv {
             operations: OPERATIONS,
             properties: checks::PROPERTIES,
             settings: settings
+                // `patrol` does nothing, but old plans name it.
                 .chain(["password", "transactions", "patrol"].map(switch))
                 .chain([long_values])
                 .collect(),
@@ -95,8 +96,7 @@ impl System for ChainKv {
         let open_engine = chainkv_engine::open;
         let is_on = |switch: &str| setup.settings[switch] == 1;
         let password = is_on("password").then_some(PASSWORD);
-        let manners =
-            Manners { password, transactions: is_on("transactions"), patrol: is_on("patrol") };
+        let manners = Manners { password, transactions: is_on("transactions") };
         let secrets =
             Secrets { password: password.map(|it| it.as_bytes().into()), metrics_token: None };
         let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
@@ -125,12 +125,6 @@ impl System for ChainKv {
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         driven?;
-        if let Some(op) = self.workload.take_hasty() {
-            self.checks.gave_up_early(clients, &self.record, op);
-        }
-        if let Some(seen) = self.workload.take_sighting() {
-            self.checks.conduct.visited(clients, seen.node, seen.serves, seen.asked_at);
-        }
         let mut answered = self.workload.answered.iter();
         answered
             .try_for_each(|&op| clients.reported(self.checks.answered(clients, &self.record, op)))
@@ -144,9 +138,7 @@ impl System for ChainKv {
                 self.stats.announced(fact, &self.record, self.workload.has_begun());
                 self.checks.announced(world, &self.record, node, fact)
             }
-            Observation::Sent { from, to, bytes } => {
-                self.checks.sent(world, &self.record, (from, to), bytes)
-            }
+            Observation::Sent { from, to, bytes } => self.checks.sent(world, (from, to), bytes),
             Observation::Delivered { from, to, bytes } => {
                 self.checks.delivered(world, from, to, bytes);
                 Ok(())
@@ -165,6 +157,10 @@ impl System for ChainKv {
         }
     }
 
+    fn last_progress(&self) -> Option<Span> {
+        self.workload.last_progress()
+    }
+
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.checks.finish(world, &self.record, &self.workload)
     }
@@ -175,7 +171,7 @@ impl System for ChainKv {
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         self.stats.report(&self.record, stats);
-        self.checks.conduct.report(stats);
+        self.checks.report(stats);
     }
 
     fn has_role(node: &Replica, role: &str) -> bool {

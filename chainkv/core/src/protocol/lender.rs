@@ -9,7 +9,7 @@ use crate::{Message, Position};
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, always, buggify, sometimes};
 
 /// A loan that has not been used for this long ends.
 const LOAN_IDLE: Span = Span::secs(10);
@@ -96,7 +96,12 @@ impl Protocol {
     /// The answer is as of the request. To the peer, it has merely been long on its way.
     pub(super) fn log_read(&mut self, io: &mut Io<'_>, read: LogRead) -> Result<(), StorageError> {
         self.reading_log_for.remove(read.peer);
-        io.send(read.peer, read.answer?);
+        let answer = read.answer?;
+        if let Message::Fetched { after, entries, rank, .. } = &answer {
+            let end = after.index + entries.len() as u64;
+            always!(io.host, end <= rank.index, "only_durable_entries_are_copied");
+        }
+        io.send(read.peer, answer);
         Ok(())
     }
 

@@ -4,10 +4,10 @@
 use crate::engine::StorageError;
 use crate::io::Io;
 use crate::storage::{Chunk, LOT_BYTES_MIN, Outgoing, Step, Store};
-use crate::{Fact, Message, Position, Settings};
+use crate::{Message, Position, Settings};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, always, buggify, sometimes};
 
 /// A job reads this fraction of `checkpoint_bytes`, so that a slow one is not paid for each chunk.
 const READ_DIVISOR: u64 = 16;
@@ -42,7 +42,6 @@ pub(super) struct ChunkRead {
 impl Loan {
     pub(super) fn new(io: &mut Io<'_>, store: &Store) -> Loan {
         let id = io.host.random();
-        announce!(io.host, Fact::Lent { loan: id, index: store.checkpoint().index });
         Loan {
             id,
             position: store.checkpoint(),
@@ -98,15 +97,14 @@ impl Loan {
             self.chunks.front().filter(|_| self.is_answer_due).cloned()
         {
             sometimes!(io.host, number > 0, "snapshot.several_chunks");
-            let (checkpoints, chunks) = (self.steps.len() as u64, self.chunks.len() as u64);
-            let index = self.position.index;
-            announce!(io.host, Fact::Lending { loan, index, number, checkpoints, chunks });
             self.is_answer_due = false;
             io.send(peer, Message::SnapshotChunk { loan, number, changes, last });
         }
         let Settings { checkpoint_bytes, chunk_bytes, .. } = store.config.settings;
         let count =
             (checkpoint_bytes / READ_DIVISOR).max(LOT_BYTES_MIN).div_ceil(chunk_bytes) as usize;
+        let is_bounded = self.chunks.len() <= 2 * count && self.steps.len() <= STEPS_MAX;
+        always!(io.host, is_bounded, "snapshot_sender_holds_little");
         let Some(mut outgoing) = self.outgoing.take_if(|_| self.chunks.len() <= count) else {
             return;
         };

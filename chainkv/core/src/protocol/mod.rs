@@ -31,7 +31,7 @@ use crate::storage::{
     Adopted, Checkpointed, Chunk, ChunkWritten, LookedUp, Removed, SegmentCreated, Staging, Store,
     Viewed, Writes,
 };
-use crate::{Epoch, Fact, Member, Message, Route, Settings, Status};
+use crate::{Epoch, Member, Message, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
 use copier::Copier;
@@ -43,7 +43,7 @@ use peers::Peers;
 use proposer::Proposal;
 use reads::{ColdRead, Read};
 use replication::Membership;
-use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 use trigger::Force;
 
 const TICKS_PER_HEARTBEAT: u64 = 2;
@@ -164,17 +164,6 @@ impl Protocol {
         self.consider_proposing(io, now);
         self.tick_copier(io, now);
         self.lender.expire(now);
-        if self.store.is_congested() {
-            let (applied, store) = (self.store.applied().index, &self.store);
-            announce!(
-                io.host,
-                Fact::Congested {
-                    applied,
-                    unapplied_bytes: store.unapplied_bytes(),
-                    for_checkpoint: store.is_full()
-                }
-            );
-        }
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }

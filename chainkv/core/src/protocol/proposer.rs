@@ -96,7 +96,6 @@ impl Protocol {
         let highest = promises.fold(self.store.log.promised(), Epoch::max);
         let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
         info!(io.host, "proposing {epoch:?} because {reason}");
-        announce!(io.host, Fact::Proposed { epoch, is_forced: self.force.is_some() });
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
         self.proposal =

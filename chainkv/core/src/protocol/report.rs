@@ -55,6 +55,7 @@ impl Protocol {
         let chain = self.membership.as_ref().map(|member| member.chain.to_string());
         let tail = self.membership.as_ref().filter(|member| member.downstream.is_none());
         let has_lease = tail.is_some_and(|tail| tail.lease.refusal().is_none());
+        let snapshot = self.copier.snapshot.as_ref();
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
             ("node", self.me.node.0.to_string()),
@@ -73,6 +74,7 @@ impl Protocol {
             ("applied_index", store.applied().index.to_string()),
             ("checkpoint_index", store.checkpoint().index.to_string()),
             ("log_base_index", log.base().index.to_string()),
+            ("snapshot_received_bytes", snapshot.map_or(0, |it| it.received_bytes).to_string()),
         ];
         lines.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect()
     }

@@ -5,12 +5,14 @@ use super::Protocol;
 use crate::io::{Io, TICK, info};
 use crate::storage::{Chunk, Incoming};
 use crate::{Message, Position, Settings};
-use reprise_host::{NodeId, buggify, sometimes};
+use reprise_host::{NodeId, always, buggify, sometimes};
 
 pub(super) struct SnapshotCopy {
     loan: u64,
     /// The number of chunks received.
     received: u64,
+    /// Their size, for operators.
+    pub(super) received_bytes: u64,
     /// What has been received but not written. Chunks are gathered while the disk is busy, since
     /// each write costs several syncs and the log moves on meanwhile.
     gathered: Chunk,
@@ -70,6 +72,7 @@ impl Protocol {
             self.copier.snapshot = Some(SnapshotCopy {
                 loan,
                 received: 0,
+                received_bytes: 0,
                 gathered: Chunk::default(),
                 has_all: false,
                 incoming: Some(Incoming::default()),
@@ -93,7 +96,10 @@ impl Protocol {
             sometimes!(io.host, "snapshot.stray_chunk");
             return;
         };
+        // A chunk is asked for only while there is room, and nothing else takes that room.
+        always!(io.host, !copy.gathered.is_full(&self.settings), "snapshot_receiver_holds_little");
         copy.received += 1;
+        copy.received_bytes += chunk.bytes();
         copy.has_all = chunk.last.is_some();
         copy.gathered.extend(chunk);
         self.source_answered(io, from);

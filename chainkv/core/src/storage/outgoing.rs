@@ -69,12 +69,16 @@ impl Outgoing {
         if let Some(first) = self.next_key.take() {
             self.view.scan(&first, &mut |key, value| {
                 let change = (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)));
+                assert!(key >= &first[..], "a scan goes forwards");
                 weight += Chunk::weight(&change);
                 changes.push(change);
                 self.next_key = (weight >= limit).then(|| [key, &[0]].concat().into());
                 weight < limit
             })?;
         }
+        // The last key that is sent again may overshoot, and so may the last new one.
+        let largest = changes.iter().map(Chunk::weight).max().unwrap_or(0);
+        assert!(weight.saturating_sub(2 * largest) <= limit, "a chunk is cut off at its limit");
         if self.next_key.is_some() || !self.owed.is_empty() {
             return Ok(Chunk { changes, last: None });
         }

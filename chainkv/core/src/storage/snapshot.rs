@@ -27,6 +27,10 @@ impl Chunk {
         (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
     }
 
+    pub(crate) fn bytes(&self) -> u64 {
+        self.changes.iter().map(Chunk::weight).sum()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.changes.is_empty() && self.last.is_none()
     }
@@ -34,8 +38,7 @@ impl Chunk {
     /// Whether it holds as much as one checkpoint should.
     pub(crate) fn is_full(&self, settings: &Settings) -> bool {
         self.changes.len() as u64 >= settings.checkpoint_keys
-            || self.changes.iter().map(Chunk::weight).sum::<u64>()
-                >= settings.checkpoint_bytes.max(LOT_BYTES_MIN)
+            || self.bytes() >= settings.checkpoint_bytes.max(LOT_BYTES_MIN)
     }
 
     /// Adds the chunk that follows.

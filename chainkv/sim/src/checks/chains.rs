@@ -20,7 +20,6 @@ pub struct Chains {
 #[derive(Default)]
 struct Machine {
     running: Option<BootId>,
-    has_been_down: bool,
     /// The processes that began after the disk's last damage, with none of it left.
     sound_boots: Vec<BootId>,
     /// Whether injected corruption may be in the files that it uses.
@@ -84,10 +83,6 @@ impl Chains {
         self.outsiders().next().is_none()
     }
 
-    pub fn has_been_down(&self, node: NodeId) -> bool {
-        self.machines[node.index()].has_been_down
-    }
-
     pub fn may_be_corrupt(&self, node: NodeId) -> bool {
         self.machines[node.index()].corrupt
     }
@@ -125,7 +120,7 @@ impl Chains {
     pub(super) fn down(&mut self, now: Span, node: NodeId) {
         self.upheaval_at = self.upheaval_at.max(now);
         let machine = &mut self.machines[node.index()];
-        (machine.running, machine.found_damage, machine.has_been_down) = (None, false, true);
+        (machine.running, machine.found_damage) = (None, false);
     }
 
     pub(super) fn damaged(&mut self, damage: Damage) {

@@ -2,6 +2,9 @@
 //! one chain, and writes, clock-free reads and lease reads then succeed through each. Also that
 //! every command sent in that time is answered, if only by an error.
 //!
+//! It is judged only from what clients see: replies, and each node's `CHAINKV STATUS`. The deadline
+//! is postponed while those show progress.
+//!
 //! It leaves alone progress while faults last, and after so many wipes that the store must stop.
 
 use super::Chains;
@@ -55,7 +58,7 @@ pub fn check_recovered(
     let through = if unmet.len() == NODES { "every node" } else { "some nodes" };
     let symptom = match goal {
         _ if !workload.has_begun() => "first boot never ends".into(),
-        Goal::Write(_) if chains.is_whole() => {
+        Goal::Write(_) if workload.operator.sees_whole_chain() => {
             format!("writes fail through {through} of a whole chain")
         }
         Goal::Write(_) => format!("writes fail through {through}, and no whole chain forms"),
@@ -69,7 +72,7 @@ pub fn check_recovered(
         unmet.iter().filter_map(|(_, attempt)| *attempt).take(NODES).collect();
     let mut violation = record.cite(&attempts, Violation::new(PROPERTY.0, &symptom, summary));
     if goal == Goal::WholeChain {
-        violation.nodes = chains.outsiders().collect();
+        violation.nodes = workload.operator.non_members().collect();
     }
     violation.events.extend(chains.current().map(|(_, created)| created.event));
     Err(violation)

@@ -1,40 +1,34 @@
 //! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep. Only a
-//! node that has lately lent a snapshot may keep `log_pin_bytes` too.
+//! node that has lately sent a snapshot may keep `log_pin_bytes` too.
 //!
 //! Removals need not be synced, so a checkpoint is judged only once a later log file has been
 //! created, which syncs the directory. It leaves alone the engine's file, and a log cut too short.
 
-use super::durable_log::DurableLogs;
-use super::economy::PROPERTY;
+use super::View;
+use super::files::PROPERTY;
 use chainkv_core::{NODES, Settings};
-use reprise_host::NodeId;
+use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
-/// A loan ends after ten idle seconds. Even at hurried ticks, so many heartbeats take fifteen; and
-/// unlike a time, their number allows for any pause.
-const HEARTBEATS_MAX: u32 = 120 * (NODES as u32 - 1);
+/// A sender cannot know at once that its receiver has gone, and may be paused meanwhile.
+const PINNED_FOR: Span = Span::secs(180);
 
 pub struct LogSize {
     settings: Settings,
     /// A checkpoint of each running process that has yet to be judged, its newest file then, and
     /// what it could keep.
     unjudged: [Option<(u64, u64, u64)>; NODES],
-    /// The heartbeats that each has sent since it last had to do with a loan.
-    loans: [Option<u32>; NODES],
+    /// When each last took part in a snapshot transfer.
+    transfers: [Option<Span>; NODES],
 }
 
 impl LogSize {
     pub fn new(settings: &Settings) -> LogSize {
-        LogSize { settings: *settings, unjudged: [None; NODES], loans: [None; NODES] }
+        LogSize { settings: *settings, unjudged: [None; NODES], transfers: [None; NODES] }
     }
 
-    pub fn lent(&mut self, node: NodeId) {
-        self.loans[node.index()] = Some(0);
-    }
-
-    pub fn heartbeat(&mut self, node: NodeId) {
-        let loan = &mut self.loans[node.index()];
-        *loan = loan.map(|heartbeats| heartbeats + 1).filter(|&count| count <= HEARTBEATS_MAX);
+    pub fn transferring(&mut self, node: NodeId, now: Span) {
+        self.transfers[node.index()] = Some(now);
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -44,14 +38,15 @@ impl LogSize {
     /// The node's log must just have been followed.
     pub fn checkpointed(
         &mut self,
-        logs: &DurableLogs,
+        View { world, logs, .. }: &View<'_>,
         node: NodeId,
         index: u64,
     ) -> Result<(), Violation> {
         let (newest, unjudged) = (logs.newest_file(node), &mut self.unjudged[node.index()]);
         // One more file may have been on its way at the time.
         let due = unjudged.take_if(|&mut (_, then, _)| newest > then + 1);
-        let pinned = self.loans[node.index()].map_or(0, |_| self.settings.log_pin_bytes);
+        let transfer = self.transfers[node.index()].filter(|&at| world.now() < at + PINNED_FOR);
+        let pinned = transfer.map_or(0, |_| self.settings.log_pin_bytes);
         unjudged.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
         let Some((checkpoint, _, kept_max)) = due else { return Ok(()) };
         // The oldest file may stay if the rest alone would be too little.

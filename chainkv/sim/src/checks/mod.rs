@@ -2,13 +2,20 @@
 //!
 //! A symptom is part of a finding's identity. It must name the way in which a property broke, and
 //! never a key, a node or a time.
+//!
+//! A check states something that a client or an operator was promised. It may read the settings,
+//! but never copies one of the store's constants, nor models what a node has heard.
 
 mod agreement;
+mod availability;
 mod chains;
-mod conduct;
+mod churn;
 mod durability;
 mod durable_log;
-mod economy;
+mod efficiency;
+mod excuses;
+mod files;
+mod handlers;
 mod lease;
 mod linearizability;
 pub mod liveness;
@@ -18,18 +25,24 @@ mod money;
 pub mod replies;
 mod rising_map;
 mod seen_requests;
+mod silence;
+mod storms;
 
 pub use chains::Chains;
-pub use conduct::is_brisk;
 pub use durable_log::logged_command;
+pub use excuses::has_low_latency;
 
 use crate::record::Record;
 use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
+use availability::Availability;
 use chainkv_core::{Config, Fact, Message};
-use conduct::Conduct;
+use churn::Churn;
 use durability::{Durability, Occasion, Scene};
-use economy::Economy;
+use durable_log::DurableLogs;
+use efficiency::Efficiency;
+use files::Files;
+use handlers::Handlers;
 use lease::Leases;
 use log_size::LogSize;
 use membership::Membership;
@@ -37,6 +50,9 @@ use reprise_host::NodeId;
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
 use reprise_sim::{Damage, Inspector, Setup};
+use silence::Silence;
+use std::collections::BTreeMap;
+use storms::Storms;
 
 pub const PROPERTIES: &[(&str, &str)] = &[
     linearizability::PROPERTY,
@@ -47,8 +63,9 @@ pub const PROPERTIES: &[(&str, &str)] = &[
     membership::PROPERTY,
     liveness::PROPERTY,
     replies::PROPERTY,
-    economy::PROPERTY,
-    conduct::SETTINGS,
+    availability::PROPERTY,
+    efficiency::PROPERTY,
+    files::PROPERTY,
 ];
 
 pub struct Checks {
@@ -57,9 +74,20 @@ pub struct Checks {
     agreement: Agreement,
     leases: Leases,
     membership: Membership,
-    economy: Economy,
+    efficiency: Efficiency,
     log_size: LogSize,
-    pub conduct: Conduct,
+    availability: Availability,
+    churn: Churn,
+    files: Files,
+    handlers: Handlers,
+    silence: Silence,
+    storms: Storms,
+    has_low_latency: bool,
+    /// Whether any write has succeeded, so that first boot is over.
+    has_served: bool,
+    /// The first violation of availability, efficiency or a resource limit. A wrong answer matters
+    /// more and often comes with one of these, so it is reported only if nothing else fails.
+    deferred: Option<Violation>,
     /// Decoding every message would cost more than all the checks, so kinds are looked at first.
     watched: [Watched; Message::KINDS.len()],
 }
@@ -69,18 +97,37 @@ pub struct Checks {
 enum Watched {
     /// An answer to a probe, which is decoded when it arrives too.
     Probed,
-    Decoding,
+    Probe,
+    /// An answer to a proposer.
+    Vote,
     ReadDone,
     Heartbeat,
-    /// It shows that a snapshot is being lent, by whichever of the two nodes.
-    Loan,
+    /// It shows that a snapshot is being transferred between the two nodes.
+    Snapshot,
+    /// Data for a node that is catching up.
+    Chunk,
+    /// Any other part of catching up or of a chain change.
+    Control,
     Nothing,
 }
 
-/// The view of the run that [`Conduct`] takes, borrowing none of the other checks.
-macro_rules! conduct_scene {
+/// A longer answer to a node that is catching up holds something to copy.
+const EMPTY_ANSWER_BYTES: usize = 48;
+
+/// What the checks of availability, efficiency and resource limits look at.
+#[derive(Clone, Copy)]
+struct View<'a> {
+    world: &'a dyn Inspector,
+    record: &'a Record,
+    chains: &'a Chains,
+    agreement: &'a Agreement,
+    logs: &'a DurableLogs,
+}
+
+/// A [`View`] that leaves those checks free to be borrowed.
+macro_rules! view {
     ($checks:ident, $world:ident, $record:ident) => {
-        &conduct::Scene {
+        &View {
             $world,
             $record,
             chains: &$checks.chains,
@@ -94,10 +141,13 @@ impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let watched = Message::KINDS.map(|kind| match kind {
             "probed" => Watched::Probed,
-            "probe" | "sealed" | "confirmed" => Watched::Decoding,
+            "probe" => Watched::Probe,
+            "sealed" | "confirmed" => Watched::Vote,
             "read_done" => Watched::ReadDone,
             "heartbeat" => Watched::Heartbeat,
-            "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Loan,
+            "snapshot_offer" | "snapshot_fetch" | "snapshot_keep" => Watched::Snapshot,
+            "fetched" | "snapshot_chunk" => Watched::Chunk,
+            "seal" | "confirm" | "fetch" => Watched::Control,
             _ => Watched::Nothing,
         });
         Checks {
@@ -106,9 +156,17 @@ impl Checks {
             agreement: Agreement::default(),
             leases: Leases::default(),
             membership: Membership::default(),
-            economy: Economy::new(setup),
+            efficiency: Efficiency::new(setup),
             log_size: LogSize::new(&config.settings),
-            conduct: Conduct::new(setup, &config.settings),
+            availability: Availability::new(&config.settings),
+            churn: Churn::new(&config.settings),
+            files: Files::new(&config.settings),
+            handlers: Handlers::new(setup),
+            silence: Silence::new(&config.settings),
+            storms: Storms::default(),
+            has_low_latency: has_low_latency(setup, &config.settings),
+            has_served: false,
+            deferred: None,
             watched,
         }
     }
@@ -122,27 +180,35 @@ impl Checks {
     ) -> Result<(), Violation> {
         if record.history.input(op).is_read() {
             if record.details(op).client >= RESTING_CLIENTS {
-                self.economy.read(record, op, world.now());
+                self.efficiency.read(record, op, world.now());
             }
             lease::check_mode(record, op)?;
             money::check_audit(record, op)
         } else {
             if record.details(op).client >= RESTING_CLIENTS {
-                self.economy.answered(world, record, op);
+                self.efficiency.answered(world, record, op);
             }
             self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)?;
-            self.conduct.acknowledged(conduct_scene!(self, world, record), op);
+            self.has_served = true;
+            self.availability.acknowledged(view!(self, world, record), op);
+            self.defer(world, self.files.check_window(view!(self, world, record)));
             Ok(())
         }
     }
 
-    /// A client was told that an operation had timed out, well before it could have.
-    pub fn gave_up_early(&mut self, world: &dyn Inspector, record: &Record, op: OpId) {
-        self.conduct.gave_up_early(conduct_scene!(self, world, record), op);
+    #[inline]
+    fn defer(&mut self, world: &dyn Inspector, verdict: Result<(), Violation>) {
+        if let Err(mut violation) = world.reported(verdict) {
+            violation.events.push(world.event_number());
+            self.deferred.get_or_insert(Violation { at: Some(world.now()), ..violation });
+        }
     }
 
     pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
-        self.conduct.every_second(conduct_scene!(self, world, record));
+        if self.has_low_latency {
+            let verdict = self.availability.check(view!(self, world, record));
+            self.defer(world, verdict);
+        }
     }
 
     pub fn announced(
@@ -153,7 +219,6 @@ impl Checks {
         fact: &Fact,
     ) -> Result<(), Violation> {
         self.chains.announced(world, node, fact);
-        self.conduct.overheard(world, node, fact);
         let scene = &Scene { world, record, chains: &self.chains };
         match *fact {
             Fact::Applied { request, index, reply_hash } => {
@@ -174,24 +239,32 @@ impl Checks {
             }
             Fact::Booted(_) => {
                 self.durability.audit(scene, node, Occasion::Boot)?;
-                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+                self.handlers.booted(world, node);
                 Ok(())
             }
             Fact::ChainStarted(ref chain) => {
                 self.durability.audit_all(scene, Occasion::NewChain)?;
-                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+                if self.has_low_latency && self.has_served {
+                    let verdict = self.churn.chain_started(view!(self, world, record), chain);
+                    self.defer(world, verdict);
+                }
                 self.leases.chain_started(world, node, chain)
             }
             Fact::Checkpointed { index } => {
                 self.durability.checkpointed(scene, node)?;
-                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+                let verdict = self.files.checkpointed(view!(self, world, record), node, index);
+                self.defer(world, verdict);
                 if self.chains.may_be_corrupt(node) {
                     return Ok(());
                 }
-                self.log_size.checkpointed(self.durability.logs(), node, index)
+                self.log_size.checkpointed(view!(self, world, record), node, index)
             }
-            Fact::LogTrimmed | Fact::SnapshotInstalled => {
-                self.conduct.announced(conduct_scene!(self, world, record), node, fact);
+            Fact::LogTrimmed => {
+                self.files.trimmed(view!(self, world, record), node);
+                Ok(())
+            }
+            Fact::SnapshotInstalled => {
+                self.files.forget(node);
                 Ok(())
             }
             _ => Ok(()),
@@ -201,26 +274,30 @@ impl Checks {
     pub fn sent(
         &mut self,
         world: &dyn Inspector,
-        record: &Record,
         (from, to): (NodeId, NodeId),
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let Some(kind) = Message::kind(bytes) else { return Ok(()) };
-        self.economy.sent(kind);
-        self.conduct.sent(conduct_scene!(self, world, record), (from, to), kind, bytes);
         match self.watched[kind] {
-            Watched::Probed | Watched::Decoding => return self.decode_sent(world, from, bytes),
+            Watched::Nothing => return Ok(()),
+            Watched::Probed | Watched::Probe => return self.decode_sent(world, from, bytes),
             Watched::ReadDone => return self.leases.answer_sent(from),
-            Watched::Heartbeat => {
-                self.log_size.heartbeat(from);
-                // Each heartbeat goes to every peer, and is read once.
-                if to.0 == u8::from(from.0 == 0) {
-                    self.leases.heartbeat(from, bytes);
-                }
+            Watched::Vote => self.decode_sent(world, from, bytes)?,
+            // Each heartbeat goes to every peer, and is read once.
+            Watched::Heartbeat if to.0 == u8::from(from.0 == 0) => {
+                self.leases.heartbeat(from, bytes);
+                self.handlers.heartbeat(world, from);
+                let verdict = self.silence.heartbeat(world, from);
+                self.defer(world, verdict);
             }
-            Watched::Loan => self.log_size.lent(from),
-            Watched::Nothing => {}
+            Watched::Snapshot => self.log_size.transferring(from, world.now()),
+            Watched::Chunk if bytes.len() > EMPTY_ANSWER_BYTES => {
+                self.availability.copying(world.now());
+            }
+            Watched::Heartbeat | Watched::Chunk | Watched::Control => {}
         }
+        let verdict = self.storms.sent(world, (from, to), kind, bytes);
+        self.defer(world, verdict);
         Ok(())
     }
 
@@ -247,9 +324,8 @@ impl Checks {
 
     pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
         let Some(kind) = Message::kind(bytes) else { return };
-        self.conduct.delivered(world, (from, to), kind, bytes);
-        if self.watched[kind] == Watched::Loan {
-            self.log_size.lent(to);
+        if self.watched[kind] == Watched::Snapshot {
+            self.log_size.transferring(to, world.now());
         } else if self.watched[kind] == Watched::Probed
             && let Some(Message::Probed { epoch, round, .. }) = Message::decode(bytes)
         {
@@ -264,7 +340,8 @@ impl Checks {
         node: NodeId,
     ) -> Result<(), Violation> {
         self.chains.down(world.now(), node);
-        self.conduct.down(node);
+        self.files.forget(node);
+        self.silence.down(node);
         self.leases.down(node);
         self.membership.down(node);
         self.log_size.down(node);
@@ -287,9 +364,9 @@ impl Checks {
         world.reported(self.check_disks(world, record, workload))?;
         world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
         if let Some(rest) = workload.prover.rests_from() {
-            world.reported(self.economy.check(record, &self.chains, rest))?;
+            world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }
-        self.conduct.verdict()
+        self.deferred.take().or(self.handlers.violation.take()).map_or(Ok(()), Err)
     }
 
     fn check_disks(
@@ -300,12 +377,24 @@ impl Checks {
     ) -> Result<(), Violation> {
         let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
         let rest = workload.prover.rests_from();
-        for (node, disk) in disks.iter().filter(|_| rest.is_some()) {
-            self.conduct.rested(world, *node, disk);
+        let is_at_rest = rest.is_some() && self.has_low_latency;
+        for (node, disk) in disks.iter().filter(|_| is_at_rest) {
+            self.defer(world, self.files.check_at_rest(*node, disk));
         }
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
         Ok(())
+    }
+
+    /// How near the store came to the limits that leave room for bad luck.
+    pub fn report(&self, into: &mut BTreeMap<String, u64>) {
+        let counts = [
+            ("outage_seconds", self.availability.longest.as_micros() / 1_000_000),
+            ("needless_chain_changes", self.churn.needless.len() as u64),
+            ("members_left_out", self.churn.shortened.len() as u64),
+            ("repeats_in_a_second", self.storms.most.into()),
+        ];
+        into.extend(counts.map(|(name, count)| (name.into(), count)));
     }
 }

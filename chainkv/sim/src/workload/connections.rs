@@ -62,14 +62,12 @@ pub struct Connections {
     calm_at: Span,
     request_timeout: Span,
     manners: Manners,
-    /// An operation that timed out well before it could have, until it is judged.
-    pub hasty: Option<OpId>,
 }
 
 impl Connections {
     pub fn new(calm_at: Span, request_timeout: Span, manners: Manners) -> Connections {
         let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, calm_at, request_timeout, manners, hasty: None }
+        Connections { routes, open, buffer, calm_at, request_timeout, manners }
     }
 
     pub fn send(
@@ -186,11 +184,7 @@ impl Connections {
                     match outcome {
                         Outcome::Returned(_) => answered.push(op),
                         _ if replies::refuses_lease(frame) => {}
-                        _ => {
-                            failed = true;
-                            let due = record.details(op).called.at + self.request_timeout * 9 / 10;
-                            self.hasty = self.hasty.or((now.at < due).then_some(op));
-                        }
+                        _ => failed = true,
                     }
                     record.end(op, outcome, now);
                 }

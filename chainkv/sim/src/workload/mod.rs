@@ -3,7 +3,6 @@
 mod connections;
 mod generator;
 mod operator;
-mod patrol;
 mod prover;
 pub mod resp;
 mod visitor;
@@ -11,13 +10,12 @@ mod visitor;
 pub use generator::{FUNDS, OPERATIONS};
 pub use prover::{Goal, Prover, RESTING_CLIENTS};
 
-use crate::checks::{Chains, is_brisk};
+use crate::checks::{Chains, has_low_latency};
 use crate::record::Record;
 use chainkv_core::{ReadMode, Settings};
 use connections::{Connections, Lane};
 use generator::Generator;
 use operator::Operator;
-use patrol::{Patrol, Sighting};
 use reprise_host::Span;
 use reprise_linearizability::OpId;
 use reprise_plan::{PlanError, Violation};
@@ -41,17 +39,14 @@ pub struct Manners {
     /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`. That
     /// means the same only if transactions are atomic.
     pub transactions: bool,
-    /// Whether an operator visits the nodes that are outside the chain.
-    pub patrol: bool,
 }
 
 pub struct Workload {
     generator: Generator,
     connections: Connections,
-    operator: Operator,
+    pub operator: Operator,
     /// None comes where delays alone could upset the chain at any moment.
     visitor: Option<Visitor>,
-    patrol: Option<Patrol>,
     password: Option<&'static str>,
     pub prover: Prover,
     calm_at: Span,
@@ -72,8 +67,7 @@ impl Workload {
             generator: Generator::new(setup.workload, setup.settings["long_values"])?,
             connections: Connections::new(setup.calm_at, request_timeout, manners),
             operator: Operator::default(),
-            visitor: is_brisk(setup, settings).then(|| Visitor::new(manners.password)),
-            patrol: manners.patrol.then(Patrol::default),
+            visitor: has_low_latency(setup, settings).then(|| Visitor::new(manners.password)),
             password: manners.password,
             prover: Prover::new(),
             calm_at: setup.calm_at,
@@ -87,13 +81,9 @@ impl Workload {
         self.operator.is_done()
     }
 
-    /// An operation that timed out well before it could have, and has not been judged.
-    pub fn take_hasty(&mut self) -> Option<OpId> {
-        self.connections.hasty.take()
-    }
-
-    pub fn take_sighting(&mut self) -> Option<Sighting> {
-        self.patrol.as_mut()?.sighting.take()
+    /// When clients last saw the store move closer to recovery, unless it has recovered.
+    pub fn last_progress(&self) -> Option<Span> {
+        self.prover.unmet().and(self.prover.progress_at.max(self.operator.progress_at))
     }
 
     pub fn drive(
@@ -127,22 +117,17 @@ impl Workload {
                 if let Some(visitor) = self.visitor.as_mut().filter(|it| it.owns(conn)) {
                     return visitor.received(chains, conn, bytes);
                 }
-                if let Some(patrol) = self.patrol.as_mut().filter(|it| it.owns(conn)) {
-                    return patrol.received(bytes);
-                }
                 self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
                 for &op in &self.answered {
                     let reply = record.reply(op).expect("it was answered");
                     self.generator.answered(record.history.input(op), reply);
                 }
             }
+            ClientEvent::Closed(conn) if self.operator.owns(conn) => self.operator.closed(conn),
             ClientEvent::Closed(conn) => self.connections.lost(clients, record, conn),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 self.connections.sweep(clients, record)?;
-                if let Some(patrol) = self.patrol.as_mut().filter(|_| self.operator.is_done()) {
-                    patrol.visit(clients, chains, self.password);
-                }
             }
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}
             ClientEvent::Timer(FIRST_BOOT) => {
@@ -151,8 +136,14 @@ impl Workload {
             }
             ClientEvent::Calm | ClientEvent::Timer(_) => {
                 if self.has_begun() {
-                    let Workload { prover, connections, generator, .. } = self;
-                    prover.poll(clients, record, connections, generator, chains.is_whole());
+                    let Workload { prover, connections, generator, operator, .. } = self;
+                    let is_whole = operator.sees_whole_chain();
+                    prover.poll(clients, record, connections, generator, is_whole);
+                    if is_whole {
+                        operator.hang_up(clients);
+                    } else {
+                        operator.poll(clients, self.password);
+                    }
                 }
                 if self.prover.rests_from().is_some_and(|rest| clients.now() >= rest) {
                     self.visitor.iter_mut().for_each(|visitor| visitor.visit(clients, chains));

@@ -1,4 +1,6 @@
-//! First boot. Five blank disks look like a cluster that has lost everything, so chainkv waits
+//! An operator who polls each node's status, at first boot and again once faults have stopped.
+//!
+//! Five blank disks look like a cluster that has lost everything, so chainkv waits
 //! for an operator to say that they are new.
 //!
 //! The operator forces recovery until it has seen every node vote. No operation is sent before
@@ -10,7 +12,7 @@ use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::replies;
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
-use reprise_host::{ConnId, NodeId};
+use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::{Clients, Survival};
 
@@ -23,13 +25,23 @@ pub struct Operator {
     polls: u32,
     /// Whether this attempt has forced recovery.
     forced: bool,
+    /// Whether all five nodes have reported one chain of five since faults stopped.
+    saw_whole_chain: bool,
+    /// The log that there is to catch up with. Later entries are the checks' own, and have no end.
+    target_index: Option<u64>,
+    /// The furthest that each node has got: the index that it has applied, and how much it has
+    /// received of a snapshot. A copy that keeps starting again gets no further.
+    furthest: [(u64, u64); NODES],
+    /// When a node last got further than ever.
+    pub(super) progress_at: Option<Span>,
 }
 
 #[derive(Default)]
 struct Watched {
     conn: Option<ConnId>,
     unread: Vec<u8>,
-    boot_id: Option<String>,
+    /// The latest, or empty.
+    status: String,
     has_voted: bool,
 }
 
@@ -40,6 +52,24 @@ impl Operator {
 
     pub fn owns(&self, conn: ConnId) -> bool {
         self.nodes.iter().any(|node| node.conn == Some(conn))
+    }
+
+    pub fn sees_whole_chain(&self) -> bool {
+        self.saw_whole_chain
+    }
+
+    /// The nodes that report no chain, or nothing.
+    pub fn non_members(&self) -> impl Iterator<Item = NodeId> {
+        let is_out =
+            |node: &NodeId| matches!(self.nodes[node.index()].field("chain:"), None | Some("none"));
+        (0..NODES as u8).map(NodeId).filter(is_out)
+    }
+
+    pub fn closed(&mut self, conn: ConnId) {
+        if self.is_done() {
+            let node = self.nodes.iter_mut().find(|node| node.conn == Some(conn));
+            *node.expect("it is ours") = Watched { has_voted: true, ..Watched::default() };
+        }
     }
 
     pub fn poll(&mut self, clients: &mut dyn Clients, password: Option<&str>) {
@@ -65,8 +95,13 @@ impl Operator {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
+        let is_recovering = self.is_done();
         self.nodes[at].hear(NodeId(at as u8), bytes)?;
-        let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.boot_id.as_deref()).collect();
+        if is_recovering {
+            self.follow_recovery(at, clients.now());
+            return Ok(());
+        }
+        let ids: Option<Vec<_>> = self.nodes.iter().map(|node| node.field("boot_id:")).collect();
         let may_force = !self.forced && clients.survival() == Survival::Everything;
         if self.is_done() {
             clients.log(format_args!("first boot is over: every node has voted"));
@@ -78,7 +113,28 @@ impl Operator {
         Ok(())
     }
 
-    fn hang_up(&mut self, clients: &mut dyn Clients) {
+    fn follow_recovery(&mut self, at: usize, now: Span) {
+        let number = |node: &Watched, name| node.field(name)?.parse::<u64>().ok();
+        if self.target_index.is_none() {
+            let lasts = self.nodes.iter().map(|node| number(node, "last_index:"));
+            self.target_index =
+                lasts.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max());
+        }
+        let node = &self.nodes[at];
+        let applied = number(node, "applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
+        if let Some(reached) = applied.zip(number(node, "snapshot_received_bytes:"))
+            && reached > self.furthest[at]
+        {
+            (self.furthest[at], self.progress_at) = (reached, Some(now));
+        }
+        let is_whole = |node: &Watched| {
+            node.field("chain:").is_some_and(|chain| chain.split('>').count() == NODES)
+                && node.field("promised:") == self.nodes[0].field("promised:")
+        };
+        self.saw_whole_chain |= self.nodes.iter().all(is_whole);
+    }
+
+    pub(super) fn hang_up(&mut self, clients: &mut dyn Clients) {
         for node in &mut self.nodes {
             node.conn.into_iter().for_each(|conn| clients.close(conn));
             *node = Watched { has_voted: node.has_voted, ..Watched::default() };
@@ -87,18 +143,19 @@ impl Operator {
 }
 
 impl Watched {
+    fn field(&self, name: &str) -> Option<&str> {
+        self.status.lines().find_map(|line| line.strip_prefix(name))
+    }
+
     fn hear(&mut self, node: NodeId, bytes: &[u8]) -> Result<(), Violation> {
         self.unread.extend_from_slice(bytes);
         let mut frames = Frames(&self.unread);
         loop {
             match frames.take() {
                 Ok(Frame::Bulk(status)) => {
-                    let status = String::from_utf8_lossy(status);
-                    let field =
-                        |name: &str| status.lines().find_map(|line| line.strip_prefix(name));
-                    replies::check_status(node, field)?;
-                    self.boot_id = field("boot_id:").map(String::from);
-                    self.has_voted |= field("voter:") == Some("1");
+                    self.status = String::from_utf8_lossy(status).into();
+                    replies::check_status(node, |name| self.field(name))?;
+                    self.has_voted |= self.field("voter:") == Some("1");
                 }
                 // Whether recovery was accepted matters less than what follows from it.
                 Ok(Frame::Status(_) | Frame::Error(_)) => {}

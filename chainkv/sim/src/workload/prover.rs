@@ -37,6 +37,8 @@ pub struct Prover {
     /// The unmet goals, most basic first, each with its latest attempt.
     goals: Vec<(Goal, Option<OpId>)>,
     stage: Stage,
+    /// When a goal was last met.
+    pub(super) progress_at: Option<Span>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -50,7 +52,7 @@ enum Stage {
 impl Prover {
     pub(super) fn new() -> Prover {
         let goals = service_goals().chain([(Goal::WholeChain, None)]).collect();
-        Prover { goals, stage: Stage::AwaitingChain }
+        Prover { goals, stage: Stage::AwaitingChain, progress_at: None }
     }
 
     /// The most basic goal that is not met.
@@ -77,7 +79,11 @@ impl Prover {
         generator: &Generator,
         chain_is_whole: bool,
     ) {
+        let unmet = self.goals.len();
         self.goals.retain(|(_, attempt)| attempt.is_none_or(|op| record.reply(op).is_none()));
+        if self.goals.len() < unmet {
+            self.progress_at = Some(clients.now());
+        }
         if self.stage == Stage::AwaitingChain && chain_is_whole {
             (self.goals, self.stage) = (service_goals().collect(), Stage::Serving);
         }

@@ -20,11 +20,6 @@ pub trait Sabotage: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
     const SETTINGS: &[(&str, u64)] = &[];
 
-    /// Whether a buggify site fires, though the plan does not say so.
-    fn misfires(&mut self, _site: &str) -> bool {
-        false
-    }
-
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
     /// The messages to handle in place of one that arrived.
@@ -108,6 +103,10 @@ impl<S: Sabotage> System for Sabotaged<S> {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         self.0.observe(world, seen)
+    }
+
+    fn last_progress(&self) -> Option<Span> {
+        self.0.last_progress()
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
@@ -236,7 +235,7 @@ impl<S: Sabotage> Instruments for Tap<'_, S> {
     }
 
     fn buggify(&mut self, site: &'static Site) -> bool {
-        self.host.buggify(site) || self.sabotage.misfires(site.name)
+        self.host.buggify(site)
     }
 
     fn announce(&mut self, fact: &dyn Any) {

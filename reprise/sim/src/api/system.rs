@@ -34,6 +34,13 @@ pub trait System: Sized {
         Ok(())
     }
 
+    /// When the system last moved closer to recovery, if it has yet to recover. The deadline is
+    /// postponed until half of the calm has passed with no progress, so that a long, steady copy
+    /// passes and a livelock fails. Count only what cannot repeat, such as a new high-water mark.
+    fn last_progress(&self) -> Option<reprise_host::Span> {
+        None
+    }
+
     /// Makes the final checks, at the liveness deadline.
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 
@@ -108,7 +115,7 @@ pub struct Setup<'a> {
     pub workload: &'a Workload,
     /// When faults stop.
     pub calm_at: reprise_host::Span,
-    /// When [`System::finish`] is called.
+    /// When [`System::finish`] is called, unless [`System::last_progress`] postpones that.
     pub ends_at: reprise_host::Span,
 }
 

@@ -118,6 +118,7 @@ impl Simulation<'_, '_> {
                     );
                     self.drive(ClientEvent::Timer(token));
                 }
+                Due::End if self.postpone_end() => {}
                 Due::End => return self.finish(),
                 _ => self.handle_rare(&parcel),
             }
@@ -264,6 +265,17 @@ impl Simulation<'_, '_> {
                 event.detail = describe(&parcel.bytes);
             }
         });
+    }
+
+    /// Gives more time to a system that is still making progress towards recovery.
+    fn postpone_end(&mut self) -> bool {
+        /// Progress that never ends is a livelock too.
+        const CALMS_MAX: u64 = 100;
+        let Plan { calm_at, calm_for, .. } = *self.world.plan;
+        let latest = calm_at + (calm_for * CALMS_MAX).min(crate::validate::MAX_SPAN);
+        let end = self.checks.last_progress().map(|at| (at + calm_for / 2).min(latest).as_micros());
+        let end = end.filter(|&end| end > self.world.now);
+        end.inspect(|&end| self.world.schedule(end, Due::End)).is_some()
     }
 
     fn finish(&mut self) {

@@ -1,7 +1,7 @@
 //! A [`System`] with its types erased, in two halves, since its checks watch while a node runs.
 
 use crate::{ClientEvent, Clients, Inspector, Observation, System};
-use reprise_host::{Host, Node, NodeId};
+use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::Violation;
 
 /// The clients and the checks.
@@ -9,6 +9,7 @@ pub(crate) trait Checks {
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation>;
+    fn last_progress(&self) -> Option<Span>;
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 }
 
@@ -23,6 +24,10 @@ impl<S: System> Checks for S {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         System::observe(self, world, seen)
+    }
+
+    fn last_progress(&self) -> Option<Span> {
+        System::last_progress(self)
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {

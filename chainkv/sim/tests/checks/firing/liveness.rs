@@ -1,10 +1,10 @@
-//! Sabotages that `liveness` must catch.
+//! Sabotages that `liveness` and `availability` must catch.
 
-use super::{absence, fires, unloaded};
-use crate::plan;
+use super::{absence, fires, snapshot, unloaded};
 use crate::saboteur::Sabotage;
+use crate::{plan, run};
 use chainkv_core::{Entry, Message};
-use reprise_host::{Disk, File};
+use reprise_host::{Disk, File, Span};
 use reprise_plan::Plan;
 use serde_json::json;
 use std::sync::Arc;
@@ -25,6 +25,24 @@ fn liveness_catches_a_node_that_never_catches_up() {
     let mut plan = crash_of("tail");
     plan.settings.insert("join_lag_entries".into(), 0);
     fires::<NeverFetches>(&plan, "liveness", "a node never rejoins the chain");
+}
+
+#[test]
+fn a_steady_copy_may_outlast_the_deadline_but_one_that_keeps_starting_again_may_not() {
+    let mut plan = snapshot();
+    (plan.calm_at, plan.calm_for) = (Span::secs(21), Span::secs(8));
+    let steady = run::<chainkv_sim::ChainKv>(&plan);
+    assert!(steady.simulated > plan.calm_at + plan.calm_for);
+
+    /// Withholds each transfer's twentieth chunk.
+    #[derive(Default)]
+    struct NeverFinishes;
+    impl Sabotage for NeverFinishes {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            Some(message).filter(|it| !matches!(it, Message::SnapshotChunk { number: 20, .. }))
+        }
+    }
+    fires::<NeverFinishes>(&plan, "liveness", "a node never rejoins the chain");
 }
 
 #[test]
@@ -57,7 +75,7 @@ fn liveness_catches_a_command_that_is_never_answered() {
 }
 
 #[test]
-fn liveness_catches_a_node_that_waits_for_its_disk_in_a_handler() {
+fn availability_catches_a_node_that_waits_for_its_disk_in_a_handler() {
     #[derive(Default)]
     struct SyncsInline;
     impl Sabotage for SyncsInline {
@@ -68,11 +86,11 @@ fn liveness_catches_a_node_that_waits_for_its_disk_in_a_handler() {
     }
     let stall =
         json!({ "at": "5s", "lasts": "3s", "target": { "nodes": [1] }, "do": "disk_stall" });
-    fires::<SyncsInline>(&plan(json!([stall])), "liveness", "a running node falls silent");
+    fires::<SyncsInline>(&plan(json!([stall])), "availability", "a running node falls silent");
 }
 
 #[test]
-fn liveness_catches_a_chain_that_waits_for_a_dead_member() {
+fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     /// Seals nobody from its third second to its thirtieth.
     #[derive(Default)]
     struct Loyal(u32);
@@ -84,6 +102,6 @@ fn liveness_catches_a_chain_that_waits_for_a_dead_member() {
         }
     }
     let mut plan = absence("26s");
-    plan.calm_at = reprise_host::Span::secs(30);
-    fires::<Loyal>(&plan, "liveness", "writes stop though a quorum is well");
+    plan.calm_at = Span::secs(30);
+    fires::<Loyal>(&plan, "availability", "writes stop though a quorum is well");
 }

@@ -18,39 +18,16 @@ macro_rules! says {
     };
 }
 
-/// A sabotage that edits the status in each heartbeat that arrives.
-macro_rules! mishears {
-    ($edit:expr) => {
-        #[derive(Default)]
-        struct Mishears;
-        impl Sabotage for Mishears {
-            fn receive(
-                &mut self,
-                _: &mut dyn Host,
-                from: NodeId,
-                mut message: Message,
-            ) -> Vec<(NodeId, Message)> {
-                if let Message::Heartbeat(status) = &mut message {
-                    let edit: fn(&mut Status) = $edit;
-                    edit(status);
-                }
-                vec![(from, message)]
-            }
-        }
-    };
-}
-
 mod agreement;
 mod durability;
-mod economy;
+mod efficiency;
 mod lease;
 mod linearizability;
 mod liveness;
 mod membership;
 mod money;
 mod replies;
-mod settings;
-mod talk;
+mod resource_limits;
 
 pub use durability::SkipsSync;
 pub use linearizability::CachesReads;
@@ -93,11 +70,6 @@ fn with(mut plan: Plan, settings: &[(&str, u64)]) -> Plan {
 /// Node 4 is down for so long, and then has much to copy.
 fn absence(lasts: &str) -> Plan {
     plan(json!([{ "at": "2s", "lasts": lasts, "target": { "nodes": [4] }, "do": "crash" }]))
-}
-
-/// The same, and copying takes it seconds.
-fn slow_return() -> Plan {
-    with(absence("9s"), &[("chunk_bytes", 256), ("network_latency_us", 10_000)])
 }
 
 /// Node 4 loses its disk, and needs a snapshot that outlasts many checkpoints.

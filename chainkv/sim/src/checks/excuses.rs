@@ -31,7 +31,7 @@ pub type Nodes = [bool; NODES];
 
 /// Whether the network, the disks and the jobs are so quick that even their worst delays do not
 /// set off the store's timeouts.
-pub fn is_brisk(setup: &Setup<'_>, settings: &Settings) -> bool {
+pub fn has_low_latency(setup: &Setup<'_>, settings: &Settings) -> bool {
     let micros = |name: &str| setup.settings[name];
     // A large checkpoint is a long run of jobs, and one handler may make many reads.
     let jobs = if settings.background_bytes < 16 << 20 { 256 } else { 8 };
@@ -75,8 +75,8 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 /// The same, but `None` too if any fault has begun or ended from `since` on.
 pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
     let strikes = world.strikes();
-    let mut troubles = strikes.iter().filter(|strike| matters(strike, since));
-    troubles.all(|strike| is_steady(world, strike, since)).then_some(())?;
+    let mut faults = strikes.iter().filter(|strike| matters(strike, since));
+    faults.all(|strike| is_steady(world, strike, since)).then_some(())?;
     untouched(world, since)
 }
 
@@ -84,8 +84,8 @@ pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 /// and nothing else has been wrong.
 pub fn steady_slowness(world: &dyn Inspector, since: Span) -> Option<Span> {
     let strikes = world.strikes();
-    let mut troubles = strikes.iter().filter(|strike| matters(strike, since));
-    match (troubles.next()?, troubles.next()) {
+    let mut faults = strikes.iter().filter(|strike| matters(strike, since));
+    match (faults.next()?, faults.next()) {
         (only @ &Strike { action: &Action::DiskSlow { by }, .. }, None) => {
             is_steady(world, only, since).then_some(by)
         }
@@ -100,15 +100,6 @@ fn is_steady(world: &dyn Inspector, strike: &Strike<'_>, since: Span) -> bool {
 /// Whether a fault that could delay running nodes has been in force from `since` on.
 pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
     world.strikes().iter().any(|strike| matters(strike, since) && !kills(strike.action))
-}
-
-/// Whether a node has been paused or suspended at any time from `since` on.
-pub fn was_held(world: &dyn Inspector, node: NodeId, since: Span) -> bool {
-    world.strikes().iter().any(|strike| {
-        matches!(strike.action, Action::Pause | Action::Suspend)
-            && strike.nodes.contains(&node)
-            && matters(strike, since)
-    })
 }
 
 fn kills(action: &Action) -> bool {

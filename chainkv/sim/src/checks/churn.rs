@@ -3,15 +3,15 @@
 //!
 //! A late heartbeat or a slow sync may cause either now and then, so a few are let pass.
 
-use super::Scene;
-use super::troubles::{Nodes, steadily_untouched, steady_slowness, untouched};
-use crate::checks::economy::PROPERTY;
+use super::View;
+use super::efficiency::PROPERTY;
+use super::excuses::{Nodes, steadily_untouched, steady_slowness, untouched};
 use chainkv_core::{Chain, Member, NODES, Settings};
 use reprise_host::Span;
 use reprise_plan::Violation;
 
 /// Of each kind, in one run.
-const MISHAPS_MAX: usize = 3;
+const ACCIDENTS_MAX: usize = 3;
 
 /// Beyond its timeouts, the store may need this long to get over a fault.
 const SETTLING: Span = Span::secs(5);
@@ -37,15 +37,15 @@ impl Churn {
     }
 
     /// Whether disks have been slow, and all else well, for long enough to settle on a chain.
-    fn is_used_to_slow_disks(&self, Scene { world, chains, .. }: &Scene<'_>) -> bool {
+    fn is_used_to_slow_disks(&self, View { world, chains, .. }: &View<'_>) -> bool {
         steady_slowness(*world, world.now()).is_some_and(|by| {
             let since = world.now().saturating_sub(self.settling + by * SETTLING_SYNCS);
             chains.upheaval_at() < since && steady_slowness(*world, since).is_some()
         })
     }
 
-    pub fn chain_started(&mut self, scene: &Scene<'_>, new: &Chain) -> Result<(), Violation> {
-        let Scene { world, chains, .. } = *scene;
+    pub fn chain_started(&mut self, view: &View<'_>, new: &Chain) -> Result<(), Violation> {
+        let View { world, chains, .. } = *view;
         let Some((old, created)) = chains.before(new.epoch) else { return Ok(()) };
         let lately = world.now().saturating_sub(self.settling);
         let steady =
@@ -62,7 +62,7 @@ impl Churn {
         // With fewer than three sound nodes there may be no chain that works, and trying is no fault.
         let could_settle = |sound: Nodes| sound.iter().filter(|&&it| it).count() > NODES / 2;
         let has_settled =
-            || steady(lately).is_some_and(could_settle) || self.is_used_to_slow_disks(scene);
+            || steady(lately).is_some_and(could_settle) || self.is_used_to_slow_disks(view);
         if !has_grown && (was_sound() || has_settled()) {
             self.needless.push(world.event_number());
         }
@@ -74,9 +74,9 @@ impl Churn {
             self.shortened.push(world.event_number());
         }
 
-        let (symptom, events, what) = if self.needless.len() > MISHAPS_MAX {
+        let (symptom, events, what) = if self.needless.len() > ACCIDENTS_MAX {
             ("the chain changes for no reason", &self.needless, "had nothing to mend or to add")
-        } else if self.shortened.len() > MISHAPS_MAX {
+        } else if self.shortened.len() > ACCIDENTS_MAX {
             ("sound members are left out", &self.shortened, "left out a node that no fault touched")
         } else {
             return Ok(());

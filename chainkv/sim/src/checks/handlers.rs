@@ -3,8 +3,8 @@
 //!
 //! It leaves alone workloads of values so long that one request may need megabytes of them.
 
-use super::troubles::has_fired;
-use crate::checks::economy::PROPERTY;
+use super::efficiency::PROPERTY;
+use super::excuses::has_fired;
 use chainkv_core::NODES;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
@@ -20,14 +20,14 @@ pub struct Handlers {
     /// How many calls each running process made in booting.
     booted: [Option<u32>; NODES],
     /// It is reported last, since any silence or outage that comes of it says more.
-    pub lapse: Option<Violation>,
+    pub violation: Option<Violation>,
 }
 
 impl Handlers {
     pub fn new(setup: &Setup<'_>) -> Handlers {
         let is_judged =
             setup.workload.value_bytes_max <= VALUE_BYTES_MAX && setup.settings["long_values"] == 0;
-        Handlers { is_judged, booted: [None; NODES], lapse: None }
+        Handlers { is_judged, booted: [None; NODES], violation: None }
     }
 
     pub fn booted(&mut self, world: &dyn Inspector, node: NodeId) {
@@ -43,7 +43,7 @@ impl Handlers {
             return;
         }
         let summary = format!("{node}'s handlers have made {calls} disk calls since it booted");
-        self.lapse.get_or_insert(Violation {
+        self.violation.get_or_insert(Violation {
             nodes: vec![node],
             events: vec![world.event_number()],
             at: Some(world.now()),

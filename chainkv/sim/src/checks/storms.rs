@@ -2,8 +2,8 @@
 //!
 //! It leaves alone writes, reads and their answers, whose repeats follow those of their requests.
 
-use super::troubles::is_disturbed;
-use crate::checks::economy::PROPERTY;
+use super::efficiency::PROPERTY;
+use super::excuses::is_disturbed;
 use chainkv_core::{Message, NODES};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;

@@ -4,16 +4,17 @@
 //!
 //! It leaves alone disks that may be corrupt.
 
-use super::chunks::{ENTRY_OVERHEAD_MAX, entry_bytes};
-use super::troubles::has_fired;
-use super::{SETTINGS, Scene};
-use crate::checks::economy;
+use super::View;
+use super::excuses::has_fired;
 use crate::model::{Command, Condition};
-use chainkv_core::{NODES, Recovered, Settings, segment_number};
+use chainkv_core::{Entry, NODES, Recovered, Settings, segment_number};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+
+pub const PROPERTY: (&str, &str) =
+    ("resource_limits", "Memory and files stay within what the settings allow.");
 
 /// One checkpoint in so many is weighed, since that takes a look at each of its entries.
 const CHECKPOINTS_PER_SAMPLE: u64 = 3;
@@ -43,19 +44,18 @@ impl Files {
         self.processes[node.index()] = Process::default();
     }
 
-    pub fn trimmed(&mut self, scene: &Scene<'_>, node: NodeId) {
-        self.processes[node.index()].trimmed_at = Some(scene.logs.last_index(node));
+    pub fn trimmed(&mut self, view: &View<'_>, node: NodeId) {
+        self.processes[node.index()].trimmed_at = Some(view.logs.last_index(node));
     }
 
     /// What the head has synced and the tail has not is certainly uncommitted. Every intact
     /// member's log must just have been followed.
-    pub fn check_window(&self, scene: &Scene<'_>) -> Result<(), Violation> {
-        let Some((chain, _)) = scene.chains.current() else { return Ok(()) };
+    pub fn check_window(&self, view: &View<'_>) -> Result<(), Violation> {
+        let Some((chain, _)) = view.chains.current() else { return Ok(()) };
         let (head, tail) = (chain.members[0].node, chain.members[chain.members.len() - 1].node);
-        let ahead = scene.logs.last_index(head).saturating_sub(scene.logs.last_index(tail));
+        let ahead = view.logs.last_index(head).saturating_sub(view.logs.last_index(tail));
         let limit = self.settings.window_entries;
-        if ahead <= limit
-            || scene.chains.intact().filter(|&it| it == head || it == tail).count() < 2
+        if ahead <= limit || view.chains.intact().filter(|&it| it == head || it == tail).count() < 2
         {
             return Ok(());
         }
@@ -67,69 +67,56 @@ impl Files {
     /// The node's log must just have been followed.
     pub fn checkpointed(
         &mut self,
-        scene: &Scene<'_>,
+        view: &View<'_>,
         node: NodeId,
         index: u64,
     ) -> Result<(), Violation> {
         let previous = self.processes[node.index()].checkpoint.replace(index);
-        if scene.chains.may_be_corrupt(node) {
+        if view.chains.may_be_corrupt(node) {
             return Ok(());
         }
         if let Some(previous) = previous.filter(|_| index.is_multiple_of(CHECKPOINTS_PER_SAMPLE)) {
-            self.check_checkpoint(scene, node, previous, index)?;
+            self.check_checkpoint(view, node, previous, index)?;
         }
-        self.check_segments(scene, node)?;
-        self.check_strays(scene, node)?;
-        self.check_retained(scene, node)
+        self.check_segments(view, node)?;
+        self.check_strays(view, node)?;
+        self.check_retained(view, node)
     }
 
     fn check_checkpoint(
         &self,
-        scene: &Scene<'_>,
+        view: &View<'_>,
         node: NodeId,
         previous: u64,
         index: u64,
     ) -> Result<(), Violation> {
         let Settings { checkpoint_bytes, checkpoint_keys, .. } = self.settings;
         let (mut bytes, mut largest, mut keys, mut widest) = (0, 0, 0, 0);
-        for (size, commands) in (previous + 1..=index).filter_map(|it| scene.logs.request(node, it))
+        for (size, commands) in (previous + 1..=index).filter_map(|it| view.logs.request(node, it))
         {
             let named: u64 = commands.iter().flatten().map(|it| it.keys().len() as u64).sum();
             (bytes, largest) = (bytes + size, largest.max(size));
             (keys, widest) = (keys + named, widest.max(named));
         }
         let keys_max = 2 * checkpoint_keys + widest;
-        let is_wide = keys > keys_max && keys_set(scene, node, previous + 1..=index) > keys_max;
-        let is_small = bytes + ENTRY_OVERHEAD_MAX * (index - previous) < checkpoint_bytes
-            && keys < checkpoint_keys;
+        let is_wide = keys > keys_max && keys_set(view, node, previous + 1..=index) > keys_max;
         // One lot is being written while the next is gathered, which makes the promised four times.
-        let symptom = if bytes > 2 * checkpoint_bytes + largest || is_wide {
-            "a checkpoint comes too late"
-        } else if is_small && !has_fired(scene.world, "checkpoint.early", Span::ZERO) {
-            "a checkpoint comes too soon"
-        } else {
+        if bytes <= 2 * checkpoint_bytes + largest && !is_wide {
             return Ok(());
-        };
+        }
         let summary = format!(
             "{node}'s checkpoint at #{index} saves {bytes} bytes of log, and at most {keys} keys; \
              `checkpoint_bytes` is {checkpoint_bytes}, and `checkpoint_keys` {checkpoint_keys}"
         );
-        Err(violation(node, symptom, summary))
+        Err(violation(node, "a checkpoint comes too late", summary))
     }
 
-    fn check_segments(&self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+    fn check_segments(&self, view: &View<'_>, node: NodeId) -> Result<(), Violation> {
         let limit = self.settings.segment_bytes;
-        let mut newest = scene.logs.files(node).rev();
-        let batch = scene.logs.fullest_batch(node);
-        let (symptom, size) = match (newest.next(), newest.next()) {
+        let batch = view.logs.fullest_batch(node);
+        let (symptom, size) = match view.logs.files(node).next_back() {
             _ if batch >= limit => ("a batch is longer than a log file", batch),
-            (Some(last), _) if last.start >= limit => ("a log file is too long", last.end),
-            (_, Some(closed))
-                if closed.end < limit
-                    && !has_fired(scene.world, "log.short_segment", Span::ZERO) =>
-            {
-                ("a log file is closed too soon", closed.end)
-            }
+            Some(last) if last.start >= limit => ("a log file is too long", last.end),
             _ => return Ok(()),
         };
         let summary = format!("{node} has a log file of {size} bytes; `segment_bytes` is {limit}");
@@ -138,31 +125,30 @@ impl Files {
 
     /// A power loss may bring back files that were removed, and the next boot removes them again.
     /// That shows once a later file has been created, which syncs the directory.
-    fn check_strays(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
-        let newest = scene.logs.newest_file(node);
+    fn check_strays(&mut self, view: &View<'_>, node: NodeId) -> Result<(), Violation> {
+        let newest = view.logs.newest_file(node);
         let first_newest = &mut self.processes[node.index()].first_newest;
         if newest <= first_newest.get_or_insert(newest).saturating_add(1) {
             return Ok(());
         }
         *first_newest = Some(u64::MAX);
-        let names = scene.world.durable_files(node);
+        let names = view.world.durable_files(node);
         let numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
         let Some(&[stray, next]) = numbers.windows(2).find(|pair| pair[0] + 1 < pair[1]) else {
             return Ok(());
         };
         let summary = format!("{node} keeps log file {stray}, though the next is {next}");
-        let broken = violation(node, "a stray log file is never removed", summary);
-        Err(Violation { property: economy::PROPERTY.0.into(), ..broken })
+        Err(violation(node, "a stray log file is never removed", summary))
     }
 
     /// A batch that was being synced counted towards what was kept, so the log must have grown.
-    fn check_retained(&self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+    fn check_retained(&self, view: &View<'_>, node: NodeId) -> Result<(), Violation> {
         let trimmed_at = self.processes[node.index()].trimmed_at;
-        let kept: u64 = scene.logs.files(node).map(|file| file.end).sum();
+        let kept: u64 = view.logs.files(node).map(|file| file.end).sum();
         let limit = self.settings.log_retain_bytes;
-        if trimmed_at.is_none_or(|then| then >= scene.logs.last_index(node))
+        if trimmed_at.is_none_or(|then| then >= view.logs.last_index(node))
             || kept >= limit
-            || has_fired(scene.world, "log.retain_nothing", Span::ZERO)
+            || has_fired(view.world, "log.retain_nothing", Span::ZERO)
         {
             return Ok(());
         }
@@ -173,7 +159,11 @@ impl Files {
 
     /// A node that never checkpoints is judged by what its disk holds once the store is at rest.
     pub fn check_at_rest(&self, node: NodeId, disk: &Recovered) -> Result<(), Violation> {
-        let sizes = || disk.entries.iter().map(entry_bytes);
+        let size = |entry: &Entry| match entry {
+            Entry::Request { commands, .. } => commands.len() as u64,
+            _ => 0,
+        };
+        let sizes = || disk.entries.iter().map(size);
         let (bytes, limit) = (sizes().sum::<u64>(), self.settings.checkpoint_bytes);
         if bytes <= 4 * limit + 2 * sizes().max().unwrap_or(0) {
             return Ok(());
@@ -186,9 +176,9 @@ impl Files {
 }
 
 /// How many different keys these entries are sure to have changed.
-fn keys_set(scene: &Scene<'_>, node: NodeId, indices: RangeInclusive<u64>) -> u64 {
-    let executed = indices.filter(|&index| scene.agreement.was_executed(index));
-    let commands = executed.filter_map(|it| scene.logs.request(node, it)).flat_map(|it| it.1);
+fn keys_set(view: &View<'_>, node: NodeId, indices: RangeInclusive<u64>) -> u64 {
+    let executed = indices.filter(|&index| view.agreement.was_executed(index));
+    let commands = executed.filter_map(|it| view.logs.request(node, it)).flat_map(|it| it.1);
     let mut keys = BTreeSet::new();
     for command in commands.flatten() {
         if let Command::Set(.., Condition::Always) | Command::SetMany(..) = command {
@@ -199,5 +189,5 @@ fn keys_set(scene: &Scene<'_>, node: NodeId, indices: RangeInclusive<u64>) -> u6
 }
 
 fn violation(node: NodeId, symptom: &str, summary: String) -> Violation {
-    Violation { nodes: vec![node], ..Violation::new(SETTINGS.0, symptom, summary) }
+    Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) }
 }

@@ -3,24 +3,32 @@
 //!
 //! It leaves alone a process that has not finished booting, or was paused.
 
-use super::troubles::has_fired;
-use crate::checks::liveness::PROPERTY;
-use chainkv_core::NODES;
+use super::availability::PROPERTY;
+use super::excuses::has_fired;
+use chainkv_core::{NODES, Settings};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Action, Violation};
 use reprise_sim::{Inspector, Strike};
 
-/// Heartbeats are half a second apart, and timers may be a little late.
-const GAP_MAX: Span = Span::secs(1);
+/// Timers may be a little late.
+const SLACK: Span = Span::millis(250);
 /// The second makes a request read the disk in its handler, as one for very long values does.
 const EXCUSING_SITES: [&str; 2] = ["heartbeat.skip", "read.short_lookup"];
 
-#[derive(Default)]
 pub struct Silence {
+    /// Any longer, and its peers take the node for dead.
+    gap_max: Span,
     last_heartbeat: [Option<Span>; NODES],
 }
 
 impl Silence {
+    pub fn new(settings: &Settings) -> Silence {
+        Silence {
+            gap_max: Span::millis(settings.silence_ms) + SLACK,
+            last_heartbeat: [None; NODES],
+        }
+    }
+
     pub fn down(&mut self, node: NodeId) {
         self.last_heartbeat[node.index()] = None;
     }
@@ -28,11 +36,11 @@ impl Silence {
     pub fn heartbeat(&mut self, world: &dyn Inspector, node: NodeId) -> Result<(), Violation> {
         let now = world.now();
         let last = self.last_heartbeat[node.index()].replace(now);
-        let Some(since) = last.filter(|&last| now > last + GAP_MAX) else { return Ok(()) };
+        let Some(since) = last.filter(|&last| now > last + self.gap_max) else { return Ok(()) };
         let stopped_it = |strike: &Strike<'_>| {
             matches!(strike.action, Action::Pause | Action::Suspend)
                 && strike.nodes.contains(&node)
-                && strike.until + GAP_MAX >= since
+                && strike.until + self.gap_max >= since
         };
         if world.strikes().iter().any(stopped_it)
             || EXCUSING_SITES.iter().any(|site| has_fired(world, site, since))

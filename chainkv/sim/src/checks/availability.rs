@@ -4,14 +4,18 @@
 //!
 //! It leaves alone time in which nodes copy from each other, and how many of the writes succeed.
 
-use super::Scene;
-use super::troubles::{Nodes, steadily_untouched, steady_slowness};
-use crate::checks::liveness::PROPERTY;
+use super::View;
+use super::excuses::{Nodes, steadily_untouched, steady_slowness};
 use chainkv_core::{Member, NODES, Settings};
 use reprise_host::{NodeId, Span};
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
 use reprise_sim::Survival;
+
+pub const PROPERTY: (&str, &str) = (
+    "availability",
+    "Writes go on during a lasting fault, as long as a quorum is untouched by it.",
+);
 
 /// Beyond the store's own timeouts. It has room for the lease wait, and for several proposals that
 /// come to nothing.
@@ -24,7 +28,7 @@ const SLOW_SYNC_MAX: Span = Span::millis(500);
 const WRITES_MIN: usize = 3;
 const SENT_AGO: (Span, Span) = (Span::secs(6), Span::secs(2));
 
-pub struct Service {
+pub struct Availability {
     outage_max: Span,
     /// When a write last succeeded, or a node was given something to copy.
     progress_at: Span,
@@ -36,10 +40,10 @@ pub struct Service {
     pub longest: Span,
 }
 
-impl Service {
-    pub fn new(settings: &Settings) -> Service {
+impl Availability {
+    pub fn new(settings: &Settings) -> Availability {
         let timeouts = settings.silence_ms + settings.stall_ms + settings.retry_ms;
-        Service {
+        Availability {
             outage_max: Span::millis(timeouts) + SLACK,
             progress_at: Span::ZERO,
             voters: [None; NODES],
@@ -52,11 +56,11 @@ impl Service {
         self.progress_at = now;
     }
 
-    pub fn acknowledged(&mut self, scene: &Scene<'_>, op: OpId) {
-        self.progress_at = scene.world.now();
-        if let Some((chain, created)) = scene.chains.current()
+    pub fn acknowledged(&mut self, view: &View<'_>, op: OpId) {
+        self.progress_at = view.world.now();
+        if let Some((chain, created)) = view.chains.current()
             && self.voters_of != Some(created.at)
-            && created.at < scene.record.details(op).called.at
+            && created.at < view.record.details(op).called.at
         {
             self.voters_of = Some(created.at);
             chain.members.iter().for_each(|&it| self.voters[it.node.index()] = Some(it));
@@ -64,23 +68,23 @@ impl Service {
     }
 
     /// To be called every second or so.
-    pub fn check(&mut self, scene: &Scene<'_>) -> Result<(), Violation> {
-        let now = scene.world.now();
-        let quiet_since = self.progress_at.max(scene.chains.upheaval_at());
+    pub fn check(&mut self, view: &View<'_>) -> Result<(), Violation> {
+        let now = view.world.now();
+        let quiet_since = self.progress_at.max(view.chains.upheaval_at());
         let mut outage = self.longest + Span::secs(1);
-        if now < quiet_since + outage || scene.world.survival() != Survival::Everything {
+        if now < quiet_since + outage || view.world.survival() != Survival::Everything {
             return Ok(());
         }
         outage = outage.min(self.outage_max);
         let since = now - outage;
         let is_merely_slow = || {
-            scene.agreement.executed_at() < since
-                && steady_slowness(scene.world, since).is_some_and(|by| by <= SLOW_SYNC_MAX)
+            view.agreement.executed_at() < since
+                && steady_slowness(view.world, since).is_some_and(|by| by <= SLOW_SYNC_MAX)
         };
-        let sound = steadily_untouched(scene.world, since)
+        let sound = steadily_untouched(view.world, since)
             .or_else(|| is_merely_slow().then_some([true; NODES]));
-        let Some(sound) = sound.filter(|sound| self.is_quorum(scene, sound)) else { return Ok(()) };
-        let failed = writes_through(scene, &sound);
+        let Some(sound) = sound.filter(|sound| self.is_quorum(view, sound)) else { return Ok(()) };
+        let failed = writes_through(view, &sound);
         if failed.len() < WRITES_MIN {
             return Ok(());
         }
@@ -91,14 +95,14 @@ impl Service {
         let nodes: Vec<_> = (0..NODES as u8).map(NodeId).filter(|it| sound[it.index()]).collect();
         let summary = format!(
             "no write has succeeded for {outage}, though the quorum {nodes:?} could serve; {}",
-            scene.chains.describe()
+            view.chains.describe()
         );
         let broken = Violation::new(PROPERTY.0, "writes stop though a quorum is well", summary);
-        Err(scene.record.cite(&failed[..WRITES_MIN], broken))
+        Err(view.record.cite(&failed[..WRITES_MIN], broken))
     }
 
-    fn is_quorum(&self, scene: &Scene<'_>, sound: &Nodes) -> bool {
-        let votes = |voter: &&Member| sound[voter.node.index()] && scene.chains.is_running(**voter);
+    fn is_quorum(&self, view: &View<'_>, sound: &Nodes) -> bool {
+        let votes = |voter: &&Member| sound[voter.node.index()] && view.chains.is_running(**voter);
         let has_voted = self.voters.iter().any(Option::is_some);
         self.voters.iter().flatten().filter(votes).count() > NODES / 2
             || (has_voted && *sound == [true; NODES])
@@ -106,8 +110,8 @@ impl Service {
 }
 
 /// The writes that were sent to these nodes a few seconds ago.
-fn writes_through(scene: &Scene<'_>, nodes: &Nodes) -> Vec<OpId> {
-    let Scene { world, record, .. } = scene;
+fn writes_through(view: &View<'_>, nodes: &Nodes) -> Vec<OpId> {
+    let View { world, record, .. } = view;
     let age = |op: OpId| world.now().saturating_sub(record.details(op).called.at);
     let recent = record.history.ids().rev().take_while(|&op| age(op) <= SENT_AGO.0);
     recent

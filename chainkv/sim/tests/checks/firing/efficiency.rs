@@ -1,0 +1,122 @@
+//! Sabotages that `efficiency` must catch.
+
+use super::{absence, fires, quiet, restarts, unloaded};
+use crate::saboteur::{Sabotage, encoded};
+use chainkv_core::{Message, Status};
+use reprise_host::{Disk, Host, NodeId, Span};
+use reprise_plan::Plan;
+use std::collections::BTreeSet;
+
+fn idle() -> Plan {
+    let mut plan = unloaded();
+    plan.calm_for = Span::secs(40);
+    plan
+}
+
+#[test]
+fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
+    #[derive(Default)]
+    struct Dawdles(Vec<(NodeId, Message)>);
+    impl Sabotage for Dawdles {
+        fn receive(
+            &mut self,
+            _: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            match message {
+                Message::Append { .. } => {
+                    self.0.push((from, message));
+                    vec![]
+                }
+                Message::Heartbeat(_) => self.0.drain(..).chain([(from, message)]).collect(),
+                _ => vec![(from, message)],
+            }
+        }
+    }
+    fires::<Dawdles>(&idle(), "efficiency", "every write is slow");
+}
+
+#[test]
+fn efficiency_catches_a_chain_that_never_settles() {
+    // Every few heartbeats, it seems to have restarted.
+    says!(|status, nth| status.boot.0 ^= u64::from(nth % 5 == 0));
+    fires::<Says>(&idle(), "efficiency", "a healthy chain keeps changing");
+}
+
+#[test]
+fn efficiency_catches_reads_that_depend_on_retrying() {
+    #[derive(Default)]
+    struct LosesFirstReads(BTreeSet<Vec<u8>>);
+    impl Sabotage for LosesFirstReads {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            let is_first =
+                matches!(message, Message::Read { .. }) && self.0.insert(encoded(&message));
+            (!is_first).then_some(message)
+        }
+    }
+    fires::<LosesFirstReads>(&idle(), "efficiency", "most reads are slow");
+}
+
+#[test]
+fn efficiency_catches_sound_members_that_are_left_out() {
+    /// While node 4 is away, node 2 neither proposes nor reports.
+    #[derive(Default)]
+    struct Shy {
+        is_two: bool,
+        hears_four: bool,
+    }
+    impl Sabotage for Shy {
+        fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+            self.is_two = me == NodeId(2);
+        }
+
+        fn send(&mut self, message: Message) -> Option<Message> {
+            if let Message::Heartbeat(status) | Message::Sealed(status) = &message {
+                self.hears_four = status.hears.contains(NodeId(4));
+            }
+            let is_change = matches!(message, Message::Seal { .. } | Message::Sealed(_));
+            (!self.is_two || self.hears_four || !is_change).then_some(message)
+        }
+    }
+    fires::<Shy>(&restarts(), "efficiency", "sound members are left out");
+}
+
+#[test]
+fn efficiency_catches_a_chain_that_changes_under_load() {
+    // Now and then in its first twenty seconds, it seems to have restarted.
+    says!(|status, nth| status.boot.0 ^= u64::from(nth < 40 && nth % 5 == 4));
+    fires::<Says>(&quiet(), "efficiency", "the chain changes for no reason");
+}
+
+#[test]
+fn efficiency_catches_a_storm() {
+    #[derive(Default)]
+    struct Repeats;
+    impl Sabotage for Repeats {
+        fn copies(&mut self, message: &Message) -> usize {
+            if matches!(message, Message::Fetched { .. }) { 200 } else { 1 }
+        }
+    }
+    fires::<Repeats>(&absence("3s"), "efficiency", "a storm of repeated messages");
+}
+
+#[test]
+fn efficiency_catches_a_handler_that_uses_the_disk() {
+    #[derive(Default)]
+    struct Lists;
+    impl Sabotage for Lists {
+        fn receive(
+            &mut self,
+            host: &mut dyn Host,
+            from: NodeId,
+            message: Message,
+        ) -> Vec<(NodeId, Message)> {
+            if let Message::Append { .. } = message {
+                drop(host.disk().list());
+            }
+            vec![(from, message)]
+        }
+    }
+    fires::<Lists>(&quiet(), "efficiency", "a handler waits for the disk");
+}

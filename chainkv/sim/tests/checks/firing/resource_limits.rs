@@ -1,0 +1,102 @@
+//! Sabotages that `resource_limits` must catch. Most are the real store, with other settings than the plan's.
+
+use super::{fires, quiet, with};
+use crate::plan;
+use crate::saboteur::Sabotage;
+use chainkv_core::Fact;
+use reprise_host::{Disk, File};
+use serde_json::json;
+use std::sync::Arc;
+
+/// The plan sets `name` to one value, and the store goes by another.
+macro_rules! ignoring {
+    ($plan:expr, $name:literal = $told:expr => $used:expr, $symptom:literal) => {{
+        #[derive(Default)]
+        struct Ignores;
+        impl Sabotage for Ignores {
+            const SETTINGS: &[(&str, u64)] = &[($name, $used)];
+        }
+        fires::<Ignores>(&with($plan, &[($name, $told)]), "resource_limits", $symptom);
+    }};
+}
+
+#[test]
+fn resource_limits_catches_a_window_that_is_one_too_wide() {
+    let mut plan = quiet();
+    plan.workload.rate = 1_000;
+    ignoring!(plan, "window_entries" = 1 => 2, "too many entries are uncommitted");
+}
+
+#[test]
+fn resource_limits_catches_checkpoints_of_the_wrong_size() {
+    ignoring!(quiet(), "checkpoint_bytes" = 1_024 => 4_096, "a checkpoint comes too late");
+    ignoring!(quiet(), "checkpoint_bytes" = 4_096 => 1 << 20, "a checkpoint comes too late");
+
+    let mut plan = quiet();
+    plan.workload.keys = 2_000;
+    ignoring!(plan, "checkpoint_keys" = 16 => 100, "a checkpoint comes too late");
+}
+
+#[test]
+fn resource_limits_catches_log_files_of_the_wrong_size() {
+    let often = || with(quiet(), &[("checkpoint_bytes", 4_096), ("segment_bytes", 2_048)]);
+    ignoring!(often(), "segment_bytes" = 2_048 => 8_192, "a log file is too long");
+    ignoring!(often(), "log_retain_bytes" = 32_768 => 0, "too little log is kept");
+}
+
+#[test]
+fn resource_limits_catches_a_batch_that_overfills_a_log_file() {
+    // What waits while the disks are stalled is then written at once.
+    let mut plan =
+        plan(json!([{ "at": "400ms", "lasts": "600ms", "target": "all", "do": "disk_stall" }]));
+    (plan.workload.clients, plan.workload.rate) = (64, 200);
+    plan = with(plan, &[("lanes", 64), ("checkpoint_bytes", 8_192)]);
+    ignoring!(plan, "segment_bytes" = 1_024 => 65_536, "a batch is longer than a log file");
+}
+
+#[test]
+fn resource_limits_catches_a_log_that_outlasts_its_checkpoints() {
+    /// Claims checkpoints from before it has them, so the log that they cover stays.
+    #[derive(Default)]
+    struct Hoards;
+    impl Sabotage for Hoards {
+        fn announce(&mut self, fact: Fact) -> Option<Fact> {
+            Some(match fact {
+                Fact::Checkpointed { index } => Fact::Checkpointed { index: index + 1_000 },
+                other => other,
+            })
+        }
+    }
+    let mut plan = quiet();
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192)];
+    let keeping = [("log_retain_bytes", 0), ("log_pin_bytes", 0)];
+    plan.settings.extend(sizes.into_iter().chain(keeping).map(|(name, to)| (name.into(), to)));
+    fires::<Hoards>(&plan, "resource_limits", "checkpointed log is never removed");
+}
+
+#[test]
+fn resource_limits_catches_log_that_is_pinned_with_no_transfer() {
+    #[derive(Default)]
+    struct Pins;
+    impl Sabotage for Pins {
+        const SETTINGS: &[(&str, u64)] = &[("log_retain_bytes", 1 << 20)];
+    }
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
+    fires::<Pins>(&with(quiet(), &sizes), "resource_limits", "checkpointed log is never removed");
+}
+
+#[test]
+fn resource_limits_catches_a_stray_log_file() {
+    #[derive(Default)]
+    struct Litters(bool);
+    impl Sabotage for Litters {
+        fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            if !std::mem::replace(&mut self.0, true) {
+                disk.create("log.000000000000").unwrap();
+            }
+            file.clone()
+        }
+    }
+    let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
+    fires::<Litters>(&with(quiet(), &sizes), "resource_limits", "a stray log file");
+}
