@@ -2,7 +2,7 @@
 
 use crate::Context;
 use anyhow::{Context as _, Result};
-use reprise_runner::{Build, Source};
+use reprise_runner::{Build, Mode, Source};
 use std::path::PathBuf;
 
 /// The working tree, a patched copy of it, or a build made earlier.
@@ -17,6 +17,9 @@ pub struct BuildChoice {
     /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
     #[arg(long, value_name = "NAME")]
     pub package: Option<String>,
+    /// Compile for longer, to make runs cheaper [default: for a farm, and for a long hunt]
+    #[arg(long, alias = "optimized", conflicts_with = "build")]
+    pub optimised: bool,
 }
 
 impl BuildChoice {
@@ -43,6 +46,7 @@ impl BuildChoice {
             package: self.package.clone(),
             patches: self.patches.clone(),
             show_progress: true,
+            mode: if self.optimised { Mode::Optimised } else { Mode::Incremental },
             ..Source::new(".")
         })
     }

@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use reprise_explain::{States, list_event};
 use reprise_plan::EventKind::{Connection, JobDone, Message, Synced, Timer};
 use reprise_plan::{Actor, NodeId, Span, TraceEvent, TraceOptions, Window};
-use reprise_runner::{Build, Input, Run, Runner, Source};
+use reprise_runner::{Build, Input, Mode, Run, Runner, Source};
 use std::io::Write;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -160,7 +160,7 @@ fn calls_handle(subject: &Subject, run: &Run, number: u64) -> Result<bool> {
 
 /// The same code with full debug information, if the working tree still makes the same run.
 fn debuggable(cx: &Context, choice: &BuildChoice, subject: &Subject, run: &Run) -> Result<Build> {
-    let build = cx.builds().make(&Source { debuggable: true, ..choice.source()? })?;
+    let build = cx.builds().make(&Source { mode: Mode::Debuggable, ..choice.source()? })?;
     let again = Runner::new(&build).run(&Input::Plan(&subject.plan))?;
     ensure!(
         again.trace_hash == run.trace_hash,

@@ -147,13 +147,27 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         shrink: !args.no_shrink,
         recheck: true,
     };
-    let build = args.build.get(cx)?;
+    let optimised = args.build.optimised || args.farm.farm.is_some() || is_long(args);
+    let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
     if goal.profile.is_some() {
         // A profile that the build refuses should leave no campaign behind.
         profile::expand(&build, Seed(goal.seeds.numbers().start), &goal.profile)?;
     }
     let catalog = Runner::new(&build).catalog()?;
     Ok((goal, build, catalog))
+}
+
+/// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.
+fn is_long(args: &Args) -> bool {
+    const LONG: Duration = Duration::from_secs(3_600);
+    const SEEDS_PER_SECOND: u64 = 3;
+    let seeds = args.seeds.map(|seeds| seeds.numbers().end - seeds.numbers().start);
+    let limits = [
+        args.budget,
+        args.seconds.map(|seconds| seconds.saturating_mul(args.jobs.count() as u32)),
+        seeds.map(|seeds| Duration::from_secs(seeds / SEEDS_PER_SECOND)),
+    ];
+    !args.first && limits.into_iter().flatten().min().is_some_and(|cost| cost >= LONG)
 }
 
 /// All the seeds from a random one on. Neighbouring seeds have nothing in common, and a range is

@@ -6,7 +6,7 @@
 use super::error::At;
 use super::freshness::Watch;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Source, generators, patched, tuning};
+use super::{BuildError, Mode, Source, generators, patched, tuning};
 use cargo_config2::Config;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,8 @@ use std::time::Duration;
 /// environment variables can override these.
 struct Profile(&'static str, &'static [&'static str]);
 
-/// Without a tuning, link-time optimisation doubles the cost of a rebuild and gains too little.
-const FAST: Profile = Profile("reprise", &["debug='line-tables-only'", "lto=false"]);
+const INCREMENTAL: Profile =
+    Profile("reprise-incremental", &["debug='line-tables-only'", "lto=false"]);
 /// One codegen unit makes a rebuild too slow. With many, an edit often moves functions between
 /// them, which renames those in the tuning.
 const TUNED: Profile =
@@ -51,7 +51,7 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
         _ => patched::copy(&workspace, &source.patches, &slot.directory)?,
     };
     let tuning = tree.join(&workspace.tuning);
-    let is_tuned = !counts && !source.debuggable && tuning.exists();
+    let is_tuned = !counts && source.mode == Mode::Optimised && tuning.exists();
     let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
     let mut flags = flags(&config, &workspace, &tree, &slot.directory)?;
     let Profile(profile, settings) = if counts {
@@ -62,15 +62,18 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
         // A function that has been edited since merely goes without.
         flags.push("-Cllvm-args=-no-pgo-warn-mismatch".into());
         TUNED
-    } else if source.debuggable {
-        DEBUGGABLE
     } else {
-        FAST
+        match source.mode {
+            Mode::Incremental => INCREMENTAL,
+            Mode::Optimised => TUNED,
+            Mode::Debuggable => DEBUGGABLE,
+        }
     };
     let output_directory = slot.directory.join("target");
 
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-    cargo.current_dir(&tree).env("CARGO_INCREMENTAL", "0");
+    let is_incremental = !counts && source.mode == Mode::Incremental;
+    cargo.current_dir(&tree).env("CARGO_INCREMENTAL", if is_incremental { "1" } else { "0" });
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
     cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);

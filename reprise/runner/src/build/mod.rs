@@ -34,8 +34,20 @@ pub struct Source {
     pub patches: Vec<PathBuf>,
     /// Show cargo's progress on standard error.
     pub show_progress: bool,
-    /// Trade speed for full debug information. The ID differs, and the traces do not.
-    pub debuggable: bool,
+    /// How to compile it.
+    pub mode: Mode,
+}
+
+/// How a build is compiled. The mode changes a build's ID and speed, and never its traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mode {
+    /// Recompiles only what an edit has touched, which takes a few seconds.
+    #[default]
+    Incremental,
+    /// Takes longer to compile and runs faster. The same source always gives the same ID.
+    Optimised,
+    /// Is slow, and has full debug information.
+    Debuggable,
 }
 
 impl Source {

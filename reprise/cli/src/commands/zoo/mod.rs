@@ -80,7 +80,8 @@ impl Args {
     /// The working tree's build, with a bug or clean.
     fn build(&self, cx: &Context, bug: Option<&Bug>) -> Result<Build> {
         let patches = bug.iter().map(|bug| bug.patch.clone()).collect();
-        let choice = BuildChoice { patches, build: None, package: self.package.clone() };
+        let choice =
+            BuildChoice { patches, package: self.package.clone(), ..BuildChoice::default() };
         let mut source = choice.source()?;
         source.show_progress = bug.is_none();
         Ok(cx.builds().make(&source)?)
