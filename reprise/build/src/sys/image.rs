@@ -64,11 +64,12 @@ pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
 ///
 /// A static counter on a rare path reads zero in both of a seed's runs, so comparing them shows
 /// nothing. The driver can only catch it by running that seed again in the same process, and this
-/// tells it when that is worth the cost. Words that have changed before are ignored, and so are
+/// tells it when that is worth the cost. Bytes that have changed before are ignored, and so are
 /// the allocators' free lists, which would come into use one by one.
 pub struct Statics {
-    /// The addresses of the words that have never changed, with their values.
-    unchanged: Vec<(*const u64, u64)>,
+    /// Each word's address, its first value, and a mask of its bytes that have never changed. The
+    /// linker may put a rarely set flag in the same word as one that every run sets.
+    unchanged: Vec<(*const u64, u64, u64)>,
     /// Each writable span's address, with the bytes that it began with.
     initial: Vec<(u64, Vec<u8>)>,
     load_address: u64,
@@ -100,7 +101,8 @@ impl Statics {
             .filter(|address| !read_only.contains(address) && !free_lists.contains(address))
             .map(|address| (address as *const u64, peek(address as *const u64)))
             // The C library's empty free lists point at themselves.
-            .filter(|&(address, value)| value.abs_diff(address as u64) > 32);
+            .filter(|&(address, value)| value.abs_diff(address as u64) > 32)
+            .map(|(address, value)| (address, value, u64::MAX));
         Statics {
             unchanged: unchanged.collect(),
             initial: writable.iter().map(|span| (span.start, peek_bytes(span.clone()))).collect(),
@@ -144,9 +146,16 @@ impl Statics {
     }
 
     pub fn any_newly_changed(&mut self) -> bool {
-        let before = self.unchanged.len();
-        self.unchanged.retain(|&(address, value)| peek(address) == value);
-        self.unchanged.len() < before
+        let mut any = false;
+        for (address, first, mask) in &mut self.unchanged {
+            let difference = (peek(*address) ^ *first) & *mask;
+            if difference != 0 {
+                let same = difference.to_le_bytes().map(|byte| if byte == 0 { 0xff } else { 0 });
+                *mask &= u64::from_le_bytes(same);
+                any = true;
+            }
+        }
+        any
     }
 }
 
