@@ -10,7 +10,7 @@ use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_VERSION: u8 = 4;
+const WIRE_VERSION: u8 = 5;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///

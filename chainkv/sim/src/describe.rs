@@ -144,6 +144,7 @@ fn replies(bytes: &[u8]) -> String {
         Reply::Array(count) => format!("{count} values"),
         Reply::NotAnInteger => "not an integer".into(),
         Reply::Overflow => "overflow".into(),
+        Reply::IdReused => "ID reused".into(),
         Reply::Partial(count) => format!("only {count}"),
         Reply::TooMuchRead => "too much read".into(),
     }))

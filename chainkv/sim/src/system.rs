@@ -81,7 +81,7 @@ impl System for ChainKv {
             settings: settings
                 // `patrol` does nothing, but old plans name it.
                 .chain(["password", "transactions", "patrol"].map(switch))
-                .chain([long_values])
+                .chain([long_values, Setting { max: 100, ..switch("transfer_ids") }])
                 .collect(),
             reference_profile: include_str!("../reference.toml"),
         }

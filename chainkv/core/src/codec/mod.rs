@@ -55,7 +55,7 @@ pub(crate) fn take<'a, T: Decode<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 /// type's lifetime `'a`.
 macro_rules! layout {
     (struct $type:ty { $($field:tt),+ $(,)? } $(if $is_valid:expr)?) => {
-        impl $crate::codec::Encode for $type {
+        impl<'a> $crate::codec::Encode for $type {
             #[inline]
             fn put(&self, buffer: &mut alloc::vec::Vec<u8>) {
                 $(self.$field.put(buffer);)+

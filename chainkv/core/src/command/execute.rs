@@ -1,6 +1,6 @@
 //! What each command does. Every replica must reach the same result from the same log.
 
-use super::{Command, Condition, Reply};
+use super::{Command, Condition, Reply, transfer_ids};
 use crate::codec;
 use crate::engine::StorageError;
 use alloc::vec::Vec;
@@ -104,6 +104,11 @@ pub(crate) fn write(
             Command::Delete(doomed) => delete(keys, &doomed)?,
             Command::Increment { key, by } => increment(keys, key, by)?,
             Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
+            Command::TransferOnce { from, to, amount, id } => {
+                let transfer = |keys: &mut _| transfer(keys, from, to, amount);
+                transfer_ids::once(keys, id, ((from, to), amount), transfer, replies)?;
+                continue;
+            }
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) if may_read => {
                 let before = replies.len();
                 let fitted = read(keys, &command, replies)?;

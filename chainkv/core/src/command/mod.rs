@@ -1,6 +1,7 @@
 //! The operations on keys, and their replies, as the log and messages carry them.
 
 mod execute;
+mod transfer_ids;
 
 pub(crate) use execute::{
     Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, read_some, write,
@@ -8,6 +9,9 @@ pub(crate) use execute::{
 
 use crate::codec::{self, layout};
 use alloc::vec::Vec;
+
+/// Keys that begin with this are the store's own. No UTF-8 text does.
+pub(crate) const RESERVED_PREFIX: &[u8] = b"\xffchainkv:";
 
 /// One atomic operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +33,8 @@ pub enum Command<'a> {
     Increment { key: &'a [u8], by: i64 },
     /// `TRANSFER`.
     Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
+    /// `TRANSFER` with an `ID`.
+    TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
 }
 
 layout!(enum Command<'a> {
@@ -40,6 +46,7 @@ layout!(enum Command<'a> {
     5: Delete(keys),
     6: Increment { key, by },
     7: Transfer { from, to, amount },
+    8: TransferOnce { from, to, amount, id },
 });
 
 /// When a `SET` takes effect.
@@ -78,6 +85,8 @@ pub enum Reply<'a> {
     TooMuchRead,
     /// Not a reply, but comes before them: only so many of a request's reads are answered.
     Partial(u32),
+    /// The ID belongs to a transfer with other accounts or another amount. Nothing changed.
+    IdReused,
 }
 
 layout!(enum Reply<'a> {
@@ -90,6 +99,7 @@ layout!(enum Reply<'a> {
     6: Overflow,
     7: TooMuchRead,
     8: Partial(commands),
+    9: IdReused,
 });
 
 impl<'a> Command<'a> {
@@ -110,9 +120,25 @@ impl<'a> Command<'a> {
                 test(key)
             }
             Command::Transfer { from, to, .. } => test(from) || test(to),
+            Command::TransferOnce { from, to, id, .. } => {
+                [from, to, &transfer_ids::bucket_key(id)[..], transfer_ids::COUNT_KEY]
+                    .into_iter()
+                    .any(test)
+            }
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => {
                 keys.iter().any(|key| test(key))
             }
+        }
+    }
+
+    /// Whether it names a key that clients may not use.
+    pub(crate) fn names_reserved_key(&self) -> bool {
+        let is_reserved = |key: &[u8]| key.starts_with(RESERVED_PREFIX);
+        match self {
+            Command::Set { key, .. } => is_reserved(key),
+            Command::SetMany(pairs) => pairs.iter().any(|(key, _)| is_reserved(key)),
+            Command::TransferOnce { from, to, .. } => is_reserved(from) || is_reserved(to),
+            _ => self.any_key_read(is_reserved),
         }
     }
 
@@ -120,7 +146,7 @@ impl<'a> Command<'a> {
     pub(crate) fn key_count(&self) -> usize {
         match self {
             Command::Get(_) | Command::Set { .. } | Command::Increment { .. } => 1,
-            Command::Transfer { .. } => 2,
+            Command::Transfer { .. } | Command::TransferOnce { .. } => 2,
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
         }

@@ -9,6 +9,7 @@ use alloc::vec::Vec;
 
 const VALUE_BYTES_MAX: usize = 64 << 10;
 const KEYS_MAX: usize = 512;
+const ID_BYTES_MAX: usize = 128;
 
 pub(super) enum Request<'a> {
     /// For the chain.
@@ -68,6 +69,10 @@ pub(super) enum BadRequest {
     TooLong,
     #[error("ERR a command may name at most {KEYS_MAX} keys")]
     TooManyKeys,
+    #[error("ERR a transfer's ID must have from 1 to {ID_BYTES_MAX} bytes")]
+    IdLength,
+    #[error("ERR keys that begin with \\xffchainkv: are reserved")]
+    ReservedKey,
 }
 
 pub(super) fn interpret<'a>(
@@ -82,6 +87,8 @@ pub(super) fn interpret<'a>(
     if let Some(command) = data_command(keyword, arguments)? {
         if command.key_count() > KEYS_MAX {
             return Err(BadRequest::TooManyKeys);
+        } else if command.names_reserved_key() {
+            return Err(BadRequest::ReservedKey);
         }
         return Ok(Request::Data(command));
     }
@@ -117,9 +124,14 @@ fn data_command<'a>(
         (b"DECRBY", &[key, by]) => {
             increment(key, number(by)?.checked_neg().ok_or(BadRequest::Overflow)?)
         }
-        (b"TRANSFER", &[from, to, amount]) => match number(amount)? {
-            amount @ 1.. => Command::Transfer { from, to, amount },
-            _ => return Err(BadRequest::Amount),
+        (b"TRANSFER", &[from, to, amount, ref options @ ..]) => match (number(amount)?, options) {
+            (..=0, _) => return Err(BadRequest::Amount),
+            (amount, []) => Command::Transfer { from, to, amount },
+            (amount, &[option, id]) if option.eq_ignore_ascii_case(b"ID") => match id.len() {
+                1..=ID_BYTES_MAX => Command::TransferOnce { from, to, amount, id },
+                _ => return Err(BadRequest::IdLength),
+            },
+            _ => return Err(BadRequest::Syntax("TRANSFER from to amount [ID id]")),
         },
         _ => return Ok(None),
     }))

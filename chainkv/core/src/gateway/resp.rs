@@ -117,6 +117,7 @@ impl Writer<'_> {
             Reply::Array(parts) => self.number(b'*', parts.into()),
             Reply::NotAnInteger => self.error(NOT_AN_INTEGER),
             Reply::Overflow => self.error(OVERFLOW),
+            Reply::IdReused => self.error("ERR the ID was already used for a different transfer"),
             Reply::TooMuchRead => self.error(format_args!(
                 "ERR a command may read {VALUES_BYTES_MAX} bytes, and a transaction \
                  {REPLIES_BYTES}; only this read failed"

@@ -50,7 +50,7 @@ fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
 pub fn examples() -> Vec<Vec<u8>> {
     let scripts = [
         "SET k v;GET k;SET k w NX;SET k w XX;SET k x IFEQ w;EXISTS k j;DEL k j",
-        "MSET a 9223372036854775807 b 1;INCR a;DECR b;INCRBY b 7;TRANSFER b a 1;MGET a b c",
+        "MSET a 9223372036854775807 b 1;INCR a;DECR b;INCRBY b 7;TRANSFER b a 1 ID x;MGET a b c",
         "DECRBY b -9223372036854775808;READMODE LEASE;GET a;READMODE CLOCKFREE;GET a",
         "MULTI;SET k 1;INCR k;MGET k a;EXEC;MULTI;PING;EXEC;MULTI;DEL k;DISCARD;EXEC",
         "AUTH guess;HELLO 3 AUTH default open-sesame SETNAME me;GET none;HELLO 2;PING;ECHO hi",

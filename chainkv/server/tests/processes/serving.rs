@@ -22,7 +22,9 @@ fn the_redis_tools_work_with_their_defaults() {
     let cluster = Cluster::serving();
     let port = cluster.port;
     assert_eq!(redis(port, "MSET alice 10 bob 0"), "OK");
-    assert_eq!(redis(port, "TRANSFER alice bob 7"), "1");
+    assert_eq!(redis(port, "TRANSFER alice bob 7 ID rent"), "1");
+    assert_eq!(redis(port + 1, "TRANSFER alice bob 7 ID rent"), "1");
+    assert!(redis(port, "TRANSFER alice bob 1 ID rent").contains("a different transfer"));
     assert_eq!(redis(port, "TRANSFER alice bob 7"), "0");
     assert_eq!(redis(port, "-3 MGET alice nobody bob"), "3\n\n7");
 

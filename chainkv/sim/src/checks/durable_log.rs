@@ -2,7 +2,7 @@
 //! what is new, which makes it cheap enough to look at every acknowledgement.
 
 use super::seen_requests::SeenRequests;
-use crate::model::{Command, Condition, GROUP, Key, Keys, Value};
+use crate::model::{Command, Condition, GROUP, Key, Keys, TransferId, Value, parse_integer};
 use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
 use reprise_host::NodeId;
 use reprise_sim::Inspector;
@@ -235,7 +235,11 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
         }
         core::Command::Increment { key, by } => Command::Add(Key::parse(key)?, *by),
         core::Command::Transfer { from, to, amount } => {
-            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount)
+            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount, None)
+        }
+        core::Command::TransferOnce { from, to, amount, id } => {
+            let id = TransferId(parse_integer(id)?.try_into().ok()?);
+            Command::Transfer(Key::parse(from)?, Key::parse(to)?, *amount, Some(id))
         }
     })
 }

@@ -19,6 +19,7 @@ pub const PROPERTY: (&str, &str) = ("replies", "Each command gets one well-forme
 
 const NOT_AN_INTEGER: &[u8] = b"ERR value is not an integer or out of range";
 const OVERFLOW: &[u8] = b"ERR increment or decrement would overflow";
+const ID_REUSED: &[u8] = b"ERR the ID was already used for a different transfer";
 
 /// What a reply means for the operation whose turn it is.
 pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<Reply>, Violation> {
@@ -52,6 +53,7 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
         }
         (Add(..) | Transfer(..), Frame::Error(NOT_AN_INTEGER)) => Reply::NotAnInteger,
         (Add(..) | Transfer(..), Frame::Error(OVERFLOW)) => Reply::Overflow,
+        (Transfer(.., Some(_)), Frame::Error(ID_REUSED)) => Reply::IdReused,
         (_, Frame::Error(text)) => {
             let wanted_lease = command.is_read() && details.mode == ReadMode::Lease;
             return match text.split(|&byte| byte == b' ').next() {

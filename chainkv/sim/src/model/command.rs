@@ -1,6 +1,6 @@
 //! What clients ask, and what they are told.
 
-use super::{Key, Keys, Value};
+use super::{Key, Keys, Space, Value};
 use std::fmt;
 
 /// One operation.
@@ -21,7 +21,23 @@ pub enum Command {
     /// `INCR`, `INCRBY` or `DECRBY`.
     Add(Key, i64),
     /// `TRANSFER`, from the first key to the second.
-    Transfer(Key, Key, i64),
+    Transfer(Key, Key, i64, Option<TransferId>),
+}
+
+/// The `ID` of a transfer. The low 20 bits count a run's IDs, and the rest are random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransferId(pub u32);
+
+impl TransferId {
+    /// The ID with this number.
+    pub fn new(number: u32, random: u32) -> TransferId {
+        TransferId(random << 20 | number)
+    }
+
+    /// Where the model remembers it.
+    pub fn key(self) -> Key {
+        Key::new(Space::TransferId, self.0 % (1 << 20))
+    }
 }
 
 /// When a `SET` takes effect.
@@ -58,7 +74,7 @@ impl Command {
             Command::Get(key) | Command::Set(key, ..) | Command::Add(key, _) => {
                 Keys::from_iter([key])
             }
-            Command::Transfer(from, to, _) => Keys::from_iter([from, to]),
+            Command::Transfer(from, to, ..) => Keys::from_iter([from, to]),
             Command::GetMany(keys)
             | Command::Exists(keys)
             | Command::SetMany(keys, _)
@@ -107,10 +123,14 @@ impl Command {
                 visit(Word::Value(old));
             }
             Command::Add(_, 1) => {}
-            Command::Add(_, amount) | Command::Transfer(_, _, amount) => {
+            Command::Add(_, amount) | Command::Transfer(_, _, amount, _) => {
                 visit(Word::Value(Value::Integer(amount.abs())));
             }
             _ => {}
+        }
+        if let Command::Transfer(.., Some(id)) = *self {
+            visit(Word::Plain("ID"));
+            visit(Word::Value(Value::Integer(id.0.into())));
         }
     }
 }
@@ -144,6 +164,8 @@ pub enum Reply {
     NotAnInteger,
     /// Arithmetic left the range of 64 bits.
     Overflow,
+    /// A transfer's ID was first used with another amount.
+    IdReused,
 }
 
 impl fmt::Display for Reply {
@@ -161,6 +183,7 @@ impl fmt::Display for Reply {
             Reply::Integer(number) => write!(f, "{number}"),
             Reply::NotAnInteger => f.write_str("error: not an integer"),
             Reply::Overflow => f.write_str("error: overflow"),
+            Reply::IdReused => f.write_str("error: ID reused"),
         }
     }
 }

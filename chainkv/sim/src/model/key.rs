@@ -19,13 +19,16 @@ pub enum Space {
     Account,
     /// Written only to prove that the store is alive.
     Canary,
+    /// Not a key of the store: the model's memory of one transfer ID.
+    TransferId,
 }
 
-const SPACES: [(Space, u8); 4] = [
+const SPACES: [(Space, u8); 5] = [
     (Space::Register, b'r'),
     (Space::Counter, b'c'),
     (Space::Account, b'a'),
     (Space::Canary, b'k'),
+    (Space::TransferId, b't'),
 ];
 
 /// A key, spelled as its space's letter and its index, like `r12`. The numbers are dense.

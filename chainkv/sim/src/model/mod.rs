@@ -6,7 +6,7 @@ mod key;
 mod spec;
 mod value;
 
-pub use command::{Command, Condition, Reply, Word};
+pub use command::{Command, Condition, Reply, TransferId, Word};
 pub use key::{GROUP, Key, Keys, Space};
 pub use spec::KeyValue;
 pub use value::{UNIQUE_BYTES, Value, parse_integer, push_integer};

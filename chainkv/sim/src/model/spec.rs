@@ -3,6 +3,10 @@
 use super::{Command, Condition, Key, Reply, Value};
 use reprise_linearizability::{Access, Cells, Leaves, Model};
 
+/// An ID's cell holds four times the amount, plus the place of its first reply in this list.
+const TRANSFER_REPLIES: [Reply; 4] =
+    [Reply::Integer(0), Reply::Integer(1), Reply::NotAnInteger, Reply::Overflow];
+
 /// A single machine that carries out one command at a time.
 #[derive(Clone, Copy, Debug)]
 pub struct KeyValue;
@@ -51,7 +55,21 @@ impl Model for KeyValue {
                 cells.set(key.0, Value::Integer(new));
                 Reply::Integer(new)
             }
-            Command::Transfer(from, to, amount) => transfer(cells, from, to, amount),
+            Command::Transfer(from, to, amount, None) => transfer(cells, from, to, amount),
+            // Clients reuse an ID only between the same accounts, so the amount tells transfers apart.
+            Command::Transfer(from, to, amount, Some(id)) => match get(&id.key()) {
+                Value::Integer(first) if first / 4 == amount => {
+                    TRANSFER_REPLIES[first as usize % 4].clone()
+                }
+                Value::Nil => {
+                    let reply = transfer(cells, from, to, amount);
+                    let kind = TRANSFER_REPLIES.iter().position(|known| *known == reply);
+                    let kind = kind.expect("a transfer has no other reply") as i64;
+                    cells.set(id.key().0, Value::Integer(amount * 4 + kind));
+                    reply
+                }
+                _ => Reply::IdReused,
+            },
         }
     }
 
@@ -67,6 +85,9 @@ impl Model for KeyValue {
                 finds: reply.and_then(|reply| finds(command, reply, nth)),
                 leaves: leaves(command, reply, nth),
             });
+        }
+        if let Command::Transfer(.., Some(id)) = command {
+            visit(Access { key: id.key().0, finds: None, leaves: Leaves::Anything });
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Turns arrivals into commands.
 //!
 //! Keys and values come from the arrival's own dice, so dropping one arrival changes no other,
-//! except for the value that a compare-and-set expects.
+//! except for the value that a compare-and-set expects and the transfer that a client repeats.
 
-use crate::model::{Command, Condition, GROUP, Key, Keys, Reply, Space, UNIQUE_BYTES, Value};
+use crate::model::{
+    Command, Condition, GROUP, Key, Keys, Reply, Space, TransferId, UNIQUE_BYTES, Value,
+};
 use reprise_plan::{PlanError, Workload};
 use reprise_sim::Dice;
 
@@ -35,10 +37,19 @@ pub struct Generator {
     long_values: u64,
     /// What clients last wrote to or heard of each key; `None` if it is untouched.
     latest: Vec<Option<Value>>,
+    /// The percentage of transfers that carry an ID.
+    transfer_ids: u64,
+    /// Every transfer with an ID, and those of them that have had no answer yet.
+    transfers: Vec<Command>,
+    unanswered: Vec<Command>,
 }
 
 impl Generator {
-    pub fn new(workload: &Workload, long_values: u64) -> Result<Generator, PlanError> {
+    pub fn new(
+        workload: &Workload,
+        long_values: u64,
+        transfer_ids: u64,
+    ) -> Result<Generator, PlanError> {
         for (field, value, max) in [
             ("workload.keys", workload.keys, KEYS_MAX),
             ("workload.value_bytes_max", workload.value_bytes_max, VALUE_BYTES_MAX),
@@ -56,11 +67,14 @@ impl Generator {
             value_bytes: (workload.value_bytes_min, workload.value_bytes_max),
             long_values,
             latest: Vec::new(),
+            transfer_ids,
+            transfers: Vec::new(),
+            unanswered: Vec::new(),
         })
     }
 
     /// The command for an arrival.
-    pub fn command(&self, operation: usize, dice: &mut Dice) -> Command {
+    pub fn command(&mut self, operation: usize, dice: &mut Dice) -> Command {
         // Arithmetic on registers now and then reaches the errors, which the next SET clears.
         let stray = dice.below(64) == 0;
         match OPERATIONS[operation] {
@@ -88,7 +102,17 @@ impl Generator {
             "transfer" => {
                 let from = self.key(if stray { Space::Register } else { Space::Account }, dice);
                 let steps = if dice.below(32) == 0 { 0 } else { 1 + dice.below(3) as u32 };
-                Command::Transfer(from, from.neighbour(steps), 1 + dice.below(200) as i64)
+                let (to, amount) = (from.neighbour(steps), 1 + dice.below(200) as i64);
+                if self.transfer_ids == 0 || dice.below(100) >= self.transfer_ids {
+                    return Command::Transfer(from, to, amount, None);
+                }
+                self.repeated_transfer(dice).unwrap_or_else(|| {
+                    let id = TransferId::new(self.transfers.len() as u32, dice.roll() as u32);
+                    let transfer = Command::Transfer(from, to, amount, Some(id));
+                    self.transfers.push(transfer);
+                    self.unanswered.push(transfer);
+                    transfer
+                })
             }
             "audit" => Command::GetMany(self.key(Space::Account, dice).group()),
             "mget" => Command::GetMany(self.registers(2, dice)),
@@ -96,6 +120,20 @@ impl Generator {
             "exists" => Command::Exists(self.registers(1, dice)),
             "delete" => Command::Delete(self.registers(1, dice)),
             other => unreachable!("no operation is called {other}"),
+        }
+    }
+
+    /// Now and then an earlier transfer to send again: one that is in doubt or still on its way, one
+    /// of any age, or one whose ID is used by mistake for another amount.
+    fn repeated_transfer(&self, dice: &mut Dice) -> Option<Command> {
+        let kind = dice.below(32);
+        let earlier = if kind < 6 { &self.unanswered } else { &self.transfers };
+        match (kind, *earlier.get(dice.below(earlier.len().max(1) as u64) as usize)?) {
+            (0..10, transfer) => Some(transfer),
+            (10, Command::Transfer(from, to, amount, id)) => {
+                Some(Command::Transfer(from, to, amount + 1, id))
+            }
+            _ => None,
         }
     }
 
@@ -131,6 +169,7 @@ impl Generator {
             (Command::Set(key, value, _), _) if key.space() == Space::Account => {
                 self.note(key, value);
             }
+            (Command::Transfer(.., Some(_)), _) => self.unanswered.retain(|it| it != command),
             _ => {}
         }
     }

@@ -64,7 +64,11 @@ impl Workload {
     ) -> Result<Workload, PlanError> {
         let request_timeout = Span::millis(settings.request_timeout_ms);
         Ok(Workload {
-            generator: Generator::new(setup.workload, setup.settings["long_values"])?,
+            generator: Generator::new(
+                setup.workload,
+                setup.settings["long_values"],
+                setup.settings["transfer_ids"],
+            )?,
             connections: Connections::new(setup.calm_at, request_timeout, manners),
             operator: Operator::default(),
             visitor: has_low_latency(setup, settings).then(|| Visitor::new(manners.password)),
