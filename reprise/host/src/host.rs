@@ -107,6 +107,9 @@ pub trait Instruments {
     /// Tells the system's checks about something that the node did.
     fn announce(&mut self, _fact: &dyn Any) {}
 
+    /// Reports how far the node is from breaking a rule; see [`margin!`](crate::margin).
+    fn margin(&mut self, _name: &'static str, _value: u64) {}
+
     /// Reports a broken invariant.
     #[track_caller]
     fn violated(&mut self, invariant: &'static str) {

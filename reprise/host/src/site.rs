@@ -81,6 +81,19 @@ macro_rules! announce {
     };
 }
 
+/// Reports how far the system is from breaking a rule, as a `u64` that is zero at the limit:
+/// `margin!(host, "free_slots", capacity - used)`. Guided search keeps the plans with the smallest
+/// value of each name, and tries to make it smaller. Not evaluated in production.
+#[macro_export]
+macro_rules! margin {
+    ($host:expr, $name:literal, $value:expr) => {
+        if $crate::simulating!() {
+            let value: u64 = $value;
+            $host.margin($name, value);
+        }
+    };
+}
+
 #[cfg(feature = "simulation")]
 mod simulation {
     #[doc(hidden)]

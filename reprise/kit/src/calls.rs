@@ -22,6 +22,11 @@ impl<Tag, Reply> Calls<Tag, Reply> {
         Calls { timeout, parse, open: BTreeMap::new() }
     }
 
+    /// Changes how long later calls wait for their replies.
+    pub fn set_timeout(&mut self, timeout: Span) {
+        self.timeout = timeout;
+    }
+
     /// Sends a request.
     pub fn call(
         &mut self,

@@ -21,7 +21,7 @@ pub use reprise_host::*;
 pub use reprise_linearizability as linearizability;
 pub use reprise_plan::{PlanError, Setting, Violation, Workload};
 pub use reprise_sim::{
-    Arrival, ClientEvent, Clients, Damage, DamageKind, Dice, DiskWork, Inspector, Observation,
-    Reaches, Setup, Spec, Strike, Survival, System,
+    Answer, Arrival, ClientEvent, Clients, Damage, DamageKind, Dice, Directed, DiskWork, Inspector,
+    Observation, Reaches, Setup, Spec, Strike, Survival, System,
 };
 pub use reprise_wire::*;

@@ -29,6 +29,42 @@ pub struct Fault {
     /// Varies this fault's own draws, such as which sectors tear or which messages are lost.
     #[serde(default, skip_serializing_if = "is_default")]
     pub salt: u32,
+    /// Places a timed `crash` or `power_loss` exactly. Other faults ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crash_point: Option<CrashPoint>,
+}
+
+/// Where in its disk calls a process dies, and what becomes of the changes that it had not synced.
+///
+/// ```json
+/// "crash_point": { "before": "sync the directory", "unsynced": ["kept", "dropped"] }
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CrashPoint {
+    /// The fault waits for this sync, creation, rename or removal, and strikes just before it. The
+    /// call is spelled as in a trace, with `#` for each number. Without one, it strikes at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<String>,
+    /// How many such calls it lets pass first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub skip: u32,
+    /// What a power loss does to each unsynced change: first those of names, and then each file's,
+    /// oldest first. The last entry holds for all further changes. With none, luck decides.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsynced: Vec<Fate>,
+}
+
+/// What a power loss does to one unsynced change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    /// All of it reaches the device.
+    Kept,
+    /// None of it does.
+    Dropped,
+    /// Part of a write does. Any other change is dropped.
+    Torn,
 }
 
 /// A moment inside the system's code.

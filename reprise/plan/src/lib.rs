@@ -20,7 +20,7 @@ mod workload;
 
 pub use catalog::{Catalog, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
-pub use fault::{Action, Chance, Fault, Pick, Target, Trigger};
+pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
 pub use logbook::Logbook;
 pub use odds::{Odds, OddsAt};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
@@ -29,4 +29,4 @@ pub use reporting::{IgnoredSymptom, Reporting};
 pub use reprise_host::{NodeId, Span};
 pub use seed::{ParseSeedError, Seed};
 pub use trace::{Actor, Effect, EventKind, TraceEvent, TraceOptions};
-pub use workload::{Burst, Window, Workload};
+pub use workload::{Burst, ReadAfterWrite, Window, Workload};

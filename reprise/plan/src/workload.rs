@@ -37,6 +37,30 @@ pub struct Workload {
     /// If present, arrivals outside these windows are dropped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only_during: Option<Vec<Window>>,
+    /// Further operations, which look for stale reads and lost writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_after_write: Option<ReadAfterWrite>,
+}
+
+/// Load that follows the faults. When a fault starts or ends, or a node boots or gains a role, a
+/// client writes a key. Once that write is acknowledged, clients read the key through every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadAfterWrite {
+    /// The number of keys for these writes, which the other operations leave alone.
+    pub keys: u32,
+    /// Further writes follow at this interval. With zero, none does.
+    #[serde(default)]
+    pub write_every: Span,
+    /// For how long they follow.
+    #[serde(default)]
+    pub writes_for: Span,
+    /// How often to read through each node that a partition has cut off. Zero is never.
+    #[serde(default)]
+    pub poll_every: Span,
+    /// Whether to read every key back after a node has gained a role, or has restarted.
+    #[serde(default)]
+    pub read_all: bool,
 }
 
 /// A spell of heavy load.

@@ -104,10 +104,16 @@ impl<'p> Arrivals<'p> {
                 && !load.skip_clients.contains(&client)
                 && load.only_during.as_ref().is_none_or(open)
             {
-                source.upcoming = Some(Arrival { client, operation, dice });
+                source.upcoming = Some(Arrival { client, operation, dice, directed: None });
                 return Some(at);
             }
         }
+    }
+
+    /// An operation that the plan allows, for clients that ignore what an arrival directs.
+    pub fn any_operation(&self, dice: &mut Dice) -> usize {
+        let weight = dice.below(self.operations.last().map_or(0, |&(sum, _)| sum));
+        self.operations.iter().position(|&(sum, _)| weight < sum).unwrap_or(0)
     }
 
     /// The arrival that [`Arrivals::advance`] prepared.

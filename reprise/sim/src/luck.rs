@@ -29,6 +29,7 @@ pub(crate) enum Purpose {
     Expansion,
     Entropy,
     Errand,
+    Directed = 64,
 }
 
 impl Purpose {

@@ -16,6 +16,8 @@ pub(crate) const MAX_VALUE_BYTES: u32 = 16 << 20;
 pub(crate) const MAX_RATE: u32 = 1_000_000;
 pub(crate) const MAX_DRIFT: i32 = 10_000;
 pub(crate) const MAX_ARRIVALS: u64 = 1_000_000_000;
+const MAX_DIRECTED_KEYS: u32 = 10_000;
+pub(crate) const MIN_DIRECTED_INTERVAL: Span = Span::micros(100);
 
 type Checked = Result<(), PlanError>;
 
@@ -118,6 +120,17 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
     for (index, window) in load.only_during.iter().flatten().enumerate() {
         let field = format_args!("workload.only_during[{index}].from");
         within(field, window.from, Span::ZERO, window.until)?;
+    }
+
+    if let Some(load) = &load.read_after_write {
+        let field = |name| format!("workload.read_after_write.{name}");
+        within(field("keys"), load.keys, 1, MAX_DIRECTED_KEYS)?;
+        span(field("writes_for"), load.writes_for)?;
+        for (name, every) in [("write_every", load.write_every), ("poll_every", load.poll_every)] {
+            if every != Span::ZERO {
+                within(field(name), every, MIN_DIRECTED_INTERVAL, MAX_SPAN)?;
+            }
+        }
     }
 
     let mut arrivals = 0;

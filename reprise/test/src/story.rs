@@ -136,7 +136,15 @@ impl Story {
     pub fn inject(mut self, who: impl Who, action: Action) -> Story {
         let (at, on, target) = (self.now, self.trigger.take(), who.target());
         self.open.insert(self.faults.len());
-        self.faults.push(Fault { at, on, lasts: Span::ZERO, target, action, salt: 0 });
+        self.faults.push(Fault {
+            at,
+            on,
+            lasts: Span::ZERO,
+            target,
+            action,
+            salt: 0,
+            crash_point: None,
+        });
         self
     }
 

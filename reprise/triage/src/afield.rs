@@ -146,7 +146,15 @@ pub(crate) fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
         let lasts = Span::millis(100) + draws.span(Span::secs(8)).max(draws.span(Span::secs(8)));
         let target = Target::Nodes(vec![NodeId(draws.below(catalog.nodes.into()) as u8)]);
         varied.calm_at = varied.calm_at.max(at + lasts);
-        varied.faults.push(Fault { at, on: None, lasts, target, action: Action::Pause, salt: 0 });
+        varied.faults.push(Fault {
+            at,
+            on: None,
+            lasts,
+            target,
+            action: Action::Pause,
+            salt: 0,
+            crash_point: None,
+        });
     }
     varied
 }

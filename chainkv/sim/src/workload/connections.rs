@@ -106,6 +106,13 @@ impl Connections {
         )
     }
 
+    /// The lane's connection, if a command on that is still unanswered.
+    pub fn busy(&self, record: &Record, lane: Lane) -> Option<ConnId> {
+        let conn = self.routes.get(&(lane.client, lane.second))?.conn?;
+        let answered = self.open[conn.0 as usize].as_ref()?.answered;
+        (answered < record.commands(conn).len()).then_some(conn)
+    }
+
     /// The lane's connection. One to the wrong node is given up as soon as it is idle.
     fn connect(
         &mut self,

@@ -213,7 +213,7 @@ impl Generator {
 
     /// Short values are the commoner, so that a few long ones do not make every run slow. But those
     /// too short to be unique are rare, since a repeated value can excuse a stale read.
-    fn value(&self, dice: &mut Dice) -> Value {
+    pub fn value(&self, dice: &mut Dice) -> Value {
         let is_long = self.long_values > 0 && dice.below(self.long_values) == 0;
         let (min, max) =
             if is_long { (VALUE_BYTES_MAX / 2, VALUE_BYTES_MAX) } else { self.value_bytes };

@@ -1,6 +1,7 @@
 //! The clients: the plan's load, the operator who starts the cluster, and the checks' own traffic.
 
 mod connections;
+mod directed;
 mod generator;
 mod operator;
 mod prover;
@@ -14,6 +15,7 @@ use crate::checks::{Chains, has_low_latency};
 use crate::record::Record;
 use chainkv_core::{ReadMode, Settings};
 use connections::{Connections, Lane};
+use directed::DirectedClients;
 use generator::Generator;
 use operator::Operator;
 use reprise_host::Span;
@@ -44,6 +46,7 @@ pub struct Manners {
 pub struct Workload {
     generator: Generator,
     connections: Connections,
+    directed: DirectedClients,
     pub operator: Operator,
     /// None comes where delays alone could upset the chain at any moment.
     visitor: Option<Visitor>,
@@ -70,6 +73,7 @@ impl Workload {
                 setup.settings["transfer_ids"],
             )?,
             connections: Connections::new(setup.calm_at, request_timeout, manners),
+            directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::default(),
             visitor: has_low_latency(setup, settings).then(|| Visitor::new(manners.password)),
             password: manners.password,
@@ -108,6 +112,7 @@ impl Workload {
             ClientEvent::Arrival(arrival) if self.has_begun() => {
                 self.issue(clients, record, arrival);
             }
+            ClientEvent::Arrival(arrival) if arrival.directed.is_some() => {}
             ClientEvent::Arrival(arrival) => self.held.push(arrival),
             ClientEvent::Received { conn, bytes } if self.operator.owns(conn) => {
                 self.operator.received(clients, conn, bytes)?;
@@ -125,6 +130,7 @@ impl Workload {
                 for &op in &self.answered {
                     let reply = record.reply(op).expect("it was answered");
                     self.generator.answered(record.history.input(op), reply);
+                    self.directed.answered(clients, record, op);
                 }
             }
             ClientEvent::Closed(conn) if self.operator.owns(conn) => self.operator.closed(conn),
@@ -160,6 +166,10 @@ impl Workload {
     }
 
     fn issue(&mut self, clients: &mut dyn Clients, record: &mut Record, mut arrival: Arrival) {
+        if let Some(directed) = arrival.directed {
+            let parts = (&mut self.connections, &mut self.generator);
+            return self.directed.issue(clients, record, parts, directed, &mut arrival.dice);
+        }
         let command = self.generator.command(arrival.operation, &mut arrival.dice);
         let lane = lane_for(arrival.client, command.is_read());
         for command in self.generator.deposit_for(&command).into_iter().chain([command]) {

@@ -29,11 +29,15 @@ fn load(workload: &Workload) -> String {
     let operations = join(operations.filter(|name| !workload.skip_operations.contains(name)), ", ");
     let windows = workload.only_during.as_deref();
     let no_arrivals = workload.rate == 0 && workload.bursts.is_empty();
-    if clients == 0 || operations.is_empty() || no_arrivals || windows == Some(&[]) {
+    let has_load = clients > 0 && !operations.is_empty() && !no_arrivals;
+    // Every plan has a number of keys, but not every system has keys.
+    let load = has_load.then(|| format!("{operations} from {}", count(clients, "client")));
+    let directed = "writes around each fault, read back through every node";
+    let directed = workload.read_after_write.map(|_| directed.to_owned());
+    let mut text = join(load.iter().chain(&directed), "; ");
+    if text.is_empty() || windows == Some(&[]) {
         return "none".into();
     }
-    // Every plan has a number of keys, but not every system has keys.
-    let mut text = format!("{operations} from {}", count(clients, "client"));
     if !workload.bursts.is_empty() {
         text += &format!(", with {}", count(workload.bursts.len(), "burst"));
     }

@@ -5,11 +5,13 @@ use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::Calls;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
-use reprise_sim::{Arrival, ClientEvent, Clients, Inspector, Setup};
+use reprise_sim::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, Setup};
 use reprise_wire::{decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 
 const TIMEOUT: Span = Span::millis(500);
+/// A node that is paused should still find a directed read waiting when it wakes.
+const DIRECTED_READ_TIMEOUT: Span = Span::secs(10);
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
@@ -26,6 +28,8 @@ pub struct RegisterClients {
     contacts: BTreeMap<u32, NodeId>,
     /// What each key was last seen to hold, so that swaps often succeed.
     seen: Vec<Value>,
+    /// The keys that an answered operation may have written.
+    changed: BTreeSet<u32>,
     /// The keys that have yet to be read since faults stopped, and whether a write has succeeded.
     unread: BTreeSet<u32>,
     has_written: bool,
@@ -38,8 +42,23 @@ struct Attempt {
     client: u32,
     node: NodeId,
     request: Request,
+    sent_at: Span,
     refusals: u8,
-    is_audit: bool,
+    source: Source,
+}
+
+/// Who wants an operation.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Load,
+    Directed(Directed),
+    Audit,
+}
+
+impl Attempt {
+    fn stays_with_its_node(&self) -> bool {
+        matches!(self.source, Source::Directed(Directed::Read { .. }))
+    }
 }
 
 impl RegisterClients {
@@ -55,6 +74,7 @@ impl RegisterClients {
             judge: Judge::new(),
             contacts: BTreeMap::new(),
             seen: vec![0; keys as usize],
+            changed: BTreeSet::new(),
             unread: (0..keys).collect(),
             has_written: false,
             answered: 0,
@@ -126,13 +146,29 @@ impl RegisterClients {
     }
 
     fn arrive(&mut self, clients: &mut dyn Clients, arrival: &Arrival) {
+        if let Some(directed) = arrival.directed {
+            return self.follow(clients, arrival.client, directed);
+        }
         let key = arrival.dice.clone().skewed(self.keys, self.key_skew);
         let op = match arrival.operation {
             0 => Op::Read { key },
             1 => Op::Write { key, value: self.fresh_value() },
             _ => Op::Swap { key, expected: self.seen[key as usize], value: self.fresh_value() },
         };
-        self.begin(clients, arrival.client, op, false);
+        self.begin(clients, arrival.client, op, Source::Load);
+    }
+
+    /// The keys of directed operations come after the workload's and the audit's.
+    fn follow(&mut self, clients: &mut dyn Clients, client: u32, directed: Directed) {
+        let ops = match directed {
+            Directed::Write { key, .. } => {
+                self.unread.insert(self.keys + 1 + key);
+                vec![Op::Write { key: self.keys + 1 + key, value: self.fresh_value() }]
+            }
+            Directed::Read { key, .. } => vec![Op::Read { key: self.keys + 1 + key }],
+            Directed::ReadAll { .. } => self.changed.iter().map(|&key| Op::Read { key }).collect(),
+        };
+        ops.into_iter().for_each(|op| self.begin(clients, client, op, Source::Directed(directed)));
     }
 
     /// These do not come from the plan, since a shrunk one may have no load left. The write goes to
@@ -144,7 +180,7 @@ impl RegisterClients {
         if !ops.is_empty() {
             clients.set_timer(0, AUDIT_PERIOD);
         }
-        ops.into_iter().for_each(|op| self.begin(clients, 0, op, true));
+        ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
     }
 
     /// One more than the next request's ID.
@@ -152,28 +188,41 @@ impl RegisterClients {
         self.judge.calls() + 1
     }
 
-    fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, is_audit: bool) {
+    fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {
         let request = Request { id: self.judge.call(clients, client, op), op };
         let first = NodeId((client % u32::from(self.nodes)) as u8);
-        let node = self.contacts.get(&client).copied().unwrap_or(first);
-        self.send(clients, Attempt { client, node, request, refusals: 0, is_audit });
+        let node = match source {
+            Source::Directed(directed) => directed.node(),
+            Source::Load | Source::Audit => self.contacts.get(&client).copied().unwrap_or(first),
+        };
+        let sent_at = clients.now();
+        self.send(clients, Attempt { client, node, request, sent_at, refusals: 0, source });
     }
 
     fn send(&mut self, clients: &mut dyn Clients, attempt: Attempt) {
         let request = (self.encode)(&attempt.request);
+        let timeout = if attempt.stays_with_its_node() { DIRECTED_READ_TIMEOUT } else { TIMEOUT };
+        self.calls.set_timeout(timeout);
         self.calls.call(clients, attempt.client, attempt.node, &request, attempt);
     }
 
     fn conclude(&mut self, clients: &mut dyn Clients, attempt: Attempt, reply: Option<Reply>) {
-        let Attempt { client, node, request: Request { id, op }, refusals, is_audit } = attempt;
+        let Attempt { client, node, request: Request { id, op }, sent_at, refusals, source } =
+            attempt;
+        let directed = if let Source::Directed(directed) = source { Some(directed) } else { None };
+        let may_move = !attempt.stays_with_its_node();
         let next = NodeId((node.0 + 1) % self.nodes);
         match reply {
             Some(Reply::Done(output)) => {
                 self.judge.end(clients, id, node, Some(output));
-                self.contacts.insert(client, node);
-                self.note_success(op, output, is_audit);
+                if may_move {
+                    self.contacts.insert(client, node);
+                }
+                self.note_success(op, output, source == Source::Audit);
+                let is_write = matches!(op, Op::Write { .. }) || op.leaves(output) != output;
+                clients.answered(Answer { node, sent_at, is_write, directed });
             }
-            Some(Reply::Refused { leader }) if refusals + 1 < self.nodes => {
+            Some(Reply::Refused { leader }) if may_move && refusals + 1 < self.nodes => {
                 let node = leader.unwrap_or(next);
                 self.send(clients, Attempt { node, refusals: refusals + 1, ..attempt });
             }
@@ -181,7 +230,7 @@ impl RegisterClients {
             None => {
                 self.unanswered += 1;
                 // Not if it has already found a better node since this request left.
-                if self.contacts.get(&client).is_none_or(|&contact| contact == node) {
+                if may_move && self.contacts.get(&client).is_none_or(|&contact| contact == node) {
                     self.contacts.insert(client, next);
                 }
             }
@@ -191,6 +240,7 @@ impl RegisterClients {
     fn note_success(&mut self, op: Op, output: Value, is_audit: bool) {
         let is_read = matches!(op, Op::Read { .. });
         self.answered += 1;
+        self.changed.extend((!is_read).then_some(op.key()));
         self.written += u64::from(!is_read && op.leaves(output) != output);
         if let Some(seen) = self.seen.get_mut(op.key() as usize) {
             *seen = op.leaves(output);

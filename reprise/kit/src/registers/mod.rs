@@ -2,7 +2,8 @@
 //!
 //! [`RegisterClients`] sends each [`Request`] to the node that last answered, and follows a
 //! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once faults
-//! stop it reads every key and writes one, and at the end it judges the whole history.
+//! stop it reads every key and writes one, and at the end it judges the whole history. It also
+//! carries out [`Directed`](crate::Directed) operations, whose reads reach followers and deposed leaders.
 
 mod clients;
 mod judge;

@@ -36,6 +36,46 @@ pub struct Arrival {
     pub operation: usize,
     /// Luck for its keys and values, untouched by anything else in the run.
     pub dice: Dice,
+    /// Present if the simulator wants one particular operation in place of `operation`; see
+    /// [`ReadAfterWrite`](reprise_plan::ReadAfterWrite). Clients that ignore this merely get more
+    /// load around each fault, and find fewer stale reads.
+    pub directed: Option<Directed>,
+}
+
+/// An operation that the simulator has chosen, and the node to send it to.
+///
+/// Its key is a number below [`ReadAfterWrite::keys`](reprise_plan::ReadAfterWrite::keys), which
+/// the clients map to a key that no other operation writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields explain themselves")]
+pub enum Directed {
+    /// Write a new value. The client may follow a redirection.
+    Write { node: NodeId, key: u32 },
+    /// Read through this node alone, and not behind an earlier request that is still waiting.
+    Read { node: NodeId, key: u32 },
+    /// Read every key that any operation has written. The client may follow a redirection.
+    ReadAll { node: NodeId },
+}
+
+impl Directed {
+    /// The node to send it to.
+    pub fn node(self) -> NodeId {
+        let (Self::Write { node, .. } | Self::Read { node, .. } | Self::ReadAll { node }) = self;
+        node
+    }
+}
+
+/// An operation that has succeeded.
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    /// The node that answered.
+    pub node: NodeId,
+    /// When the client first sent it.
+    pub sent_at: Span,
+    /// Whether it changed anything.
+    pub is_write: bool,
+    /// What the simulator had asked for, if it chose the operation.
+    pub directed: Option<Directed>,
 }
 
 /// What clients can do.
@@ -55,6 +95,10 @@ pub trait Clients: Inspector {
 
     /// Luck for one client's decision at this moment.
     fn dice(&mut self, client: u32) -> Dice;
+
+    /// Says that an operation has succeeded. Reads through every node follow a directed write, and
+    /// guided search measures from all answers how near a run came to a stale read or a lost write.
+    fn answered(&mut self, _answer: Answer) {}
 
     /// Adds a line to the trace.
     fn log(&mut self, message: fmt::Arguments<'_>);

@@ -22,6 +22,9 @@ pub trait Inspector {
         checked
     }
 
+    /// Reports how far the run is from breaking a rule, as [`margin!`](reprise_host::margin) does.
+    fn margin(&self, _name: &'static str, _value: u64) {}
+
     /// The least skew that readings of two nodes' wall clocks could show, each taken at some moment
     /// from `since` until now. Unless both clocks moved, that is the least skew that there was.
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span;

@@ -6,8 +6,8 @@ mod reaches;
 mod system;
 mod watcher;
 
-pub use clients::{Arrival, ClientEvent, Clients, Dice};
+pub use clients::{Answer, Arrival, ClientEvent, Clients, Dice, Directed};
 pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};
-pub use watcher::{Condition, Describe, Handler, LogSource, Watcher};
+pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, Watcher};

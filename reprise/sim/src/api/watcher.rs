@@ -1,6 +1,6 @@
 //! How whoever starts a run follows it.
 
-use crate::{DamageKind, StandIn, Survival};
+use crate::{Answer, DamageKind, StandIn, Survival};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, EventKind, TraceEvent, TraceHash, TraceOptions};
 
@@ -27,7 +27,7 @@ pub trait Watcher {
     /// Called after each handler that the trace options select.
     fn traced(&mut self, _event: TraceEvent) {}
 
-    /// Whether to call the next two, asked once at the start.
+    /// Whether to call the methods below, asked once at the start.
     fn surveys(&self) -> bool {
         false
     }
@@ -40,6 +40,31 @@ pub trait Watcher {
 
     /// Called between handlers: after each fault and boot, and otherwise now and then.
     fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
+
+    /// Called when a node with unsynced changes reaches a point at which a power loss could strike.
+    fn reached(&mut self, _node: NodeId, _point: DiskPoint) {}
+
+    /// Called when a client reports that an operation has succeeded.
+    fn answered(&mut self, _answer: Answer) {}
+
+    /// Called with each margin that the system has reported, once the handler has returned.
+    fn margin(&mut self, _name: &'static str, _value: u64) {}
+}
+
+/// The moment before a sync ends or a name changes.
+#[derive(Clone, Debug)]
+pub struct DiskPoint {
+    /// When it is. For a call, that is when its handler or job began.
+    pub at: Span,
+    /// The call, as [`CrashPoint::before`](reprise_plan::CrashPoint::before) spells it. `None` at
+    /// the end of a background sync.
+    pub call: Option<String>,
+    /// Whether it is a sync.
+    pub is_sync: bool,
+    /// How many changes are unsynced.
+    pub unsynced: usize,
+    /// A hash of the call and of what is unsynced, free of sizes and sequence numbers.
+    pub shape: u64,
 }
 
 /// How a node stands, in terms that mean the same for every system.

@@ -42,6 +42,8 @@ pub(crate) struct Condition {
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
     pub misdirecting: Option<usize>,
+    /// Whether a watcher wants [`Report::points`].
+    pub reports_points: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +70,7 @@ pub(crate) struct Orders {
     pub ambush: Option<(Gravity, u32)>,
     /// The process will be killed at this time, so a call that blocks until then never returns.
     pub killed_at: Option<u64>,
+    pub awaited_call: Option<super::crash_points::AwaitedCall>,
 }
 
 #[derive(Default)]
@@ -77,6 +80,9 @@ pub(crate) struct Report {
     /// Faults that made a difference, and how.
     pub effects: Vec<(usize, &'static str)>,
     pub stray_write: Option<(usize, StrayWrite)>,
+    /// The fault whose crash point has cut the process off.
+    pub reached_crash_point: Option<usize>,
+    pub points: Vec<crate::DiskPoint>,
 }
 
 /// How much a call changes.

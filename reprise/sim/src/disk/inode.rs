@@ -71,6 +71,20 @@ impl Inode {
         self.settled + self.unsynced.len() as u64
     }
 
+    pub fn unsynced_count(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// The lowest offset at which an unsynced write has replaced synced bytes.
+    pub fn first_overwritten(&self) -> Option<usize> {
+        let synced_len = self.unsynced.first()?.old_len();
+        let starts = self.unsynced.iter().filter_map(|undo| match undo {
+            Undo::Write { range, .. } => Some(range.start),
+            Undo::Resize { .. } => None,
+        });
+        starts.min().filter(|&start| start < synced_len)
+    }
+
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         if bytes.is_empty() {
             return;

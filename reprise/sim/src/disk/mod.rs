@@ -2,6 +2,7 @@
 //! which changes to them are volatile, a [`FileSystem`] names inodes, a [`Drive`] adds time and
 //! faults, and a [`Mount`] is one process's way in.
 
+mod crash_points;
 mod damage;
 mod drive;
 mod filesystem;

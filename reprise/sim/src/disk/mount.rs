@@ -118,12 +118,15 @@ impl Mount {
     fn call<T>(
         &self,
         gravity: Gravity,
-        describe: impl FnOnce() -> String,
+        describe: impl Fn() -> String,
         work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         let mut drive = self.drive();
         let before = self.now();
         drive.admit(gravity);
+        if gravity == Gravity::Milestone && drive.reach_call(&describe) {
+            self.eventful.store(true, Relaxed);
+        }
         let waits = !self.unstalled.load(Relaxed);
         self.calls.store(self.calls.load(Relaxed) + u64::from(waits), Relaxed);
         if gravity > Gravity::Read && waits {

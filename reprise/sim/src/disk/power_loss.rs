@@ -4,16 +4,10 @@ use super::FileSystem;
 use super::image::Image;
 use super::inode::{Change, Inode};
 use crate::Dice;
+use reprise_plan::Fate;
 
-const SECTOR: usize = 512;
-
-/// What happens to one change.
-#[derive(Clone, Copy, PartialEq)]
-enum Fate {
-    Kept,
-    Dropped,
-    Torn,
-}
+pub(super) const SECTOR: usize = 512;
+pub(super) const HEADER_SECTORS: usize = 32;
 
 /// The fates of a run of changes. Tidy outcomes are drawn on purpose, since independent draws
 /// would almost never give them.
@@ -32,8 +26,13 @@ fn fates(count: usize, dice: &mut Dice) -> Vec<Fate> {
 
 impl FileSystem {
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
-    /// did not survive whole.
-    pub fn lose_power(&mut self, dice: &mut Dice) -> usize {
+    /// did not survive whole. `chosen` is a [`CrashPoint::unsynced`](reprise_plan::CrashPoint).
+    pub fn lose_power(&mut self, chosen: &[Fate], dice: &mut Dice) -> usize {
+        let mut rest = chosen.iter().chain(chosen.last().into_iter().cycle()).copied();
+        let mut fates = |count, dice: &mut Dice| match chosen {
+            [] => fates(count, dice),
+            _ => rest.by_ref().take(count).collect(),
+        };
         let (mut harmed, mut scar) = (0, 0);
         for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), dice)) {
             match fate {
@@ -62,7 +61,7 @@ impl FileSystem {
                 }
             }
             // The data may have reached the device without the new length.
-            if device.len() > durable_len && dice.percent(10) {
+            if device.len() > durable_len && chosen.is_empty() && dice.percent(10) {
                 device.resize(dice.between(durable_len as u64, device.len() as u64) as usize);
             }
             **inode = Inode::holding(device);
@@ -77,7 +76,6 @@ impl FileSystem {
 
 /// Ranks a harmed write. Files keep their headers at the start, so places there are told apart.
 fn scar_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
-    const HEADER_SECTORS: usize = 32;
     let place = match offset {
         _ if offset >= durable_len => 0,
         _ if offset.is_multiple_of(SECTOR) => 1 + HEADER_SECTORS.saturating_sub(offset / SECTOR),

@@ -40,6 +40,7 @@ impl Expansion<'_> {
             rate: draw("rate", rules.rate),
             bursts,
             only_during: None,
+            read_after_write: None,
         }
     }
 

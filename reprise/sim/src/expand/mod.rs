@@ -100,7 +100,15 @@ impl Expansion<'_> {
                 )
             };
             let action = Action::Buggify { site: site.name.clone(), per_million: Chance(chance) };
-            let fault = Fault { at, on: None, lasts, target: Target::All, action, salt: 0 };
+            let fault = Fault {
+                at,
+                on: None,
+                lasts,
+                target: Target::All,
+                action,
+                salt: 0,
+                crash_point: None,
+            };
             (enabled && chance > 0).then_some(fault)
         };
         self.catalog.buggify_sites.iter().filter_map(enable).collect()

@@ -58,6 +58,7 @@ impl Expansion<'_> {
             let (target, action) = self.action(kind, rule, aimed_at, &mut dice);
             episode.push(Precedent { at, lasts, victim });
             faults.push(Fault {
+                crash_point: None,
                 at,
                 on,
                 lasts,

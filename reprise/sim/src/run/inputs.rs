@@ -65,7 +65,7 @@ impl Simulation<'_, '_> {
     /// which leaves its data as volatile as can be.
     pub(super) fn end_sync(&mut self, parcel: &mut Parcel) {
         let Due::SyncEnds { node, life, token, point } = parcel.due else { return };
-        let (now, machine) = (self.world.now, self.world.machine(node));
+        let (now, machine) = (self.world.now, &self.world.machines[node.index()]);
         if machine.life != life || machine.power != Power::Running {
             return;
         }
@@ -76,6 +76,10 @@ impl Simulation<'_, '_> {
             self.world.took_effect(fault, || "a sync stalled".into());
             self.world.queue.push(until, parcel.due, parcel.cause);
             return;
+        }
+        if drive.condition.reports_points {
+            let point = drive.point_before_end_of(point, Span::micros(now));
+            self.world.recorder.watcher.reached(node, point);
         }
         let failed = drive.finish_sync(point).is_err();
         let failure = drive.report.effects.pop();
@@ -186,6 +190,7 @@ impl Simulation<'_, '_> {
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
         self.processes.running(node).handle(&mut host, event());
         host.leave();
+        self.watch_roles(node, false);
         self.trace_state(node);
     }
 

@@ -37,6 +37,7 @@ impl Simulation<'_, '_> {
             host.exit(format_args!("it did not start"));
         }
         host.leave();
+        self.watch_roles(node, !first);
         self.states[node.index()] = None;
         self.trace_state(node);
     }
@@ -141,7 +142,8 @@ impl Simulation<'_, '_> {
                 Some(format!("{node} lost power, and its disk went back to how it was at {then}"))
             }
             _ => {
-                let harmed = files.lose_power(&mut dice);
+                let chosen = state.fault.crash_point.as_ref().map_or(&[][..], |it| &it.unsynced);
+                let harmed = files.lose_power(chosen, &mut dice);
                 self.world.counts.unsynced_changes_harmed += harmed as u64;
                 let what = format!("{node} lost power; unsynced changes lost or torn: {harmed}");
                 (had_process || harmed > 0).then_some(what)

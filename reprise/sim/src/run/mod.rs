@@ -1,5 +1,6 @@
 //! The event loop, where the world meets the system.
 
+mod directed;
 mod inputs;
 mod lifecycle;
 mod subject;
@@ -122,6 +123,7 @@ impl Simulation<'_, '_> {
                 Due::End => return self.finish(),
                 _ => self.handle_rare(&parcel),
             }
+            self.world.report_margins();
             if self.world.now >= self.world.next_survey {
                 let processes = &*self.processes;
                 let has_role = |node, role: &str| processes.has_role(node, role);
@@ -170,6 +172,7 @@ impl Simulation<'_, '_> {
                 self.world.calm();
                 self.drive(ClientEvent::Calm);
             }
+            Due::Directed(step) => self.arrive_directed(step, parcel.cause),
             Due::Boot(node) => self.boot(node, parcel.cause),
             Due::Wake(node) => self.wake(node),
             _ => {}

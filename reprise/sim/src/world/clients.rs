@@ -4,7 +4,7 @@ use super::connections::Direction;
 use super::{Due, Flow, World};
 use crate::digest::hash_bytes;
 use crate::luck::Purpose;
-use crate::{Clients, Dice};
+use crate::{Answer, Clients, Dice, Directed};
 use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Effect};
 use std::fmt;
@@ -45,6 +45,16 @@ impl Clients for World<'_> {
         let bits = self.client_draws[client as usize % LUCK_SLOTS].next(key, self.now);
         self.recorder.call(b'r', bits, || format!("c{client} draws {bits:016x}"));
         Dice::new(bits)
+    }
+
+    #[inline]
+    fn answered(&mut self, answer: Answer) {
+        if self.is_surveyed() {
+            self.recorder.watcher.answered(answer);
+        }
+        if let Some(Directed::Write { key, .. }) = answer.directed {
+            self.read_through_every_node(answer.node, key);
+        }
     }
 
     fn log(&mut self, message: fmt::Arguments<'_>) {

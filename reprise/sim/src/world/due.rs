@@ -59,6 +59,7 @@ pub(crate) enum Due {
     Arrival {
         source: usize,
     },
+    Directed(super::Step),
     ClientTimer(u64),
     /// Something reaches a client.
     Downstream {
@@ -116,6 +117,7 @@ impl Due {
             Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
             Due::Downstream { client, .. } => (11, client & 0xffff),
             Due::Arrival { source } => (12, source as u32 & 0xffff),
+            Due::Directed(_) => (12, 0xffff),
             Due::ClientTimer(_) => (13, 0),
             Due::End => (14, 0),
         };

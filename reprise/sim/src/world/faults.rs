@@ -110,6 +110,7 @@ impl World<'_> {
             let certain = self.faults.iter().filter(|state| {
                 kills_in_place(&state.fault.action)
                     && state.fault.on.is_none()
+                    && state.fault.crash_point.as_ref().is_none_or(|it| it.before.is_none())
                     && state.effect.struck.is_none()
                     && state.fault.at < self.plan.calm_at
                     && self.fixed_targets(state.fault, None).contains(node)
@@ -207,11 +208,18 @@ impl World<'_> {
         if kills_in_place(&fault.action) {
             self.foretell_kills();
         }
+        self.direct_after_strike(index);
     }
 
     fn strike_node(&mut self, index: usize, node: NodeId) {
         let FaultState { fault, until, site, .. } = self.faults[index];
         let mount = self.machine(node).mount.clone();
+        if let Some(point) = fault.crash_point.as_ref().filter(|_| kills_in_place(&fault.action)) {
+            return match &point.before {
+                Some(call) => mount.drive().await_call(index, call, point.skip),
+                None => self.land(index, node),
+            };
+        }
         match fault.action {
             Action::Crash | Action::PowerLoss | Action::Pause | Action::Suspend => {
                 let waits = self.lie_in_wait(index, node);
@@ -275,6 +283,7 @@ impl World<'_> {
     pub fn lift(&mut self, index: usize) {
         self.recorder.note(|| Effect::FaultEnded(index));
         self.faults[index].active = false;
+        self.direct_after_lift(index);
         self.links.iter_mut().for_each(|link| link.relieve(index));
         let FaultState { fault, nodes, site, .. } = self.faults[index];
         for node in nodes.iter() {
@@ -298,6 +307,7 @@ impl World<'_> {
             machine.fuses.clear();
             let mut drive = machine.mount.drive();
             drive.orders.calls_left = None;
+            drive.orders.awaited_call = None;
             (drive.condition.failing_sync, drive.condition.misdirecting) = (None, None);
         }
     }

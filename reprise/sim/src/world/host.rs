@@ -354,6 +354,13 @@ impl Instruments for Context<'_, '_> {
         }
     }
 
+    /// It feeds neither the hash nor the run, so adding one leaves a failure as it was.
+    fn margin(&mut self, name: &'static str, value: u64) {
+        if !self.world.machines[self.node.index()].mount.inspect().is_cut() {
+            self.world.note_margin(name, value);
+        }
+    }
+
     fn violated(&mut self, invariant: &'static str) {
         if self.settle(Boundary::None) {
             let place = std::panic::Location::caller();

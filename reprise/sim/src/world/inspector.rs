@@ -25,6 +25,10 @@ impl Inspector for World<'_> {
         Span::micros(self.present())
     }
 
+    fn margin(&self, name: &'static str, value: u64) {
+        self.note_margin(name, value);
+    }
+
     fn event_number(&self) -> u64 {
         self.recorder.current()
     }

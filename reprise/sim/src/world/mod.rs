@@ -5,6 +5,7 @@
 mod answers;
 mod clients;
 mod connections;
+mod directed;
 mod due;
 mod faults;
 mod host;
@@ -22,6 +23,7 @@ mod triggers;
 mod wheel;
 
 pub(crate) use answers::Answers;
+pub(crate) use directed::{Director, Step};
 pub(crate) use due::{Due, Flow, Input, Outgoing};
 pub(crate) use host::Context;
 pub(crate) use machine::{Power, Task};
@@ -53,6 +55,9 @@ pub(crate) struct World<'a> {
     pub running: Option<NodeId>,
     /// When the watcher is next told how the nodes stand: [`NEVER`], unless it asked.
     pub next_survey: u64,
+    margins: std::cell::RefCell<Vec<(&'static str, u64)>>,
+    /// Present if the plan asks for reads after writes.
+    pub director: Option<Box<Director>>,
 
     pub machines: Vec<machine::Machine>,
     links: Vec<network::Link>,
@@ -154,6 +159,8 @@ impl<'a> World<'a> {
             queue: queue::Queue::default(),
             next_survey: if watcher.surveys() { 0 } else { NEVER },
             recorder: recorder::Recorder::new(watcher),
+            margins: Default::default(),
+            director: plan.workload.read_after_write.map(|load| Box::new(Director::new(load))),
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
             links: vec![network::Link::default(); nodes * nodes],
@@ -177,7 +184,10 @@ impl<'a> World<'a> {
             world.schedule(change.at.as_micros(), Due::Luck(change.luck.0));
         }
         world.schedule_faults();
+        world.schedule_writes_before_faults();
         for node in world.nodes() {
+            world.machines[node.index()].mount.drive().condition.reports_points =
+                world.is_surveyed();
             world.schedule(world.now, Due::Boot(node));
         }
         world.schedule(world.calm_at, Due::Calm);

@@ -17,6 +17,24 @@ impl World<'_> {
         }
     }
 
+    pub fn is_surveyed(&self) -> bool {
+        self.next_survey != NEVER
+    }
+
+    /// Checks see the world through a shared reference, so margins wait here for the watcher.
+    pub(super) fn note_margin(&self, name: &'static str, value: u64) {
+        if self.is_surveyed() {
+            self.margins.borrow_mut().push((name, value));
+        }
+    }
+
+    #[inline]
+    pub fn report_margins(&mut self) {
+        while let Some((name, value)) = self.margins.get_mut().pop() {
+            self.recorder.watcher.margin(name, value);
+        }
+    }
+
     #[cold]
     pub fn survey(&mut self, has_role: &dyn Fn(NodeId, &str) -> bool, describe: Describe<'_>) {
         self.next_survey = self.now + SURVEY_EVERY;

@@ -140,6 +140,10 @@ impl World<'_> {
             // The process was already dead when it logged these.
             self.recorder.discard_logged();
         }
+        if let Some(fault) = report.reached_crash_point {
+            let at = self.machine(node).local_time;
+            self.schedule(at, Due::Kill { node, fault: (at < self.calm_at).then_some(fault) });
+        }
         self.file_report(node, report);
 
         let burnt = |fuse: &Fuse| fuse.calls_left == 0 && (cut || boundary != Boundary::None);
@@ -159,6 +163,10 @@ impl World<'_> {
 
     pub fn file_report(&mut self, node: NodeId, report: Report) {
         self.recorder.describe(|event| event.effects.extend(report.traced));
+        for point in report.points {
+            let at = reprise_host::Span::micros(self.now);
+            self.recorder.watcher.reached(node, crate::DiskPoint { at, ..point });
+        }
         for (fault, what) in report.effects {
             self.took_effect(fault, || what.into());
         }

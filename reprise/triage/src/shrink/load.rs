@@ -4,7 +4,7 @@ use super::search::{Luck, Search, round_spans};
 use super::time;
 use crate::TriageError;
 use crate::timeline::{drop_load, load_windows};
-use reprise_plan::{Plan, Span, Window};
+use reprise_plan::{Plan, ReadAfterWrite, Span, Window};
 
 /// Clients are dropped in groups of at least this share of them, since there may be hundreds.
 const CLIENT_SHARE_FINEST: usize = 8;
@@ -41,6 +41,7 @@ fn drop_bursts(search: &mut Search<'_>, finest: usize) -> Result<(), TriageError
 /// Drops every burst, stretch of time, kind of operation and client that it can.
 pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     drop_bursts(search, 1)?;
+    thin_directed_load(search)?;
     drop_stretches(search)?;
     if load_windows(search.plan()).is_empty() {
         return Ok(());
@@ -62,6 +63,23 @@ pub(super) fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
             plan.workload.skip_clients.sort_unstable();
         },
     )
+}
+
+/// Drops the reads after writes altogether, or else each optional part of them.
+fn thin_directed_load(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let parts: [fn(&mut Option<ReadAfterWrite>); 4] = [
+        |load| *load = None,
+        |load| load.iter_mut().for_each(|it| it.poll_every = Span::ZERO),
+        |load| load.iter_mut().for_each(|it| it.write_every = Span::ZERO),
+        |load| load.iter_mut().for_each(|it| it.read_all = false),
+    ];
+    for drop_part in parts {
+        let mut thinner = search.plan().workload.read_after_write;
+        drop_part(&mut thinner);
+        let count = |plan: &Plan| usize::from(plan.workload.read_after_write != thinner);
+        search.reduce(1, count, |plan, _| plan.workload.read_after_write = thinner)?;
+    }
+    Ok(())
 }
 
 /// Drops the load between one fault's start or end and the next, and then trims what is left.

@@ -298,7 +298,7 @@ fn nodes(fault: &Fault) -> Vec<NodeId> {
 
 pub fn fault(at_secs: u64, node: u8, action: Action) -> Fault {
     let (at, target) = (Span::secs(at_secs), Target::Nodes(vec![NodeId(node)]));
-    Fault { at, on: None, lasts: Span::secs(5), target, action, salt: 0 }
+    Fault { at, on: None, lasts: Span::secs(5), target, action, salt: 0, crash_point: None }
 }
 
 pub fn loss(per_million: u32) -> Action {
@@ -335,6 +335,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
             rate: 50,
             bursts: (1..20).map(burst).collect(),
             only_during: None,
+            read_after_write: None,
         },
         faults: everyday.chain(extra).collect(),
     }

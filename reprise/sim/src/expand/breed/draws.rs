@@ -39,7 +39,7 @@ impl<'a> Breeder<'a> {
             conform(&mut action, rule);
         }
         let salt = self.salt();
-        self.plan.faults.push(Fault { at, on, lasts, target, action, salt });
+        self.plan.faults.push(Fault { at, on, lasts, target, action, salt, crash_point: None });
     }
 
     /// Adds a fault on the moment's node, within a few calls of its probe if it has one.

@@ -1,0 +1,104 @@
+//! Names the points in a sequence of disk calls at which a power loss matters, and waits for one.
+//!
+//! Only syncs and changes of names are points. A power loss between two writes leaves a state that
+//! one before the next sync can leave too, by dropping the later write.
+
+use super::power_loss::{HEADER_SECTORS, SECTOR};
+use super::{Drive, FileSystem, SyncPoint};
+use crate::DiskPoint;
+use crate::digest::hash_bytes;
+use crate::luck::mix;
+use reprise_host::Span;
+
+/// A fault that waits for a call, and how many such calls it has yet to let pass.
+pub(crate) struct AwaitedCall {
+    fault: usize,
+    call: String,
+    skip: u32,
+}
+
+impl Drive {
+    pub fn await_call(&mut self, fault: usize, call: &str, skip: u32) {
+        self.orders.awaited_call = Some(AwaitedCall { fault, call: call.into(), skip });
+    }
+
+    /// Comes before a sync or a change of names. The process may die here. Says whether there is
+    /// anything to report.
+    #[inline]
+    pub(super) fn reach_call(&mut self, describe: &dyn Fn() -> String) -> bool {
+        let is_wanted = self.condition.reports_points || self.orders.awaited_call.is_some();
+        is_wanted && !self.is_cut() && self.reach_named_call(without_numbers(&describe()))
+    }
+
+    fn reach_named_call(&mut self, call: String) -> bool {
+        if let Some(awaited) = self.orders.awaited_call.take_if(|it| it.call == call) {
+            match awaited.skip.checked_sub(1) {
+                Some(skip) => self.orders.awaited_call = Some(AwaitedCall { skip, ..awaited }),
+                None => {
+                    self.report.reached_crash_point = Some(awaited.fault);
+                    self.cut();
+                    return true;
+                }
+            }
+        }
+        if self.condition.reports_points {
+            let point = self.files.point(&call);
+            let is_sync = call.starts_with("sync");
+            self.report.points.push(DiskPoint { call: Some(call), is_sync, ..point });
+        }
+        self.condition.reports_points
+    }
+
+    /// The point just before a background sync ends.
+    pub fn point_before_end_of(&self, sync: SyncPoint, at: Span) -> DiskPoint {
+        // There are thousands of these in a run, so the name is not copied to remove its numbers.
+        let stem = self.name_of(sync).split(|it: char| it.is_ascii_digit()).next();
+        DiskPoint { at, ..self.files.point(stem.unwrap_or_default()) }
+    }
+}
+
+impl FileSystem {
+    fn point(&self, name: &str) -> DiskPoint {
+        let (mut unsynced, mut files) = (self.unsynced.len(), 0u64);
+        for inode in self.inodes.iter().flatten().filter(|inode| inode.unsynced_count() > 0) {
+            unsynced += inode.unsynced_count();
+            // Files keep their headers at the start, so places there are told apart.
+            let place = inode.first_overwritten().map_or(0, |offset| match offset % SECTOR {
+                0 => 1 + HEADER_SECTORS.saturating_sub(offset / SECTOR),
+                _ => 1,
+            });
+            files |= 1 << place | u64::from(inode.unsynced_count() > 1) << 63;
+        }
+        let shape = mix(mix(hash_bytes(name.as_bytes()), self.unsynced.len().min(2) as u64), files);
+        DiskPoint { at: Span::ZERO, call: None, is_sync: true, unsynced, shape }
+    }
+}
+
+/// Puts `#` for each number, whether decimal or hexadecimal.
+fn without_numbers(call: &str) -> String {
+    let mut result = String::with_capacity(call.len());
+    for piece in call.split_inclusive(|it: char| !it.is_ascii_alphanumeric()) {
+        let word = piece.trim_end_matches(|it: char| !it.is_ascii_alphanumeric());
+        match word.find(|it: char| it.is_ascii_digit()) {
+            None => result.push_str(piece),
+            Some(digit) => {
+                let is_hexadecimal = word.bytes().all(|it| it.is_ascii_hexdigit());
+                result.extend([&word[..if is_hexadecimal { 0 } else { digit }], "#"]);
+                result.push_str(&piece[word.len()..]);
+            }
+        }
+    }
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::without_numbers;
+
+    #[test]
+    fn calls_that_differ_only_in_numbers_have_one_name() {
+        assert_eq!(without_numbers("sync log.00017"), "sync log.#");
+        assert_eq!(without_numbers("rename a9f0-01.tmp to wal3"), "rename #-#.tmp to wal#");
+        assert_eq!(without_numbers("sync the directory"), "sync the directory");
+    }
+}

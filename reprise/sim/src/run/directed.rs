@@ -1,0 +1,38 @@
+//! Connects the [`Director`](crate::world::Director) to the system's roles and clients.
+
+use super::Simulation;
+use crate::world::{Power, Step};
+use crate::{Arrival, ClientEvent, Directed};
+use reprise_host::NodeId;
+use reprise_plan::{Actor, EventKind};
+
+impl Simulation<'_, '_> {
+    #[inline]
+    pub(super) fn watch_roles(&mut self, node: NodeId, has_restarted: bool) {
+        if self.world.director.is_some() && self.world.machine(node).power == Power::Running {
+            let roles = self.world.vocabulary.spec.roles.iter().zip(0..u32::BITS);
+            let held = roles.filter(|(role, _)| self.processes.has_role(node, role));
+            let held = held.map(|(_, bit)| 1 << bit).sum();
+            self.world.direct_after_handler(node, held, has_restarted);
+        }
+    }
+
+    pub(super) fn arrive_directed(&mut self, step: Step, cause: u64) {
+        let Some((directed, mut dice)) = self.world.take_step(step) else { return };
+        if self.world.vocabulary.spec.operations.is_empty() {
+            return;
+        }
+        let (label, node, key) = match directed {
+            Directed::Write { node, key } => ("directed_write", node, key),
+            Directed::Read { node, key } => ("directed_read", node, key),
+            Directed::ReadAll { node } => ("read_all", node, 0),
+        };
+        let client = dice.below(self.world.plan.workload.clients.into()) as u32;
+        let operation = self.arrivals.any_operation(&mut dice);
+        let content = dice.clone().roll() ^ (u64::from(key) << 8 | u64::from(node.0));
+        self.begin(Actor::Client(client), EventKind::Arrival, label, content, Some(cause));
+        self.world.counts.arrivals += 1;
+        let arrival = Arrival { client, operation, dice, directed: Some(directed) };
+        self.drive(ClientEvent::Arrival(arrival));
+    }
+}
