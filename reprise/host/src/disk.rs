@@ -55,6 +55,12 @@ pub trait File: Send + Sync {
     /// The length in bytes.
     fn size(&self) -> Result<u64, DiskError>;
 
+    /// What `fstat` would report, for a file of a [`FileTree`](crate::FileTree). Asking is not a
+    /// point at which faults fall.
+    fn metadata(&self) -> Option<crate::Metadata> {
+        None
+    }
+
     /// Fills `buffer` from `offset`.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
 

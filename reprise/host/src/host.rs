@@ -1,6 +1,6 @@
 //! Everything that a node can do.
 
-use crate::{ConnId, Disk, File, Instant, NodeId, Site, Span, TimerId, WallTime};
+use crate::{ConnId, Disk, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use core::any::Any;
@@ -25,7 +25,22 @@ pub trait Host: Instruments {
     /// or corrupted, and may reach a later process on that machine.
     fn send(&mut self, to: NodeId, bytes: &[u8]);
 
-    /// Queues bytes for a client. Ignored if the connection is gone.
+    /// Opens a TCP connection to a peer, which can be written to at once. The peer gets
+    /// [`Event::Opened`](crate::Event::Opened), and from then on both ends use it like a client's.
+    /// If it is refused, reset or timed out, [`Event::Closed`](crate::Event::Closed) follows. An
+    /// end that sends nothing may never learn that the other machine lost power.
+    ///
+    /// `None` means that this host has no such connections.
+    fn connect(&mut self, _to: NodeId) -> Option<ConnId> {
+        None
+    }
+
+    /// The node at the other end of an open connection, or `None` if that is a client.
+    fn peer(&mut self, _conn: ConnId) -> Option<NodeId> {
+        None
+    }
+
+    /// Queues bytes on a connection. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
     /// How much of that is still queued. Where clients always read at once, as simulated ones do,
@@ -59,6 +74,11 @@ pub trait Host: Instruments {
     /// It takes as long as those calls do, and waits behind no other job.
     fn errand(&mut self, job: Job) {
         self.spawn(job);
+    }
+
+    /// Sockets and nested directories, which only the simulator offers.
+    fn machine(&mut self) -> Option<&mut dyn Machine> {
+        None
     }
 
     /// Ends the process on purpose, to be restarted by its supervisor. The handler runs on, but

@@ -13,12 +13,17 @@ extern crate alloc;
 
 mod disk;
 mod host;
+mod machine;
 mod node;
 mod site;
 mod time;
 
 pub use disk::{Disk, DiskError, File};
 pub use host::{Host, Instruments, Job, JobHost, Level};
+pub use machine::{
+    FileTree, Machine, Metadata, Party, PathError, SocketError, SocketId, SocketState, address_of,
+    node_at,
+};
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use site::{Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};

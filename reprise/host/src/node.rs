@@ -1,6 +1,6 @@
 //! A node, and the events that it handles.
 
-use crate::{DiskError, Host};
+use crate::{DiskError, Host, SocketId};
 use alloc::boxed::Box;
 use core::any::Any;
 use core::fmt;
@@ -29,7 +29,7 @@ impl fmt::Debug for NodeId {
     }
 }
 
-/// A client's connection. A process never sees the same ID twice.
+/// A connection, with a client or with a peer. A process never sees the same ID twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
 
@@ -47,7 +47,7 @@ pub enum Event<'a> {
         /// One whole message.
         bytes: &'a [u8],
     },
-    /// A client connected.
+    /// A client connected, or a peer did: [`Host::peer`] tells which.
     Opened(ConnId),
     /// The next bytes from a client: in order and intact, but split anywhere.
     Received {
@@ -76,4 +76,7 @@ pub trait Node {
     /// Handles one event. Handlers run one at a time, and a fault may fall between any two calls
     /// to `host`.
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>);
+
+    /// Handles a change in the state of a socket that came from [`Host::machine`].
+    fn socket_ready(&mut self, _host: &mut dyn Host, _socket: SocketId) {}
 }

@@ -9,6 +9,8 @@ use reprise_plan::{Catalog, SiteInfo};
 pub fn catalog<S: System>() -> Catalog {
     let spec = S::spec();
     assert!((1..=16).contains(&spec.nodes), "a system has 1 to 16 nodes, not {}", spec.nodes);
+    let machines = S::machines();
+    assert!(spec.nodes + machines.client_machines <= 16, "a system has at most 16 machines");
     let owned = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
     Catalog {
         system: spec.name.into(),
@@ -22,14 +24,14 @@ pub fn catalog<S: System>() -> Catalog {
             .map(|&(name, text)| (name.into(), text.into()))
             .collect(),
         settings: all_settings(&spec),
-        probes: sites_by_name(SiteKind::Probe),
-        buggify_sites: sites_by_name(SiteKind::Buggify),
+        probes: sites_by_name(SiteKind::Probe, machines.probes),
+        buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
     }
 }
 
 /// Sorted, so that nothing depends on the linker's order. Sites that share a name count as one.
-fn sites_by_name(kind: SiteKind) -> Vec<SiteInfo> {
-    let mut found: Vec<_> = sites().iter().filter(|site| site.kind == kind).collect();
+fn sites_by_name(kind: SiteKind, more: &[reprise_host::Site]) -> Vec<SiteInfo> {
+    let mut found: Vec<_> = sites().iter().chain(more).filter(|site| site.kind == kind).collect();
     found.sort_by_key(|site| (site.name, site.file, site.line));
     found.dedup_by_key(|site| site.name);
     let describe = |site: &reprise_host::Site| SiteInfo {

@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     Entropy,
     Errand,
     Directed = 64,
+    Tcp = 96,
 }
 
 impl Purpose {

@@ -2,6 +2,7 @@
 
 use crate::Spec;
 use crate::luck::Latency;
+use crate::world::DEFAULT_BUFFER_BYTES;
 use reprise_plan::Setting;
 use std::collections::BTreeMap;
 
@@ -45,6 +46,9 @@ pub(crate) struct Physics {
     pub job: Latency,
     pub skew_bound: i64,
     pub timer_slack_percent: u64,
+    /// These two are settings only of a system that declares them.
+    pub tcp_buffer_bytes: usize,
+    pub sync_keeps_name: bool,
 }
 
 impl Physics {
@@ -62,6 +66,9 @@ impl Physics {
             job: latency("job_latency_us", settings["job_latency_us"] * 8),
             skew_bound: settings["skew_bound_ms"] as i64 * 1_000,
             timer_slack_percent: settings["timer_slack_percent"],
+            tcp_buffer_bytes: *settings.get("tcp_buffer_bytes").unwrap_or(&DEFAULT_BUFFER_BYTES)
+                as usize,
+            sync_keeps_name: settings.get("sync_keeps_name") == Some(&1),
         }
     }
 }

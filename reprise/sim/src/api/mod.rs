@@ -2,12 +2,14 @@
 
 mod clients;
 mod inspector;
+mod machines;
 mod reaches;
 mod system;
 mod watcher;
 
 pub use clients::{Answer, Arrival, ClientEvent, Clients, Dice, Directed};
 pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike};
+pub use machines::{InitialEntry, Machines};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, Watcher};

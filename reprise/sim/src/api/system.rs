@@ -1,6 +1,6 @@
 //! A system under test.
 
-use crate::{ClientEvent, Clients, Damage, Inspector, Observation, Reaches};
+use crate::{ClientEvent, Clients, Damage, Inspector, Machines, Observation, Reaches};
 use reprise_host::{Host, Node, NodeId, TimerId};
 use reprise_plan::{PlanError, Setting, Violation, Workload};
 use std::collections::BTreeMap;
@@ -15,6 +15,11 @@ pub trait System: Sized {
 
     /// The names that plans and profiles may use.
     fn spec() -> Spec;
+
+    /// How the machines are set up, if its nodes use [`Host::machine`].
+    fn machines() -> Machines {
+        Machines::default()
+    }
 
     /// Prepares a run.
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError>;

@@ -52,7 +52,8 @@ impl Drive {
     /// The point just before a background sync ends.
     pub fn point_before_end_of(&self, sync: SyncPoint, at: Span) -> DiskPoint {
         // There are thousands of these in a run, so the name is not copied to remove its numbers.
-        let stem = self.name_of(sync).split(|it: char| it.is_ascii_digit()).next();
+        let name = self.name_of(sync);
+        let stem = name.split(|it: char| it.is_ascii_digit()).next();
         DiskPoint { at, ..self.files.point(stem.unwrap_or_default()) }
     }
 }

@@ -40,6 +40,7 @@ impl FileSystem {
             let bytes = device.to_vec(page * PAGE..(page + 1) * PAGE);
             let used: Vec<usize> = (0..PAGE).filter(|&index| bytes[index] != 0).collect();
             let index = *dice.pick(&used)?;
+            let name = self.names.path_of(&name).into();
             Some(Spot { name, ino, offset: page * PAGE + index, byte: bytes[index] })
         })
     }

@@ -4,6 +4,7 @@
 //! runs, and collects a [`Report`] afterwards.
 
 use super::filesystem::Ino;
+use super::inode::InodeKind;
 use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
 use crate::LogSource;
@@ -39,6 +40,8 @@ pub(crate) struct Condition {
     pub stall: Option<(usize, u64)>,
     pub slowdowns: Vec<Slowdown>,
     pub stalls_block_writes: bool,
+    /// Whether a sync in the directory tree makes the synced file's own path durable too.
+    pub sync_keeps_name: bool,
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
     pub misdirecting: Option<usize>,
@@ -94,7 +97,7 @@ pub(crate) enum Gravity {
     Milestone,
 }
 
-/// The changes to one file that a sync covers.
+/// The changes that a sync covers: to one file's data or, for a directory, to names.
 #[derive(Clone, Copy)]
 pub(crate) struct SyncPoint {
     pub(super) ino: Ino,
@@ -212,20 +215,29 @@ impl Drive {
     }
 
     /// The name of the file that a sync concerns, for traces.
-    pub fn name_of(&self, point: SyncPoint) -> &str {
-        self.files.names.name(point.ino).unwrap_or("a removed file")
+    pub fn name_of(&self, point: SyncPoint) -> String {
+        let names = &self.files.names;
+        names.path_of(names.name(point.ino).unwrap_or("a removed file"))
     }
 
     /// Ends a sync, and lets go of the handle that it held.
     pub fn finish_sync(&mut self, point: SyncPoint) -> Result<(), DiskError> {
         let failure = if self.is_cut() { None } else { self.condition.failing_sync.take() };
         self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
+        let keeps_name = self.condition.sync_keeps_name;
         let files = self.view();
-        if failure.is_some() {
+        if files.kind(point.ino) == InodeKind::Directory {
+            if failure.is_none() {
+                files.sync_entries(point.ino, point.changes, keeps_name);
+            }
+        } else if failure.is_some() {
             files.inode(point.ino).fail_sync(point.changes);
             files.generation += 1;
-        } else if files.inode(point.ino).sync(point.changes) {
-            files.generation += 1;
+        } else {
+            files.generation += u64::from(files.inode(point.ino).sync(point.changes));
+            if keeps_name {
+                files.sync_entries(point.ino, u64::MAX, true);
+            }
         }
         files.close(point.ino);
         failure.map_or(Ok(()), |_| Err(sync_error()))

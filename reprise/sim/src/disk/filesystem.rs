@@ -1,8 +1,10 @@
-//! One flat directory, whose changes are volatile until it is synced.
+//! Inodes and their names. A change of name is volatile until it is synced.
 
-use super::inode::Inode;
+use super::inode::{Inode, InodeKind};
 use super::names::{NameChange, Names};
+use super::tree::{entry_name, split_entry};
 use reprise_host::DiskError;
+use std::collections::BTreeMap;
 
 /// An inode's number. Numbers are not reused.
 pub(super) type Ino = usize;
@@ -14,6 +16,8 @@ pub(crate) struct FileSystem {
     pub(super) names: Names,
     pub(super) durable_names: Names,
     pub(super) unsynced: Vec<NameChange>,
+    /// How many changes of name there have ever been.
+    pub(super) name_changes: u64,
     /// See [`Inspector::durable_generation`](crate::Inspector::durable_generation).
     pub(super) generation: u64,
     /// See [`Condition::scar`](crate::Condition::scar).
@@ -33,24 +37,34 @@ impl FileSystem {
         if let Ok(old) = self.find(name) {
             self.set_name(old, None);
         }
-        self.inodes.push(Some(Box::default()));
+        self.add(name, Inode::default())
+    }
+
+    pub(super) fn add(&mut self, name: &str, inode: Inode) -> Ino {
+        self.inodes.push(Some(Box::new(inode)));
         self.set_name(self.inodes.len() - 1, Some(name));
         self.inodes.len() - 1
     }
 
     pub(super) fn set_name(&mut self, ino: Ino, name: Option<&str>) {
-        let change = NameChange { ino, name: name.map(Into::into) };
+        let (old_name, number) = (self.names.name(ino).map(Into::into), self.name_changes);
+        let change = NameChange { ino, name: name.map(Into::into), old_name, number };
+        self.name_changes += 1;
         self.names.apply(&change);
         self.unsynced.push(change);
     }
 
     pub(super) fn sync_names(&mut self) {
-        self.generation += u64::from(!self.unsynced.is_empty());
+        self.sync_names_where(|_| true);
+    }
+
+    pub(super) fn sync_names_where(&mut self, is_covered: impl Fn(&NameChange) -> bool) {
         let mut touched = Vec::new();
-        for change in self.unsynced.drain(..) {
+        for change in self.unsynced.extract_if(.., |change| is_covered(change)) {
             touched.extend(self.durable_names.apply(&change));
             touched.push(change.ino);
         }
+        self.generation += u64::from(!touched.is_empty());
         touched.into_iter().for_each(|ino| self.free_if_orphan(ino));
     }
 
@@ -70,11 +84,13 @@ impl FileSystem {
     }
 
     fn free_if_orphan(&mut self, ino: Ino) {
-        if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles == 0)
+        if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles + inode.links == 0)
             && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
+            && let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind)
         {
-            self.inodes[ino] = None;
+            self.inode(file).links -= 1;
+            self.free_if_orphan(file);
         }
     }
 
@@ -82,7 +98,8 @@ impl FileSystem {
     pub(super) fn bytes_used(&self) -> usize {
         let live = |(ino, inode): (Ino, &Option<Box<Inode>>)| {
             let inode = inode.as_ref()?;
-            (inode.handles > 0 || self.names.name(ino).is_some()).then(|| inode.cache().len())
+            (inode.handles + inode.links > 0 || self.names.name(ino).is_some())
+                .then(|| inode.cache().len())
         };
         self.inodes.iter().enumerate().filter_map(live).sum()
     }
@@ -104,10 +121,24 @@ impl FileSystem {
     /// This file system with every unsynced change lost.
     pub fn durable_copy(&mut self) -> FileSystem {
         let mut copy = FileSystem::default();
-        for (name, ino) in self.durable_names.entries() {
-            copy.names.apply(&NameChange { ino: copy.inodes.len(), name: Some(name) });
-            copy.inodes.push(Some(Box::new(Inode::holding(self.inode(ino).unwind().0))));
+        let mut names = self.durable_names.clone();
+        names.prune();
+        let entries = names.entries();
+        let numbers: BTreeMap<Ino, Ino> = entries.iter().map(|&(_, ino)| ino).zip(0..).collect();
+        for (name, ino) in entries {
+            let name = match split_entry(&name) {
+                Some((directory, leaf)) => entry_name(numbers[&directory], leaf),
+                None => name.to_string(),
+            };
+            // A hard link becomes a copy of its file.
+            let inode = match self.kind(ino) {
+                InodeKind::Directory => Inode::of_kind(InodeKind::Directory),
+                InodeKind::File => Inode::holding(self.inode(ino).unwind().0),
+                InodeKind::LinkTo(file) => Inode::holding(self.inode(file).unwind().0),
+            };
+            copy.add(&name, inode);
         }
+        copy.unsynced.clear();
         copy.durable_names = copy.names.clone();
         copy
     }

@@ -17,6 +17,18 @@ pub(super) struct Inode {
     /// What the device holds, kept only while a failed sync has left the cache out of step with it.
     device: Option<Image>,
     pub handles: u32,
+    pub kind: InodeKind,
+    /// How many hard links stand for it.
+    pub links: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum InodeKind {
+    #[default]
+    File,
+    Directory,
+    /// A further name for this file.
+    LinkTo(super::filesystem::Ino),
 }
 
 #[derive(Clone)]
@@ -60,6 +72,15 @@ impl Inode {
     /// A file with nothing unsynced.
     pub fn holding(image: Image) -> Inode {
         Inode { cache: image, ..Inode::default() }
+    }
+
+    pub fn of_kind(kind: InodeKind) -> Inode {
+        Inode { kind, ..Inode::default() }
+    }
+
+    /// Replaces the contents, and forgets what was unsynced.
+    pub fn reset_to(&mut self, image: Image) {
+        (self.cache, self.unsynced, self.device) = (image, Vec::new(), None);
     }
 
     pub fn cache(&self) -> &Image {
@@ -179,7 +200,7 @@ impl Inode {
             return;
         }
         let (device, changes) = self.unwind();
-        *self = Inode { settled: self.settled, handles: self.handles, ..Inode::holding(device) };
+        self.reset_to(device);
         for change in changes {
             match change {
                 Change::Write { offset, bytes } => self.write(offset, &bytes),

@@ -14,6 +14,8 @@ mod page_cache;
 mod power_loss;
 #[cfg(test)]
 mod tests;
+mod tree;
+mod tree_mount;
 
 pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};

@@ -4,12 +4,15 @@
 //! place of a lock there is a check of that, and the atomics are only cells for the commonest news.
 
 use super::filesystem::Ino;
+use super::inode::InodeKind;
+use super::tree_mount::TreeMount;
 use super::{Drive, Gravity, SyncPoint};
 use crate::digest::{Digest, hash_bytes};
 use fragile::Fragile;
-use reprise_host::{Disk, DiskError, File};
+use reprise_host::{Disk, DiskError, File, FileTree};
 use reprise_plan::Effect;
 use std::cell::{RefCell, RefMut};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -51,6 +54,21 @@ impl Mount {
 
     pub fn directory(self: &Arc<Mount>) -> Arc<dyn Disk> {
         Arc::new(Directory(self.clone()))
+    }
+
+    pub fn tree(self: &Arc<Mount>) -> Arc<dyn FileTree> {
+        Arc::new(TreeMount(self.clone()))
+    }
+
+    pub(super) fn handle(
+        self: &Arc<Mount>,
+        drive: &mut Drive,
+        ino: Ino,
+        name: &str,
+    ) -> Arc<dyn File> {
+        drive.view().inode(ino).handles += 1;
+        let key = hash_bytes(name.as_bytes());
+        Arc::new(Handle { mount: self.clone(), ino, name: name.into(), key })
     }
 
     pub fn drive(&self) -> RefMut<'_, Drive> {
@@ -115,12 +133,12 @@ impl Mount {
 
     /// Makes one call. `work` returns the result, and a hash of all that went in and came out.
     #[inline]
-    fn call<T>(
+    pub(super) fn call<T, E: Display>(
         &self,
         gravity: Gravity,
         describe: impl Fn() -> String,
-        work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, DiskError>,
-    ) -> Result<T, DiskError> {
+        work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, E>,
+    ) -> Result<T, E> {
         let mut drive = self.drive();
         let before = self.now();
         drive.admit(gravity);
@@ -156,14 +174,6 @@ impl Mount {
 
 struct Directory(Arc<Mount>);
 
-impl Directory {
-    fn handle(&self, drive: &mut Drive, ino: Ino, name: &str) -> Arc<dyn File> {
-        drive.view().inode(ino).handles += 1;
-        let key = hash_bytes(name.as_bytes());
-        Arc::new(Handle { mount: self.0.clone(), ino, name: name.into(), key })
-    }
-}
-
 impl Disk for Directory {
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
         self.0.call(
@@ -173,7 +183,7 @@ impl Disk for Directory {
                 content.add(hash_bytes(name.as_bytes()));
                 drive.make_room(1, self.0.now())?;
                 let ino = drive.view().create(name);
-                Ok(self.handle(drive, ino, name))
+                Ok(self.0.handle(drive, ino, name))
             },
         )
     }
@@ -185,7 +195,7 @@ impl Disk for Directory {
             |drive, content| {
                 content.add(hash_bytes(name.as_bytes()));
                 let ino = drive.view().find(name)?;
-                Ok(self.handle(drive, ino, name))
+                Ok(self.0.handle(drive, ino, name))
             },
         )
     }
@@ -250,9 +260,14 @@ struct Handle {
 
 impl Handle {
     fn sync_point(&self, drive: &mut Drive) -> SyncPoint {
+        let name_changes = drive.view().name_changes;
         let inode = drive.view().inode(self.ino);
         inode.handles += 1;
-        SyncPoint { ino: self.ino, changes: inode.changes() }
+        let is_directory = inode.kind == InodeKind::Directory;
+        SyncPoint {
+            ino: self.ino,
+            changes: if is_directory { name_changes } else { inode.changes() },
+        }
     }
 }
 
@@ -267,6 +282,10 @@ impl File for Handle {
                 Ok(size)
             },
         )
+    }
+
+    fn metadata(&self) -> Option<reprise_host::Metadata> {
+        Some(self.mount.inspect().view().metadata(self.ino))
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {

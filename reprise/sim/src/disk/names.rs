@@ -17,6 +17,9 @@ pub(super) struct Names {
 pub(super) struct NameChange {
     pub ino: Ino,
     pub name: Option<Rc<str>>,
+    pub old_name: Option<Rc<str>>,
+    /// How many changes of name the file system had seen before this one.
+    pub number: u64,
 }
 
 impl Names {
@@ -49,12 +52,21 @@ impl Names {
         self.files.range(Rc::from(first)..).map(|(name, _)| String::from(&**name)).collect()
     }
 
-    /// Returns the file that lost its name to this one, if any did.
-    pub fn apply(&mut self, change: &NameChange) -> Option<Ino> {
+    pub fn starting_with(&self, prefix: &str) -> Vec<(Rc<str>, Ino)> {
+        let entries = self.files.range(Rc::from(prefix)..).map(|(name, &ino)| (name.clone(), ino));
+        entries.take_while(|(name, _)| name.starts_with(prefix)).collect()
+    }
+
+    pub fn forget(&mut self, ino: Ino) {
         self.latest = None;
-        if let Some(old) = self.names.remove(&change.ino) {
+        if let Some(old) = self.names.remove(&ino) {
             self.files.remove(&old);
         }
+    }
+
+    /// Returns the file that lost its name to this one, if any did.
+    pub fn apply(&mut self, change: &NameChange) -> Option<Ino> {
+        self.forget(change.ino);
         let name = change.name.clone()?;
         self.names.insert(change.ino, name.clone());
         let displaced = self.files.insert(name, change.ino)?;

@@ -41,6 +41,7 @@ impl FileSystem {
             }
         }
         self.unsynced.clear();
+        self.durable_names.prune();
         self.names = self.durable_names.clone();
         self.free_orphans();
 
@@ -64,7 +65,9 @@ impl FileSystem {
             if device.len() > durable_len && chosen.is_empty() && dice.percent(10) {
                 device.resize(dice.between(durable_len as u64, device.len() as u64) as usize);
             }
+            let (kind, links) = (inode.kind, inode.links);
             **inode = Inode::holding(device);
+            (inode.kind, inode.links) = (kind, links);
         }
         self.generation += 1;
         if harmed > 0 {

@@ -22,6 +22,7 @@ impl Simulation<'_, '_> {
                 }
                 true
             }
+            Input::Socket { .. } => true,
             Input::Timer(timer) => self.world.timer_came_up(node, timer),
             Input::Upstream { conn, flow, .. } => flow != Flow::Open || self.world.accept(conn),
             Input::Synced { life, .. }
@@ -139,9 +140,10 @@ impl Simulation<'_, '_> {
                     Flow::Bytes | Flow::Backlog => {
                         self.handle(node, || Event::Received { conn, bytes })
                     }
-                    Flow::Close => self.handle(node, || Event::Closed(conn)),
+                    Flow::Close | Flow::Room => self.handle(node, || Event::Closed(conn)),
                 }
             }
+            Input::Socket { socket, flow } => self.tell_process(node, socket, flow, parcel),
             Input::Timer(timer) => {
                 let Some(set_by) = self.world.fire_timer(node, timer) else { return };
                 let label = (self.world.vocabulary.timer_name)(timer);
@@ -186,7 +188,7 @@ impl Simulation<'_, '_> {
     /// The event is made last, where the handler will read it. Copying one that has only just been
     /// written stalls the processor.
     #[inline]
-    fn handle<'e>(&mut self, node: NodeId, event: impl FnOnce() -> Event<'e>) {
+    pub(super) fn handle<'e>(&mut self, node: NodeId, event: impl FnOnce() -> Event<'e>) {
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
         self.processes.running(node).handle(&mut host, event());
         host.leave();

@@ -1,7 +1,7 @@
 //! Processes starting and dying, and damage to their disks.
 
 use super::Simulation;
-use crate::disk::{FileSystem, Gravity};
+use crate::disk::Gravity;
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, Power, Task};
 use crate::{Damage, DamageKind, Dice, Observation, Survival};
@@ -64,6 +64,7 @@ impl Simulation<'_, '_> {
         self.world.counts.exits += 1;
         self.bury(node);
         self.world.reset_connections(node);
+        self.world.close_sockets(node);
         let (now, machine) = (self.world.now, self.world.machine(node));
         let quick = now < machine.booted_at + QUICK_EXIT;
         machine.quick_exits = if quick { (machine.quick_exits + 1).min(MAX_DOUBLINGS) } else { 0 };
@@ -109,6 +110,9 @@ impl Simulation<'_, '_> {
         }
         if self.world.machine(node).power == Power::Idle {
             self.world.reset_connections(node);
+            self.world.close_sockets(node);
+        } else {
+            self.world.forget_sockets(node);
         }
         let restart = self.world.take_hold(index, self.world.now);
         self.restart_at(node, restart);
@@ -125,6 +129,7 @@ impl Simulation<'_, '_> {
     /// Says what that did, if anything.
     fn cut_power(&mut self, node: NodeId, index: usize, had_process: bool) -> Option<String> {
         let mut dice = self.world.fault_dice(index, node, 3);
+        let initial_disk = self.world.initial_disk(node);
         let (state, machine) =
             (&mut self.world.faults[index], &mut self.world.machines[node.index()]);
         machine.power = Power::Off;
@@ -133,7 +138,7 @@ impl Simulation<'_, '_> {
         let files = &mut machine.mount.drive().files;
         match state.fault.action {
             Action::Wipe => {
-                files.replace_with(FileSystem::default());
+                files.replace_with(initial_disk);
                 Some(format!("{node} lost power, and its disk was wiped"))
             }
             Action::Rollback { by } => {

@@ -3,6 +3,7 @@
 mod directed;
 mod inputs;
 mod lifecycle;
+mod sockets;
 mod subject;
 
 pub(crate) use subject::Checks;
@@ -62,7 +63,8 @@ fn run_valid<S: System>(
         calm_at: plan.calm_at,
         ends_at: plan.calm_at + plan.calm_for,
     })?;
-    let mut processes = ProcessTable::<S, _>::new(system.booter(), catalog.nodes);
+    let mut processes =
+        ProcessTable::<S, _>::new(system.booter(), catalog.nodes + S::machines().client_machines);
     let mut world = World::new(plan, catalog, settings, Vocabulary::of::<S>(), watcher);
     world.recorder.answers = answers;
     let mut outcome = simulate(world, &mut system, &mut processes);
@@ -105,6 +107,8 @@ impl Simulation<'_, '_> {
             match parcel.due {
                 Due::Inbound(node, input) => self.reach_machine(node, input, &mut parcel),
                 Due::SyncEnds { .. } => self.end_sync(&mut parcel),
+                Due::Segment { socket, .. } => self.deliver_segment(socket, &mut parcel),
+                Due::SocketChanged(socket) => self.tell_owner(socket, Flow::Close, &mut parcel),
                 Due::Arrival { source } => self.arrive(source),
                 Due::Downstream { client, conn, flow } => {
                     self.reach_client(client, conn, flow, &parcel)
@@ -174,6 +178,7 @@ impl Simulation<'_, '_> {
             }
             Due::Directed(step) => self.arrive_directed(step, parcel.cause),
             Due::Boot(node) => self.boot(node, parcel.cause),
+            Due::Keepalive(socket) => self.world.probe(socket),
             Due::Wake(node) => self.wake(node),
             _ => {}
         }
@@ -219,7 +224,7 @@ impl Simulation<'_, '_> {
     fn strike(&mut self, fault: usize, cause: u64) {
         let triggered = self.world.faults[fault].fault.on.is_some();
         self.begin_fault(Actor::World, fault, triggered.then_some(cause));
-        let (nodes, processes) = (self.world.machines.len() as u8, &*self.processes);
+        let (nodes, processes) = (self.world.node_count, &*self.processes);
         let holders = |role: &str| -> NodeSet {
             (0..nodes).map(NodeId).filter(|&node| processes.has_role(node, role)).collect()
         };

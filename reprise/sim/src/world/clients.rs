@@ -1,11 +1,12 @@
 //! The world as clients see it.
 
 use super::connections::Direction;
+use super::tcp::{conn_of, socket_of};
 use super::{Due, Flow, World};
 use crate::digest::hash_bytes;
 use crate::luck::Purpose;
 use crate::{Answer, Clients, Dice, Directed};
-use reprise_host::{ConnId, NodeId, Span};
+use reprise_host::{ConnId, NodeId, Party, SocketId, Span};
 use reprise_plan::{Actor, Effect};
 use std::fmt;
 
@@ -16,10 +17,16 @@ impl Clients for World<'_> {
     fn connect(&mut self, client: u32, node: NodeId) -> ConnId {
         let word = u64::from(client) << 8 | u64::from(node.0);
         self.recorder.call(b'o', word, || format!("c{client} connects to {node}"));
-        ConnId(self.open_connection(client, node).into())
+        match self.vocabulary.machines.client_ports.get(node.index()) {
+            Some(&port) => self.connect_for_events(Party::Client(client), node, port),
+            None => ConnId(self.open_connection(client, node).into()),
+        }
     }
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        if let Some(socket) = socket_of(conn) {
+            return self.write_traced(socket, bytes);
+        }
         let Some(node) = self.node_of(conn.0).filter(|_| !bytes.is_empty()) else { return };
         let digest = hash_bytes(bytes);
         self.note_stream(Actor::Node(node), conn, digest, bytes);
@@ -28,7 +35,9 @@ impl Clients for World<'_> {
     }
 
     fn close(&mut self, conn: ConnId) {
-        if let Some(node) = self.node_of(conn.0) {
+        if let Some(socket) = socket_of(conn) {
+            self.close_traced(socket);
+        } else if let Some(node) = self.node_of(conn.0) {
             self.recorder.call(b'c', conn.0, || format!("close connection {} to {node}", conn.0));
             self.close_by_client(conn.0 as u32);
         }
@@ -63,6 +72,27 @@ impl Clients for World<'_> {
 }
 
 impl World<'_> {
+    #[inline(never)]
+    pub(super) fn write_traced(&mut self, socket: SocketId, bytes: &[u8]) {
+        if self.is_open(socket)
+            && let (_, Some(peer)) = self.parties(socket)
+        {
+            self.note_stream(peer, conn_of(socket), hash_bytes(bytes), bytes);
+            self.write_socket(socket, bytes);
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn close_traced(&mut self, socket: SocketId) {
+        if self.is_open(socket)
+            && let (_, Some(peer)) = self.parties(socket)
+        {
+            self.recorder
+                .call(b'c', socket.0.into(), || format!("close the connection with {peer}"));
+            self.close_socket(socket);
+        }
+    }
+
     /// Hashes and traces bytes written to a connection.
     #[inline]
     pub(super) fn note_stream(&mut self, to: Actor, conn: ConnId, digest: u64, bytes: &[u8]) {

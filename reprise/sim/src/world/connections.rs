@@ -260,8 +260,15 @@ impl World<'_> {
         }
     }
 
+    /// The fault that cuts a node off from its clients at present.
+    pub(super) fn cut_off_from_clients(&self, node: NodeId) -> Option<usize> {
+        let (fault, until) = self.connections.ports[node.index()].cut_off;
+        (self.now < until).then_some(fault)
+    }
+
     pub(super) fn break_connections(&mut self, fault: usize, node: NodeId) {
         self.break_links(fault, node);
+        self.break_sockets(fault, node);
         for conn in self.connections.ports[node.index()].open.clone() {
             if !std::mem::replace(&mut self.connection(conn).broken, true) {
                 let client = self.connection(conn).client;

@@ -1,7 +1,7 @@
 //! Everything that can be scheduled.
 
 use crate::disk::SyncPoint;
-use reprise_host::{NodeId, TimerId};
+use reprise_host::{NodeId, SocketId, TimerId};
 
 /// Faults are named by their place in the plan, and connections by their ID.
 #[derive(Clone, Copy)]
@@ -55,6 +55,15 @@ pub(crate) enum Due {
     },
     /// Something reaches a machine.
     Inbound(NodeId, Input),
+    /// The first segment that a TCP socket has sent may arrive. `lane` stands for its owner.
+    Segment {
+        socket: SocketId,
+        lane: u16,
+    },
+    /// A TCP socket's owner should look at it again.
+    SocketChanged(SocketId),
+    /// A TCP socket has heard nothing for so long that it checks on its peer.
+    Keepalive(SocketId),
 
     Arrival {
         source: usize,
@@ -74,6 +83,7 @@ pub(crate) enum Due {
 pub(crate) enum Input {
     Message { from: NodeId, kind: u16, breaks: u32 },
     Upstream { client: u32, conn: u32, flow: Flow },
+    Socket { socket: SocketId, flow: Flow },
     Timer(TimerId),
     Synced { life: u32, token: u64, point: SyncPoint, failed: bool },
     Unwritten { life: u32, token: u64 },
@@ -89,6 +99,8 @@ pub(crate) enum Flow {
     /// The node reads again, and takes the next of what it had left unread.
     Backlog,
     Close,
+    /// A TCP peer has room for more, after it had none.
+    Room,
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +127,8 @@ impl Due {
             Due::Wake(node) => (8, node.0.into()),
             Due::SyncEnds { node, .. } => (9, node.0.into()),
             Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
+            Due::Segment { lane, .. } => (9, 256 + u32::from(lane)),
+            Due::SocketChanged(_) | Due::Keepalive(_) => (9, 255),
             Due::Downstream { client, .. } => (11, client & 0xffff),
             Due::Arrival { source } => (12, source as u32 & 0xffff),
             Due::Directed(_) => (12, 0xffff),
@@ -133,6 +147,7 @@ impl Input {
             Input::Message { from, .. } => from.0.into(),
             Input::Synced { .. } | Input::Unwritten { .. } => 16,
             Input::Job { .. } | Input::JobDone { .. } => 17,
+            Input::Socket { socket, .. } => 1024 + (socket.0 & 1023),
             Input::Timer(timer) => 256 + u32::from(timer.0),
             Input::Upstream { client, .. } => 2048 + (client & 2047),
         }
@@ -145,6 +160,7 @@ impl Flow {
             Flow::Open => "opened",
             Flow::Bytes | Flow::Backlog => "bytes",
             Flow::Close => "closed",
+            Flow::Room => "writable",
         }
     }
 }

@@ -3,6 +3,7 @@
 use super::connections::Direction;
 use super::machine::PendingJob;
 use super::network::Letter;
+use super::tcp::{PEER_PORT, socket_of};
 use super::triggers::Boundary;
 use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
 use crate::Inspector as _;
@@ -11,8 +12,8 @@ use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Dice, Observation};
 use reprise_host::{
-    ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Site,
-    Span, TimerId, WallTime,
+    ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
+    NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Violation};
 use std::any::Any;
@@ -23,9 +24,9 @@ use std::sync::Arc;
 const ERRAND: Latency = Latency { typical: 40, longest: 5_000 };
 
 pub(crate) struct Context<'c, 'a> {
-    world: &'c mut World<'a>,
+    pub(super) world: &'c mut World<'a>,
     checks: &'c mut dyn Checks,
-    node: NodeId,
+    pub(super) node: NodeId,
     task: Task,
 }
 
@@ -67,7 +68,7 @@ impl<'c, 'a> Context<'c, 'a> {
 
     /// Brings the world up to date with the process, and says whether that still lives.
     #[inline]
-    fn settle(&mut self, boundary: Boundary) -> bool {
+    pub(super) fn settle(&mut self, boundary: Boundary) -> bool {
         let machine = &self.world.machines[self.node.index()];
         let mut eventful = !machine.fuses.is_empty();
         if let Some((digest, more)) = machine.mount.take_news() {
@@ -82,7 +83,7 @@ impl<'c, 'a> Context<'c, 'a> {
 
     /// Begins a host call, before which a fault may fall. Says whether the call has any effect.
     #[inline]
-    fn step(&mut self) -> bool {
+    pub(super) fn step(&mut self) -> bool {
         self.settle(Boundary::Call)
     }
 
@@ -134,6 +135,13 @@ impl<'c, 'a> Context<'c, 'a> {
         let call = if is_errand { "send an errand" } else { "spawn a job" };
         world.recorder.call(b'j', duration, || call.into());
         world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));
+    }
+
+    /// The socket behind a connection to a peer, if this process has it open.
+    fn own_socket(&self, conn: ConnId) -> Option<SocketId> {
+        socket_of(conn).filter(|&id| {
+            self.world.is_open(id) && self.world.parties(id).0 == Actor::Node(self.node)
+        })
     }
 
     fn send_to_client(&mut self, conn: ConnId, flow: Flow, digest: u64, bytes: &[u8]) {
@@ -238,21 +246,52 @@ impl Host for Context<'_, '_> {
         }
     }
 
+    fn connect(&mut self, to: NodeId) -> Option<ConnId> {
+        let from = self.node;
+        assert!(to != from && to.0 < self.world.node_count, "{from} cannot connect to {to}");
+        if !self.step() {
+            return Some(ConnId(u64::MAX));
+        }
+        self.world.recorder.call(b'o', to.0.into(), || format!("connect to {to}"));
+        Some(self.world.connect_for_events(Party::Node(from), to, PEER_PORT))
+    }
+
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        match self.world.parties(self.own_socket(conn)?) {
+            (_, Some(Actor::Node(peer))) => Some(peer),
+            _ => None,
+        }
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket))
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn Machine> {
+        Some(self)
+    }
+
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
-        if self.step()
-            && !bytes.is_empty()
-            && let Some(client) = self.world.client_of(conn.0, self.node)
-        {
+        if !self.step() || bytes.is_empty() {
+            return;
+        }
+        if let Some(client) = self.world.client_of(conn.0, self.node) {
             let digest = hash_bytes(bytes);
             self.world.note_stream(Actor::Client(client), conn, digest, bytes);
             self.send_to_client(conn, Flow::Bytes, digest, bytes);
+        } else if let Some(socket) = self.own_socket(conn) {
+            self.world.write_traced(socket, bytes);
         }
     }
 
     fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        if self.step()
-            && let Some(client) = self.world.client_of(conn.0, self.node)
-        {
+        if !self.step() {
+            return;
+        }
+        if let Some(socket) = self.own_socket(conn) {
+            self.world.recorder.digest.add(conn.0 << 1 | u64::from(reading));
+            self.world.set_socket_reading(socket, reading);
+        } else if let Some(client) = self.world.client_of(conn.0, self.node) {
             let (word, verb) =
                 (conn.0 << 1 | u64::from(reading), if reading { "resume" } else { "stop" });
             self.world.recorder.call(b'p', word, || format!("{verb} reading from c{client}"));
@@ -261,9 +300,12 @@ impl Host for Context<'_, '_> {
     }
 
     fn close(&mut self, conn: ConnId) {
-        if self.step()
-            && let Some(client) = self.world.client_of(conn.0, self.node)
-        {
+        if !self.step() {
+            return;
+        }
+        if let Some(socket) = self.own_socket(conn) {
+            self.world.close_traced(socket);
+        } else if let Some(client) = self.world.client_of(conn.0, self.node) {
             self.world.recorder.call(b'c', conn.0, || format!("close c{client}'s connection"));
             self.world.close_at_node(conn.0 as u32);
             self.send_to_client(conn, Flow::Close, 0, &[]);

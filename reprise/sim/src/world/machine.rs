@@ -41,6 +41,8 @@ pub(crate) struct Machine {
     pub power: Power,
     /// How many processes have died here.
     pub life: u32,
+    /// Which version of the program is installed.
+    pub version: u8,
     pub booted_at: u64,
     pub restart_at: u64,
     /// How many processes in a row exited soon after they started.
@@ -97,6 +99,7 @@ impl Machine {
         Machine {
             power: Power::Idle,
             life: 0,
+            version: 0,
             booted_at: 0,
             restart_at: 0,
             quick_exits: 0,

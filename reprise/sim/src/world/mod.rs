@@ -9,6 +9,7 @@ mod directed;
 mod due;
 mod faults;
 mod host;
+mod host_machine;
 mod inspector;
 mod machine;
 mod network;
@@ -17,6 +18,7 @@ mod recorder;
 mod sites;
 mod survey;
 mod targets;
+mod tcp;
 mod time_sync;
 mod timers;
 mod triggers;
@@ -29,10 +31,12 @@ pub(crate) use host::Context;
 pub(crate) use machine::{Power, Task};
 pub(crate) use queue::Parcel;
 pub(crate) use targets::NodeSet;
+pub(crate) use tcp::{DEFAULT_BUFFER_BYTES, Delivery, conn_of};
 
+use crate::disk::FileSystem;
 use crate::luck::{Draws, Purpose, mix};
 use crate::settings::Physics;
-use crate::{Damage, Spec, Survival, System, Watcher};
+use crate::{Damage, Machines, Spec, Survival, System, Watcher};
 use reprise_host::{NodeId, TimerId};
 use reprise_plan::{Catalog, Plan, Violation};
 use std::cell::OnceCell;
@@ -59,9 +63,12 @@ pub(crate) struct World<'a> {
     /// Present if the plan asks for reads after writes.
     pub director: Option<Box<Director>>,
 
+    /// The nodes, which faults strike, and after them the machines of client programs.
     pub machines: Vec<machine::Machine>,
+    pub node_count: u8,
     links: Vec<network::Link>,
     connections: connections::Connections,
+    tcp: tcp::Tcp,
     client_draws: Vec<Draws>,
     pub faults: Vec<faults::FaultState<'a>>,
     pub sites: sites::Sites,
@@ -78,6 +85,7 @@ pub(crate) struct World<'a> {
 /// The parts of a [`System`] that need no instance.
 pub(crate) struct Vocabulary {
     pub spec: Spec,
+    pub machines: Machines,
     pub survives: fn(&[Damage]) -> Survival,
     pub message_kind: fn(&[u8]) -> Option<usize>,
     pub describe_message: fn(&[u8]) -> String,
@@ -89,6 +97,7 @@ impl Vocabulary {
     pub fn of<S: System>() -> Vocabulary {
         Vocabulary {
             spec: S::spec(),
+            machines: S::machines(),
             survives: S::survives,
             message_kind: S::message_kind,
             describe_message: S::describe_message,
@@ -148,7 +157,8 @@ impl<'a> World<'a> {
         vocabulary: Vocabulary,
         watcher: &'a mut dyn Watcher,
     ) -> World<'a> {
-        let nodes = usize::from(catalog.nodes);
+        let machines = vocabulary.machines;
+        let nodes = usize::from(catalog.nodes + machines.client_machines);
         let mut world = World {
             plan,
             vocabulary,
@@ -163,6 +173,8 @@ impl<'a> World<'a> {
             director: plan.workload.read_after_write.map(|load| Box::new(Director::new(load))),
             running: None,
             machines: (0..nodes).map(|_| machine::Machine::new()).collect(),
+            node_count: catalog.nodes,
+            tcp: tcp::Tcp::default(),
             links: vec![network::Link::default(); nodes * nodes],
             connections: connections::Connections::new(),
             client_draws: vec![Draws::default(); clients::LUCK_SLOTS],
@@ -171,7 +183,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|fault| faults::FaultState::new(fault, catalog))
                 .collect(),
-            sites: sites::Sites::new(plan, catalog),
+            sites: sites::Sites::new(plan, catalog, machines.probes),
             damage: Vec::new(),
             survival: Survival::Everything,
             stopped: false,
@@ -185,9 +197,10 @@ impl<'a> World<'a> {
         }
         world.schedule_faults();
         world.schedule_writes_before_faults();
-        for node in world.nodes() {
+        for node in world.machine_ids() {
+            world.machine(node).mount.inspect().files = world.initial_disk(node);
             world.machines[node.index()].mount.drive().condition.reports_points =
-                world.is_surveyed();
+                world.is_surveyed() && node.0 < world.node_count;
             world.schedule(world.now, Due::Boot(node));
         }
         world.schedule(world.calm_at, Due::Calm);
@@ -196,7 +209,16 @@ impl<'a> World<'a> {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.node_count).map(NodeId)
+    }
+
+    fn machine_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.machines.len() as u8).map(NodeId)
+    }
+
+    pub fn initial_disk(&self, node: NodeId) -> FileSystem {
+        let entries = self.vocabulary.machines.initial_files.get(node.index());
+        entries.map(|entries| FileSystem::with_tree(entries)).unwrap_or_default()
     }
 
     #[inline]
@@ -212,12 +234,14 @@ impl<'a> World<'a> {
 
     pub fn set_luck(&mut self, luck: u64) {
         self.luck = mix(luck, 0);
-        for node in self.nodes() {
+        let sync_keeps_name = self.physics.sync_keeps_name;
+        for node in self.machine_ids() {
             let luck = self.key(Purpose::Sync, node.0.into());
             let Physics { sync, read, page_cache_bytes, stalls_block_writes, .. } = self.physics;
             let condition = &mut self.machine(node).mount.drive().condition;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
             condition.stalls_block_writes = stalls_block_writes;
+            condition.sync_keeps_name = sync_keeps_name;
             condition.page_cache.resize(page_cache_bytes);
         }
     }

@@ -42,6 +42,10 @@ impl World<'_> {
         &mut self.links[from.index() * self.machines.len() + to.index()]
     }
 
+    pub(super) fn faults_on_link(&self, from: NodeId, to: NodeId) -> &[usize] {
+        &self.links[from.index() * self.machines.len() + to.index()].faults
+    }
+
     pub fn link_is_faulty(&mut self, from: NodeId, to: NodeId) -> bool {
         !self.link(from, to).faults.is_empty()
     }
@@ -169,7 +173,7 @@ impl World<'_> {
 
     /// Each target is clogged from some time in the first half of a swizzle until some time in the
     /// second. Returns that end, or zero if the node is not clogged now.
-    fn swizzled_until(&self, index: usize, node: NodeId) -> u64 {
+    pub(super) fn swizzled_until(&self, index: usize, node: NodeId) -> u64 {
         let (state, mut dice) = (&self.faults[index], self.fault_dice(index, node, 2));
         let half = (state.until - state.from) / 2;
         let clogged = state.from + dice.below(half)..state.until - dice.below(half);

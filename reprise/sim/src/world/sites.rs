@@ -10,6 +10,8 @@ use reprise_plan::{Action, Catalog, Effect, Plan, SiteInfo};
 pub(crate) struct Sites {
     /// The linker's table, which costs a check each time that it is asked for.
     table: &'static [Site],
+    /// The system's further probes, which follow that table in `numbers`.
+    more: &'static [Site],
     /// From the linker's order to the catalog's.
     numbers: Vec<usize>,
     pub probes: Vec<Probe>,
@@ -31,7 +33,7 @@ struct Buggify {
 }
 
 impl Sites {
-    pub fn new(plan: &Plan, catalog: &Catalog) -> Sites {
+    pub fn new(plan: &Plan, catalog: &Catalog, more: &'static [Site]) -> Sites {
         let number = |site: &Site| match site.kind {
             SiteKind::Probe => site_number(&catalog.probes, site.name),
             SiteKind::Buggify => site_number(&catalog.buggify_sites, site.name),
@@ -49,7 +51,8 @@ impl Sites {
         }
         Sites {
             table: sites(),
-            numbers: sites().iter().map(number).collect(),
+            more,
+            numbers: sites().iter().chain(more).map(number).collect(),
             probes: catalog.probes.iter().map(probe).collect(),
             buggify,
         }
@@ -58,7 +61,8 @@ impl Sites {
     /// A site's place among those of its kind in the catalog.
     #[inline]
     fn number(&self, site: &'static Site) -> usize {
-        self.numbers[self.table.element_offset(site).expect("only the macros make sites")]
+        let further = || Some(self.table.len() + self.more.element_offset(site)?);
+        self.numbers[self.table.element_offset(site).or_else(further).expect("the site is known")]
     }
 
     pub(super) fn enable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {

@@ -57,6 +57,6 @@ impl World<'_> {
         for damage in &self.damage {
             nodes[damage.node.index()].damage = Some(damage.kind);
         }
-        self.recorder.watcher.surveyed(&nodes[..self.machines.len()], self.survival, describe);
+        self.recorder.watcher.surveyed(&nodes[..self.node_count.into()], self.survival, describe);
     }
 }

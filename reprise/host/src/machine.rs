@@ -1,0 +1,212 @@
+//! TCP sockets and a directory tree, for a node that stands in for an operating system.
+//!
+//! An ordinary handler node needs none of this. It exists so that an unmodified executable can run
+//! on the same simulated network and disk, under the same faults. Only the simulator offers it.
+
+use crate::{DiskError, File, NodeId, Span};
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::net::Ipv4Addr;
+
+/// A simulated machine's IP address: node 0 is 10.0.0.1.
+pub const fn address_of(node: NodeId) -> Ipv4Addr {
+    Ipv4Addr::new(10, 0, 0, node.0 + 1)
+}
+
+/// The machine that would have this address. A system may have fewer machines than that.
+pub const fn node_at(address: Ipv4Addr) -> Option<NodeId> {
+    match address.octets() {
+        [10, 0, 0, number @ 1..=16] => Some(NodeId(number - 1)),
+        _ => None,
+    }
+}
+
+/// A listening socket, or one end of a connection. No ID is used twice in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SocketId(pub u32);
+
+/// Why a socket call failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SocketError {
+    /// Try again after [`Node::socket_ready`](crate::Node::socket_ready).
+    #[error("the call would block")]
+    WouldBlock,
+    /// Another socket listens on the port.
+    #[error("the port is in use")]
+    PortInUse,
+    /// Nothing listens on the port.
+    #[error("connection refused")]
+    Refused,
+    /// The peer no longer knows the connection, or closed it with input unread.
+    #[error("connection reset")]
+    Reset,
+    /// The peer's machine could not be reached for too long.
+    #[error("connection timed out")]
+    TimedOut,
+    /// This end has been shut down for sending.
+    #[error("broken pipe")]
+    BrokenPipe,
+}
+
+/// Who is at one end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Party {
+    /// A process on this machine.
+    Node(NodeId),
+    /// One of the workload's simulated clients.
+    Client(u32),
+}
+
+impl Party {
+    /// Its IP address. Clients are in 10.1.0.0/16.
+    pub const fn address(self) -> Ipv4Addr {
+        match self {
+            Party::Node(node) => address_of(node),
+            Party::Client(client) => Ipv4Addr::from_bits(0x0a01_0001 + client % 0xfffe),
+        }
+    }
+}
+
+/// What `poll`, `getsockname` and their like report about a socket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SocketState {
+    /// [`Machine::receive`] or [`Machine::accept`] would not block.
+    pub readable: bool,
+    /// [`Machine::send`] would not block.
+    pub writable: bool,
+    /// How many bytes wait to be received, or how many connections to be accepted.
+    pub unread: usize,
+    /// The handshake has neither succeeded nor failed yet.
+    pub connecting: bool,
+    /// The peer will send no more than has already arrived.
+    pub input_ended: bool,
+    /// This end can send no more.
+    pub output_ended: bool,
+    /// Why the connection failed, if it did.
+    pub error: Option<SocketError>,
+    /// This end's port.
+    pub local_port: u16,
+    /// The other end and its port. A listener has none.
+    pub peer: Option<(Party, u16)>,
+}
+
+/// A simulated machine. No socket call blocks: whenever a socket's state changes, the node is told
+/// through [`Node::socket_ready`](crate::Node::socket_ready). Its sockets close when it dies.
+pub trait Machine {
+    /// False once a fault has killed the process. Nothing that it does then has any effect.
+    fn is_alive(&mut self) -> bool;
+
+    /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
+    fn version(&self) -> u8;
+
+    /// The machine's disk.
+    fn files(&mut self) -> Arc<dyn FileTree>;
+
+    /// Listens on a port, or on a free one if `port` is zero.
+    fn listen(&mut self, port: u16) -> Result<SocketId, SocketError>;
+
+    /// Takes the oldest connection that waits at a listener.
+    fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError>;
+
+    /// Begins to connect. The machine's own number means loopback, which no fault affects. A
+    /// machine that does not exist refuses.
+    fn connect(&mut self, to: NodeId, port: u16) -> SocketId;
+
+    /// Sends as many of `bytes` as the peer has room for, and says how many that was.
+    fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError>;
+
+    /// Copies input into `buffer`, and consumes it unless `peek` is set. Zero is the end of input.
+    fn receive(
+        &mut self,
+        socket: SocketId,
+        buffer: &mut [u8],
+        peek: bool,
+    ) -> Result<usize, SocketError>;
+
+    /// Ends this side's output, after all that it has sent. Input goes on.
+    fn shut_down(&mut self, socket: SocketId);
+
+    /// Gives a socket up. If it has input unread, the peer sees a reset.
+    fn close_socket(&mut self, socket: SocketId);
+
+    /// Without this, an end that never sends never learns that its peer has lost power. With it,
+    /// the end checks once it has heard nothing for `idle`.
+    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>);
+
+    /// Changes how long sent data may go undelivered before the connection times out.
+    fn set_timeout(&mut self, socket: SocketId, timeout: Span);
+
+    /// How a socket stands. Asking is not a point at which faults fall.
+    fn socket_state(&self, socket: SocketId) -> SocketState;
+}
+
+/// Why a call on a path failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PathError {
+    /// The path, or a directory on the way to it, does not exist.
+    #[error("no such file or directory")]
+    NotFound,
+    /// Something has the name already.
+    #[error("it exists")]
+    Exists,
+    /// A file was found where a directory is needed.
+    #[error("not a directory")]
+    NotDirectory,
+    /// A directory was found where a file is needed.
+    #[error("it is a directory")]
+    IsDirectory,
+    /// The directory has entries.
+    #[error("the directory is not empty")]
+    NotEmpty,
+    /// A directory cannot be moved into itself, and the root cannot be moved or removed.
+    #[error("invalid argument")]
+    Invalid,
+    /// The disk itself failed.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+/// What `stat` reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// The inode's number, which all of a file's names share.
+    pub inode: u64,
+    /// Whether it is a directory.
+    pub is_directory: bool,
+    /// A file's length in bytes.
+    pub size: u64,
+}
+
+/// Nested directories. Paths are absolute, with no `.` or `..` in them.
+///
+/// A change of name is volatile until a directory that it concerns is synced. To do that, open the
+/// directory and sync it like a file, with [`File::sync`] or [`Host::sync`](crate::Host::sync).
+pub trait FileTree: Send + Sync {
+    /// Describes a file or directory.
+    fn stat(&self, path: &str) -> Result<Metadata, PathError>;
+
+    /// Opens an existing file or directory.
+    fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError>;
+
+    /// Creates an empty file where there is nothing yet.
+    fn create(&self, path: &str) -> Result<Arc<dyn File>, PathError>;
+
+    /// Creates an empty directory where there is nothing yet.
+    fn make_directory(&self, path: &str) -> Result<(), PathError>;
+
+    /// Removes one of a file's names. Open handles keep working.
+    fn remove_file(&self, path: &str) -> Result<(), PathError>;
+
+    /// Removes an empty directory.
+    fn remove_directory(&self, path: &str) -> Result<(), PathError>;
+
+    /// Moves a file or directory atomically, replacing a file or an empty directory at `to`.
+    fn rename(&self, from: &str, to: &str) -> Result<(), PathError>;
+
+    /// Gives a file one more name.
+    fn link(&self, from: &str, to: &str) -> Result<(), PathError>;
+
+    /// A directory's entries, in order of name.
+    fn list(&self, path: &str) -> Result<Vec<(String, Metadata)>, PathError>;
+}

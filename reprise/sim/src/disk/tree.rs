@@ -1,0 +1,223 @@
+//! Nested directories and hard links, on top of the file system's one table of names.
+//!
+//! An entry's name in that table is its directory's inode number, a zero byte, and its own name.
+//! So moving a directory is one change, as atomic as any other rename. A hard link is an inode of
+//! its own that stands for another, so that every inode still has at most one name.
+
+use super::FileSystem;
+use super::filesystem::Ino;
+use super::image::Image;
+use super::inode::{Inode, InodeKind};
+use super::names::Names;
+use reprise_host::{Metadata, PathError};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+/// The root directory's name in the table.
+const ROOT: &str = "\0";
+
+pub(super) fn entry_name(directory: Ino, leaf: &str) -> String {
+    format!("{directory}\0{leaf}")
+}
+
+/// The directory and the last component of a name in the table, if it belongs to the tree.
+pub(super) fn split_entry(name: &str) -> Option<(Ino, &str)> {
+    let (directory, leaf) = name.split_once('\0')?;
+    Some((directory.parse().ok()?, leaf))
+}
+
+impl Names {
+    /// A name in the table as people should see it: the whole path, if it belongs to the tree.
+    pub fn path_of(&self, name: &str) -> String {
+        let (mut path, mut name) = (String::new(), name);
+        while let Some((directory, leaf)) = split_entry(name) {
+            path = format!("/{leaf}{path}");
+            name = self.name(directory).unwrap_or("(a removed directory)");
+        }
+        match name {
+            ROOT if path.is_empty() => "/".into(),
+            ROOT => path,
+            _ => format!("{name}{path}"),
+        }
+    }
+
+    fn children(&self, directory: Ino) -> Vec<(Rc<str>, Ino)> {
+        self.starting_with(&entry_name(directory, ""))
+    }
+
+    /// Forgets the entries that cannot be reached from the root, because a power loss took the
+    /// name of a directory above them.
+    pub(super) fn prune(&mut self) {
+        let Some(root) = self.file(ROOT) else { return };
+        let (mut reachable, mut unvisited) = (BTreeSet::from([root]), vec![root]);
+        while let Some(directory) = unvisited.pop() {
+            let children = self.children(directory).into_iter().map(|(_, ino)| ino);
+            unvisited.extend(children.filter(|&ino| reachable.insert(ino)));
+        }
+        for (name, ino) in self.entries() {
+            if split_entry(&name).is_some() && !reachable.contains(&ino) {
+                self.forget(ino);
+            }
+        }
+    }
+}
+
+impl FileSystem {
+    /// A file system that durably holds these directories, which have no contents, and these files.
+    pub fn with_tree(entries: &[crate::InitialEntry]) -> FileSystem {
+        let mut files = FileSystem::default();
+        if !entries.is_empty() {
+            files.add(ROOT, Inode::of_kind(InodeKind::Directory));
+        }
+        for crate::InitialEntry { path, contents } in entries {
+            let parents = path.match_indices('/').map(|(end, _)| &path[..end]);
+            for directory in parents.chain(contents.is_none().then_some(&**path)) {
+                // Several entries may share a directory.
+                let _ = files.add_at(directory, Inode::of_kind(InodeKind::Directory));
+            }
+            if let Some(contents) = contents {
+                let mut image = Image::default();
+                image.write(0, contents);
+                files.add_at(path, Inode::holding(image)).expect("initial paths do not clash");
+            }
+        }
+        files.sync_names();
+        files
+    }
+
+    /// The inode that holds the data, which for a hard link is another.
+    fn follow_link(&self, ino: Ino) -> Ino {
+        match self.kind(ino) {
+            InodeKind::LinkTo(file) => file,
+            _ => ino,
+        }
+    }
+
+    pub(super) fn kind(&self, ino: Ino) -> InodeKind {
+        self.inodes[ino].as_ref().expect("an inode lives while it is named or open").kind
+    }
+
+    fn is_directory(&self, ino: Ino) -> bool {
+        self.kind(ino) == InodeKind::Directory
+    }
+
+    /// The inode that has this very name.
+    fn entry(&self, path: &str) -> Result<Ino, PathError> {
+        let root = self.names.file(ROOT).ok_or(PathError::NotFound)?;
+        path.split('/').filter(|leaf| !leaf.is_empty()).try_fold(root, |directory, leaf| {
+            if !self.is_directory(directory) {
+                return Err(PathError::NotDirectory);
+            }
+            self.names.file(&entry_name(directory, leaf)).ok_or(PathError::NotFound)
+        })
+    }
+
+    pub(super) fn resolve(&self, path: &str) -> Result<Ino, PathError> {
+        self.entry(path).map(|ino| self.follow_link(ino))
+    }
+
+    /// The name in the table that a path would have. The root has no such name.
+    fn name_for(&self, path: &str) -> Result<Option<String>, PathError> {
+        let Some((parent, leaf)) = path.trim_end_matches('/').rsplit_once('/') else {
+            return Ok(None);
+        };
+        let directory = self.entry(parent)?;
+        let name = self.is_directory(directory).then(|| entry_name(directory, leaf));
+        name.map(Some).ok_or(PathError::NotDirectory)
+    }
+
+    pub(super) fn metadata(&mut self, ino: Ino) -> Metadata {
+        let ino = self.follow_link(ino);
+        let size = self.inode(ino).cache().len() as u64;
+        // Programs take inode zero to mean a deleted entry.
+        Metadata { inode: ino as u64 + 2, is_directory: self.is_directory(ino), size }
+    }
+
+    pub(super) fn add_at(&mut self, path: &str, inode: Inode) -> Result<Ino, PathError> {
+        let name = self.name_for(path)?.filter(|name| self.names.file(name).is_none());
+        Ok(self.add(&name.ok_or(PathError::Exists)?, inode))
+    }
+
+    pub(super) fn link(&mut self, from: &str, to: &str) -> Result<(), PathError> {
+        let file = self.resolve(from)?;
+        if self.is_directory(file) {
+            return Err(PathError::IsDirectory);
+        }
+        self.add_at(to, Inode::of_kind(InodeKind::LinkTo(file)))?;
+        self.inode(file).links += 1;
+        Ok(())
+    }
+
+    /// Refuses unless a file, or an empty directory, may take the name that `ino` has.
+    fn check_replaceable(&self, ino: Ino, by_directory: bool) -> Result<(), PathError> {
+        match (self.is_directory(ino), by_directory) {
+            (true, false) => Err(PathError::IsDirectory),
+            (false, true) => Err(PathError::NotDirectory),
+            (true, true) if !self.names.children(ino).is_empty() => Err(PathError::NotEmpty),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn remove_at(&mut self, path: &str, directory: bool) -> Result<(), PathError> {
+        let ino = self.entry(path)?;
+        self.check_replaceable(ino, directory)?;
+        self.name_for(path)?.ok_or(PathError::Invalid)?;
+        self.set_name(ino, None);
+        Ok(())
+    }
+
+    pub(super) fn rename(&mut self, from: &str, to: &str) -> Result<(), PathError> {
+        let (ino, name) = (self.entry(from)?, self.name_for(to)?.ok_or(PathError::Invalid)?);
+        if to.strip_prefix(from.trim_end_matches('/')).is_some_and(|rest| rest.starts_with('/')) {
+            return Err(PathError::Invalid);
+        }
+        if let Some(replaced) = self.names.file(&name) {
+            if self.follow_link(replaced) == self.follow_link(ino) {
+                return Ok(());
+            }
+            self.check_replaceable(replaced, self.is_directory(ino))?;
+        }
+        self.set_name(ino, Some(&name));
+        Ok(())
+    }
+
+    pub(super) fn list(&mut self, path: &str) -> Result<Vec<(String, Metadata)>, PathError> {
+        let directory = self.entry(path)?;
+        if !self.is_directory(directory) {
+            return Err(PathError::NotDirectory);
+        }
+        let prefix = entry_name(directory, "").len();
+        let children = self.names.children(directory).into_iter();
+        Ok(children.map(|(name, ino)| (name[prefix..].into(), self.metadata(ino))).collect())
+    }
+
+    /// Makes durable the changes of name, among the first `changes`, that a sync of `ino` covers.
+    ///
+    /// For a directory, those are the changes to its entries. With `keeps_name`, as on ext4, XFS and
+    /// btrfs, they also include whatever gave `ino` its path. Either way, a change takes with it
+    /// the earlier changes to the same inode or name, without which it would make no sense.
+    pub(super) fn sync_entries(&mut self, ino: Ino, changes: u64, keeps_name: bool) {
+        if self.unsynced.is_empty() || !(keeps_name || self.is_directory(ino)) {
+            return;
+        }
+        let (mut inodes, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let mut on_path = keeps_name.then_some(ino);
+        while let Some(ancestor) = on_path {
+            inodes.insert(ancestor);
+            on_path = self.names.name(ancestor).and_then(split_entry).map(|(parent, _)| parent);
+        }
+        let is_inside = |name: &str| split_entry(name).is_some_and(|(parent, _)| parent == ino);
+        let mut covered = BTreeSet::new();
+        for change in self.unsynced.iter().rev().filter(|change| change.number < changes) {
+            let touched = || change.old_name.iter().chain(&change.name).cloned();
+            if inodes.contains(&change.ino)
+                || touched().any(|name| is_inside(&name) || names.contains(&name))
+            {
+                covered.insert(change.number);
+                inodes.insert(change.ino);
+                names.extend(touched());
+            }
+        }
+        self.sync_names_where(|change| covered.contains(&change.number));
+    }
+}

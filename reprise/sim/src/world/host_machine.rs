@@ -1,0 +1,113 @@
+//! The sockets and the directory tree, as a running handler sees them.
+
+use super::Context;
+use crate::digest::hash_bytes;
+use reprise_host::{FileTree, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span};
+use std::sync::Arc;
+
+impl Context<'_, '_> {
+    /// Hashes and traces a socket call. Says whether the process lives to make it.
+    fn socket_call(&mut self, tag: u8, socket: SocketId, verb: &str) -> bool {
+        let alive = self.step() && self.world.is_open(socket);
+        if alive {
+            let (_, peer) = self.world.parties(socket);
+            self.world.recorder.call(tag, socket.0.into(), || match peer {
+                Some(peer) => format!("{verb} the connection with {peer}"),
+                None => format!("{verb} a listener"),
+            });
+        }
+        alive
+    }
+}
+
+impl Machine for Context<'_, '_> {
+    fn is_alive(&mut self) -> bool {
+        self.settle(super::triggers::Boundary::None)
+    }
+
+    fn version(&self) -> u8 {
+        self.world.machines[self.node.index()].version
+    }
+
+    fn files(&mut self) -> Arc<dyn FileTree> {
+        self.world.machine(self.node).mount.tree()
+    }
+
+    fn listen(&mut self, port: u16) -> Result<SocketId, SocketError> {
+        if !self.step() {
+            return Ok(self.world.dead_socket(self.node));
+        }
+        self.world.recorder.call(b'l', port.into(), || format!("listen on port {port}"));
+        self.world.listen(self.node, port)
+    }
+
+    fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError> {
+        if !self.step() {
+            return Err(SocketError::WouldBlock);
+        }
+        let socket = self.world.accept_socket(listener)?;
+        let peer = self.world.parties(socket).1.expect("a connection has a peer");
+        self.world.recorder.call(b'a', socket.0.into(), || format!("accept {peer}'s connection"));
+        Ok(socket)
+    }
+
+    fn connect(&mut self, to: NodeId, port: u16) -> SocketId {
+        if !self.step() {
+            return self.world.dead_socket(self.node);
+        }
+        let word = u64::from(port) << 8 | u64::from(to.0);
+        self.world.recorder.call(b'o', word, || format!("connect to {to}, port {port}"));
+        // That port is for handler nodes, and nothing listens on the one that replaces it.
+        let port = if port == super::tcp::PEER_PORT { u16::MAX } else { port };
+        self.world.connect_socket(Party::Node(self.node), to, port)
+    }
+
+    fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError> {
+        if !self.step() {
+            return Err(SocketError::WouldBlock);
+        }
+        let count = self.world.send_bytes(socket, bytes)?;
+        let (peer, bytes) = (self.world.parties(socket).1, &bytes[..count]);
+        let peer = peer.expect("a connection has a peer");
+        self.world.note_stream(peer, super::conn_of(socket), hash_bytes(bytes), bytes);
+        Ok(count)
+    }
+
+    fn receive(
+        &mut self,
+        socket: SocketId,
+        buffer: &mut [u8],
+        peek: bool,
+    ) -> Result<usize, SocketError> {
+        if !self.step() {
+            return Err(SocketError::WouldBlock);
+        }
+        let count = self.world.receive_bytes(socket, buffer, peek)?;
+        self.world.recorder.digest.add(u64::from(socket.0) << 32 | count as u64);
+        Ok(count)
+    }
+
+    fn shut_down(&mut self, socket: SocketId) {
+        if self.socket_call(b'h', socket, "stop sending on") {
+            self.world.shut_down(socket);
+        }
+    }
+
+    fn close_socket(&mut self, socket: SocketId) {
+        if self.socket_call(b'c', socket, "close") {
+            self.world.close_socket(socket);
+        }
+    }
+
+    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>) {
+        self.world.set_keepalive(socket, idle.map(Span::as_micros));
+    }
+
+    fn set_timeout(&mut self, socket: SocketId, timeout: Span) {
+        self.world.set_socket_timeout(socket, timeout.as_micros());
+    }
+
+    fn socket_state(&self, socket: SocketId) -> SocketState {
+        self.world.socket_state(socket)
+    }
+}
