@@ -2,7 +2,10 @@
 //!
 //! The commands run `reprise` as a script would, so they can measure an older version of it too.
 
+mod bench_shrink;
+mod bench_verify;
 mod driver;
+mod pinned_zoo;
 
 use clap::Parser;
 
@@ -10,17 +13,15 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "cargo xtask")]
 enum Command {
-    /// Print the path of the driver that the other commands would run
-    Driver(driver::Choice),
+    /// Shrink hunted failures of the planted bugs, and compare them with the bugs' written plans
+    BenchShrink(bench_shrink::Args),
+    /// Verify each planted bug after its real fix, and after an edit that only shifts the schedule
+    BenchVerify(bench_verify::Args),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Driver(choice) => {
-            let driver = choice.get()?;
-            driver.json(&["campaigns"])?;
-            println!("{}", driver.path.display());
-            Ok(())
-        }
+        Command::BenchShrink(args) => bench_shrink::run(&args),
+        Command::BenchVerify(args) => bench_verify::run(&args),
     }
 }

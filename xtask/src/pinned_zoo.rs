@@ -1,0 +1,226 @@
+//! The planted bugs of one fixed commit, as builds and failing plans for benchmarks to work on.
+//!
+//! The commit is fixed so that two drivers are measured on the same failures, whatever has become
+//! of the store since. Everything is made on first use and kept, so a second run is much quicker.
+
+use crate::driver::Driver;
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Mutex;
+
+const COMMIT: &str = "355af21";
+/// Each zoo's directory, and the package that its patches are built into.
+const ZOOS: [(&str, &str); 2] = [("zoo", "chainkv-sim"), ("examples/raft/zoo", "raft-example")];
+const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
+const FAILURES_PER_BUG: usize = 4;
+const BLIND_SEEDS: &str = "7000000..7000150";
+/// A bug that blind seeds rarely reach gets a guided hunt from each of these ranges.
+const GUIDED_SEEDS: [&str; 3] = ["7100000..7190000", "7200000..7290000", "7300000..7390000"];
+
+/// Which bugs to measure, and where.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Choice {
+    /// Where builds and failing plans are kept between runs
+    #[arg(long, value_name = "DIR", default_value = "target/xtask/pinned-zoo")]
+    directory: PathBuf,
+    /// Only these bugs
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    only: Vec<String>,
+    /// Only one half of the bugs
+    #[arg(long)]
+    half: Option<Half>,
+    /// How many cases to work on at once, each on one core
+    #[arg(long, short, default_value_t = 4)]
+    jobs: usize,
+}
+
+/// Bugs alternate between the halves, in order of name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Half {
+    /// The bugs on which the shrinker and `verify` were developed.
+    Development,
+    /// The bugs that were first measured afterwards.
+    HeldOut,
+}
+
+/// One planted bug.
+#[derive(Clone, Debug)]
+pub struct Bug {
+    pub name: String,
+    pub half: Half,
+    /// The plan that the bug's author wrote to show it.
+    pub written_plan: PathBuf,
+    package: &'static str,
+    patch: PathBuf,
+}
+
+/// The builds that a bug is measured on. A shifted build has an edit that changes every run's
+/// schedule and fixes nothing.
+#[derive(Clone, Copy, Debug)]
+pub enum Version {
+    Buggy,
+    BuggyShifted,
+    Fixed,
+    FixedShifted,
+}
+
+/// The chosen bugs of the fixed commit.
+pub struct PinnedZoo {
+    pub bugs: Vec<Bug>,
+    directory: PathBuf,
+    /// That commit's own driver, which makes the builds and finds the failures.
+    finder: Driver,
+    jobs: usize,
+}
+
+impl Choice {
+    pub fn open(&self) -> Result<PinnedZoo> {
+        fs::create_dir_all(&self.directory)?;
+        let directory = self.directory.canonicalize()?;
+        let (tree, finder) = (directory.join("tree"), directory.join("base"));
+        if !finder.exists() {
+            let archive = directory.join("tree.tar");
+            fs::create_dir_all(&tree)?;
+            run(Command::new("git").args(["archive", COMMIT, "--output"]).arg(&archive))?;
+            run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&tree))?;
+            let compile = ["build", "--release", "--quiet", "--package", "reprise"];
+            run(Command::new("cargo").args(compile).current_dir(&tree))?;
+            fs::copy(tree.join("target/release/reprise"), &finder)?;
+        }
+        fs::write(directory.join("shift-schedule.patch"), SHIFT)?;
+
+        let mut bugs = list_bugs(&tree)?;
+        for name in &self.only {
+            ensure!(bugs.iter().any(|bug| bug.name == *name), "--only: there is no bug {name}");
+        }
+        bugs.retain(|bug| self.only.is_empty() || self.only.contains(&bug.name));
+        bugs.retain(|bug| self.half.is_none_or(|half| half == bug.half));
+        let finder = Driver { path: finder, directory: tree };
+        Ok(PinnedZoo { bugs, directory, finder, jobs: self.jobs.max(1) })
+    }
+}
+
+fn list_bugs(tree: &Path) -> Result<Vec<Bug>> {
+    let mut bugs = Vec::new();
+    for (zoo, package) in ZOOS {
+        for patch in files_in(&tree.join(zoo))? {
+            if patch.extension().is_some_and(|extension| extension == "patch") {
+                let half = [Half::Development, Half::HeldOut][bugs.len() % 2];
+                let written_plan = patch.with_extension("plan.json");
+                bugs.push(Bug { name: stem(&patch), half, written_plan, package, patch });
+            }
+        }
+    }
+    Ok(bugs)
+}
+
+impl PinnedZoo {
+    /// A directory of the bug's own.
+    pub fn folder(&self, bug: &Bug) -> PathBuf {
+        self.directory.join("bugs").join(&bug.name)
+    }
+
+    /// The path of a build's executable.
+    pub fn build(&self, bug: &Bug, version: Version) -> Result<String> {
+        let (own, fixed) = (self.folder(bug), self.directory.join("fixed"));
+        let shift = self.directory.join("shift-schedule.patch");
+        let (path, patches) = match version {
+            Version::Buggy => (own.join("buggy"), vec![&bug.patch]),
+            Version::BuggyShifted => (own.join("shifted"), vec![&bug.patch, &shift]),
+            Version::Fixed => (fixed.join(bug.package), vec![]),
+            Version::FixedShifted => (fixed.join(format!("{}-shifted", bug.package)), vec![&shift]),
+        };
+        if !path.exists() {
+            let state = format!("--state={}", self.directory.join("state").display());
+            let mut arguments = vec!["build".into(), state, format!("--package={}", bug.package)];
+            arguments.extend(patches.iter().map(|patch| format!("--patch={}", patch.display())));
+            let built = self.finder.json(&arguments)?;
+            fs::create_dir_all(path.with_file_name(""))?;
+            // Bugs share the fixed builds, so another thread may be making this one too.
+            match fs::hard_link(built["path"].as_str().context("no path")?, &path) {
+                Err(_) if path.exists() => {}
+                linked => linked?,
+            }
+        }
+        Ok(path.display().to_string())
+    }
+
+    /// The plans of a few failures that hunts found, as they were before any shrinking.
+    pub fn failures(&self, bug: &Bug) -> Result<Vec<PathBuf>> {
+        let folder = self.folder(bug).join("failures");
+        if !folder.exists() {
+            let mut plans = self.hunt(bug, BLIND_SEEDS, false)?;
+            for seeds in GUIDED_SEEDS {
+                if plans.len() < FAILURES_PER_BUG {
+                    plans.extend(self.hunt(bug, seeds, true)?);
+                }
+            }
+            fs::create_dir_all(&folder)?;
+            for (name, plan) in plans {
+                fs::write(folder.join(name), format!("{plan:#}\n"))?;
+            }
+        }
+        files_in(&folder)
+    }
+
+    /// Returns the first failing plans, each with a name for its file.
+    fn hunt(&self, bug: &Bug, seeds: &str, guided: bool) -> Result<Vec<(String, Value)>> {
+        let state = format!("--state={}", self.folder(bug).join("hunt").display());
+        let build = format!("--build={}", self.build(bug, Version::Buggy)?);
+        let (kind, wanted) = if guided { ("guided", 1) } else { ("seed", FAILURES_PER_BUG) };
+        let mut hunt = vec!["hunt", &state, &build, "--seeds", seeds, "--no-shrink", "--jobs=2"];
+        hunt.extend(["--guided", "--first", "--budget=60"].into_iter().filter(|_| guided));
+        self.finder.json(&hunt)?;
+        let failing = self.finder.json(&["seeds", &state])?;
+        let failing = failing["failing"].as_array().context("no list of seeds")?;
+        let expand = |seed: &str| {
+            let mut plan = vec!["plan", seed, &state, &build];
+            plan.extend(guided.then_some("--guided"));
+            Ok((format!("{kind}-{seed}.json"), self.finder.json(&plan)?))
+        };
+        failing.iter().filter_map(Value::as_str).take(wanted).map(expand).collect()
+    }
+
+    /// Maps `work` over `cases` on several threads, and keeps their order.
+    pub fn each<C: Sync, R: Send>(
+        &self,
+        cases: &[C],
+        work: impl Fn(&C) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let (queue, done) = (Mutex::new(cases.iter().enumerate()), Mutex::new(Vec::new()));
+        let next = || queue.lock().expect("no thread panics").next();
+        std::thread::scope(|scope| {
+            for _ in 0..self.jobs {
+                scope.spawn(|| {
+                    while let Some((index, case)) = next() {
+                        let result = work(case);
+                        done.lock().expect("no thread panics").push((index, result));
+                    }
+                });
+            }
+        });
+        let mut done = done.into_inner().expect("no thread panics");
+        done.sort_by_key(|(index, _)| *index);
+        done.into_iter().map(|(_, result)| result).collect()
+    }
+}
+
+/// A file's name without its directory or extension.
+pub fn stem(path: &Path) -> String {
+    path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(folder).with_context(|| folder.display().to_string())?;
+    let mut files = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    files.sort();
+    Ok(files)
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    ensure!(command.status()?.success(), "{command:?} failed");
+    Ok(())
+}
