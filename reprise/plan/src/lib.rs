@@ -24,7 +24,7 @@ pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
 pub use logbook::Logbook;
 pub use odds::{Odds, OddsAt};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
-pub use plan::{LuckChange, Plan, PlanError};
+pub use plan::{LuckChange, Plan, PlanError, RecordedRun};
 pub use reporting::{IgnoredSymptom, Reporting};
 pub use reprise_host::{NodeId, Span};
 pub use seed::{ParseSeedError, Seed};

@@ -1,7 +1,8 @@
 //! A plan: all that decides a run, apart from the build.
 
-use crate::{Fault, Reporting, Seed, Span, Workload};
+use crate::{Fault, Reporting, Seed, Span, TraceHash, Workload};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// One run, spelled out. A seed expands into a plan; people and the shrinker edit it.
@@ -33,10 +34,30 @@ pub struct Plan {
     /// Which violations the run reports, if not all.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub report: Reporting,
+    /// The settings that the profile gives to every seed. The shrinker leaves these as they are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fixed_settings: Vec<String>,
     /// What clients do.
     pub workload: Workload,
     /// What goes wrong. No fault's luck depends on its place in this list.
     pub faults: Vec<Fault>,
+    /// How the plan ran when it was saved. It has no effect on the run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recorded: Option<RecordedRun>,
+}
+
+/// What a replay of a saved plan is compared with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordedRun {
+    /// The build that ran the plan.
+    pub build_id: String,
+    /// A hash of the rest of the plan, which shows whether it has been edited since.
+    pub plan_hash: String,
+    /// The hash of the run.
+    pub trace_hash: TraceHash,
+    /// The number of events in the run.
+    pub events: u64,
 }
 
 /// Fresh luck from some moment on.
@@ -74,6 +95,14 @@ impl Plan {
             .map_err(|error| PlanError::new(error.path(), error.inner()))?;
         json.end().map_err(|error| PlanError::new(".", error))?;
         Ok(plan)
+    }
+
+    /// The plan without the fields that only the driver reads, which older builds would refuse.
+    pub fn for_build(&self) -> Cow<'_, Plan> {
+        if self.fixed_settings.is_empty() && self.recorded.is_none() {
+            return Cow::Borrowed(self);
+        }
+        Cow::Owned(Plan { fixed_settings: Vec::new(), recorded: None, ..self.clone() })
     }
 
     /// Writes the plan for people to read and edit.

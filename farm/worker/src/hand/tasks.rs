@@ -52,6 +52,7 @@ fn shrink(
             let replay = runner.check(&Input::Plan(&sample.plan))?;
             charge_shrinking(report, replay.cpu);
             report.piece.witness = Some(Witness { seed, trace_hash: replay.trace_hash });
+            runner.record(&mut sample.plan, &replay);
             abridge(&mut sample.failure);
             Examination::shrunk(seed, sample, &replay)
         }

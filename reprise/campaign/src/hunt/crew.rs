@@ -191,8 +191,9 @@ impl Crew {
         let mut runner = Runner::new(&self.build);
         let plan = self.plan(&mut runner, seed)?;
         let oracle = SharingOracle { crew: self, runs: BuildOracle::new(&self.build, jobs)? };
-        let sample = examine(&oracle, &plan)?;
+        let mut sample = examine(&oracle, &plan)?;
         let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&sample.plan))?))?;
+        runner.record(&mut sample.plan, &run);
         Ok(Examination::shrunk(seed, sample, &run))
     }
 }

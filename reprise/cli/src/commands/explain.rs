@@ -47,6 +47,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut origin = format!("{} on build {}", subject.named, subject.build.id().short());
     let mut runner = Runner::new(&subject.build);
     let mut run = subject.check(&mut runner)?;
+    runner.compare_with_recorded(&subject.plan, &run)?;
     if !args.no_shrink && can_shrink(&run) && needs_shrinking(&subject) {
         origin += &format!(", shrunk from {}", counted(subject.plan.faults.len() as u64, "fault"));
         subject = shrunk(cx, subject, &args.jobs)?;

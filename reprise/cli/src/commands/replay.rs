@@ -6,7 +6,7 @@ use crate::view::View;
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, ensure};
 use console::style;
-use reprise_plan::FailureKind;
+use reprise_plan::{FailureKind, TraceHash};
 use reprise_runner::{Input, Run, Runner};
 use serde_json::json;
 use std::fs::File;
@@ -36,19 +36,23 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         file.flush().with_context(cannot_write)?;
         same_run(&run, &traced)?;
     }
+    // The trace is written first, since it is what explains a difference.
+    let recorded_hash = runner.compare_with_recorded(&subject.plan, &run)?;
     args.view.print(&mut runner, &input, &run, args.trace.is_some())?;
     args.view.debug(cx, &args.subject.build, &subject, &run)?;
     if let (Named::Finding(sighting), None) = (&subject.named, &run.failure) {
         note(format_args!("note: {} did not show in this run", sighting.finding.id));
     }
-    Ok(answer(cx, &subject, &run))
+    Ok(answer(cx, &subject, &run, recorded_hash))
 }
 
 /// Checks that a trace is of the run that it is shown with.
 pub fn same_run(run: &Run, traced: &Run) -> Result<()> {
     ensure!(
         traced.trace_hash == run.trace_hash || leaked(run),
-        "the traced run has hash {}, not {}: something leaks into this run now and then",
+        "tracing changed this run: its hash is {} with this trace, and was {} twice without. Look \
+         for a side effect in the code that describes a message or a node's state. If the traced \
+         hash varies too, something leaks into the run now and then",
         traced.trace_hash,
         run.trace_hash
     );
@@ -59,15 +63,16 @@ fn leaked(run: &Run) -> bool {
     run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
 }
 
-fn answer(cx: &Context, subject: &Subject, run: &Run) -> Answer {
+fn answer(cx: &Context, subject: &Subject, run: &Run, recorded_hash: Option<TraceHash>) -> Answer {
     let stats = run.outcome.as_ref().map(|outcome| outcome.stats.clone()).unwrap_or_default();
     let mut text = format!(
-        "{} on build {}\n  {} events in {} of simulated time, trace hash {}\n",
+        "{} on build {}\n  {} events in {} of simulated time, trace hash {}{}\n",
         style(&subject.named).bold(),
         subject.build.id().short(),
         grouped(run.events),
         run.simulated,
-        run.trace_hash
+        run.trace_hash,
+        if recorded_hash.is_some() { ", as recorded" } else { "" },
     );
     text += &show::flow(stats.iter().map(|(name, &value)| format!("{name} {}", grouped(value))));
     text += &match &run.failure {
@@ -83,6 +88,7 @@ fn answer(cx: &Context, subject: &Subject, run: &Run) -> Answer {
     let json = json!({
         "build_id": subject.build.id(),
         "trace_hash": run.trace_hash,
+        "recorded_trace_hash": recorded_hash,
         "violation": run.failure,
         "events": run.events,
         "simulated_seconds": run.simulated.as_micros() as f64 / 1e6,

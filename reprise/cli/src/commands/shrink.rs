@@ -7,6 +7,7 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_plan::Plan;
+use reprise_runner::{Input, Runner};
 use reprise_triage::{Hardened, TriageError, harden, shrink};
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -42,6 +43,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut plan = hardened.as_ref().map_or(&shrunk.plan, |hardened| &hardened.plan).clone();
     let headline = show::headline(&shrunk.failure);
     plan.note = format!("{headline}, on build {}", subject.build.id().short());
+    let mut runner = Runner::new(&subject.build);
+    let run = runner.check(&Input::Plan(&plan))?;
+    runner.record(&mut plan, &run);
     let path = match args.out {
         Some(path) => path,
         None => default_path(cx, &subject, &plan)?,

@@ -2,7 +2,7 @@
 
 use crate::desk::{Desk, Running, text};
 use nix::sys::signal::{SigSet, SigmaskHow};
-use reprise_plan::TraceEvent;
+use reprise_plan::{Plan, Span, TraceEvent, TraceHash};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
@@ -98,4 +98,31 @@ fn the_state_directory_need_not_be_named_in_text() {
     let mut command = desk.command("replay 42 --build CLEAN --json --state");
     let odd = Running::start(command.arg(OsStr::from_bytes(b"caf\xe9"))).finish().json(0);
     assert_eq!(odd["trace_hash"], desk.json(0, "replay 42 --build CLEAN")["trace_hash"]);
+}
+
+#[test]
+fn a_replay_that_differs_from_the_recorded_run_is_an_error_until_the_plan_is_edited() {
+    let desk = Desk::new();
+    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
+    let mut plan = Plan::from_json(&desk.read(text(&hunt["findings"][0]["plan"]))).unwrap();
+    desk.write("plan.json", &plan.to_json());
+    let replayed = desk.json(1, "replay plan.json --build BUGGY");
+    assert_eq!(replayed["recorded_trace_hash"], replayed["trace_hash"]);
+
+    // The same plan and build, as another processor might have recorded them.
+    plan.recorded.as_mut().unwrap().trace_hash = TraceHash(0xabc);
+    desk.write("plan.json", &plan.to_json());
+    for command in ["replay plan.json --trace trace", "explain plan.json"] {
+        let refusal = desk.json(2, &format!("{command} --build BUGGY"));
+        let error = text(&refusal["error"]);
+        assert!(
+            error.contains("0000000000000abc") && error.contains(text(&replayed["trace_hash"]))
+        );
+    }
+    assert!(!desk.read("trace").is_empty());
+
+    assert!(desk.json(0, "replay plan.json --build CLEAN")["recorded_trace_hash"].is_null());
+    plan.calm_for += Span::secs(1);
+    desk.write("plan.json", &plan.to_json());
+    assert!(desk.json(1, "replay plan.json --build BUGGY")["recorded_trace_hash"].is_null());
 }

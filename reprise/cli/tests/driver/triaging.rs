@@ -28,6 +28,16 @@ fn a_seed_shrinks_to_the_same_minimal_plan_on_one_core_and_on_three() {
 }
 
 #[test]
+fn a_setting_that_the_profile_fixes_stays_although_the_failure_does_not_need_it() {
+    let desk = Desk::new();
+    desk.write("slow.toml", "[settings]\nread_latency_us = 77\n");
+    let options = "--build BUGGY --profile slow.toml --jobs 1";
+    let hunt = desk.json(1, &format!("hunt {options} --seeds 0..1000000 --first"));
+    let plan: Value = serde_json::from_str(&desk.read(text(&hunt["findings"][0]["plan"]))).unwrap();
+    assert_eq!(plan["settings"]["read_latency_us"], 77);
+}
+
+#[test]
 fn a_passing_seed_leaves_nothing_to_shrink() {
     assert_eq!(Desk::new().json(0, "shrink 1 --build CLEAN")["plan"], Value::Null);
 }

@@ -13,6 +13,8 @@ pub enum Diagnosis {
     Surroundings,
     /// Something that an earlier run left, with the variable's name if that was found.
     Residue(Option<String>),
+    /// Whether the run is traced.
+    Tracing,
     /// Nothing that can be held still.
     Chance,
 }
@@ -25,6 +27,7 @@ impl Diagnosis {
                 let Frame { function, file, .. } = innermost(origin)?;
                 Some(format!("uninitialised memory from {function} ({file})"))
             }
+            Diagnosis::Tracing => Some("tracing changes the run".into()),
             Diagnosis::Residue(name) => Some(format!("state left in {}", name.as_ref()?)),
             Diagnosis::AddressOrder | Diagnosis::Surroundings | Diagnosis::Chance => None,
         }
@@ -51,6 +54,10 @@ impl fmt::Display for Diagnosis {
             Diagnosis::Residue(None) => f.write_str(
                 "fresh processes agree, so it follows what an earlier run left, in a static or in \
                  the layout of the heap",
+            ),
+            Diagnosis::Tracing => f.write_str(
+                "tracing itself changes the run, so look for a side effect in a log statement's \
+                 arguments, or in the code that describes a message or a node's state",
             ),
             Diagnosis::Chance => f.write_str(
                 "even processes that start alike differ, as they do by a randomised address, a \

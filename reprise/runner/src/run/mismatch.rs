@@ -52,6 +52,7 @@ impl Check<'_> {
                 evidence.extend(show_both(&versions[0], &versions[1]));
                 (handler, Some(diagnosis))
             }
+            Some(Verdict::Tracing) => (culprit.handler, Some(Diagnosis::Tracing)),
             _ => {
                 let versions = self.versions(&culprit, [first.place, second.place, FRESH])?;
                 evidence.extend(match &versions[..] {

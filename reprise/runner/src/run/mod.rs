@@ -9,6 +9,7 @@ mod keeper;
 mod mismatch;
 mod pasts;
 mod process;
+mod recorded;
 mod recording;
 mod residue;
 mod runner;
@@ -18,6 +19,7 @@ mod wording;
 
 pub use explore::{Expedition, GUIDED_RUNS};
 pub use keeper::{Keeper, Wait};
+pub use recorded::ReplayDiffers;
 pub use runner::Runner;
 
 use reprise_plan::protocol::Subject;
@@ -49,7 +51,7 @@ impl<'a> Input<'a> {
     fn subject(&self) -> Subject<'a> {
         match *self {
             Input::Seed { seed, profile } => Subject::Seed(seed, profile.map(Cow::Borrowed)),
-            Input::Plan(plan) => Subject::Plan(Box::new(Cow::Borrowed(plan))),
+            Input::Plan(plan) => Subject::Plan(Box::new(plan.for_build())),
         }
     }
 }

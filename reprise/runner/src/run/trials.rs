@@ -19,6 +19,8 @@ const CONFIRMATIONS: usize = 3;
 pub enum Verdict {
     /// One condition decides how this handler goes.
     Follows { diagnosis: Diagnosis, handler: HandlerInfo, versions: Box<[TraceEvent; 2]> },
+    /// Traced runs go one way and untraced runs another, so only one side can be shown.
+    Tracing,
     /// They differ under the same conditions.
     Erratic,
     /// They have this digest after the event under all conditions.
@@ -28,6 +30,7 @@ pub enum Verdict {
 #[derive(Clone, Copy)]
 struct Conditions {
     variant: usize,
+    traced: bool,
     trial: Trial,
 }
 
@@ -43,12 +46,13 @@ impl Check<'_> {
     /// Runs as far as `last_event`, by which runs in these two places had differed.
     pub fn vary_conditions(&mut self, last_event: u64, places: [usize; 2]) -> Option<Verdict> {
         let trial = Trial { last_event, ..Trial::default() };
-        let plain = Conditions { variant: places[0], trial };
+        let plain = Conditions { variant: places[0], traced: false, trial };
         let usual = self.digest_under(plain)?;
         for (diagnosis, changed) in [
             (Diagnosis::Garbage(Vec::new()), plain.with(|it| it.dirty_allocations = u64::MAX)),
             (Diagnosis::AddressOrder, plain.with(|it| it.mirrored = true)),
-            (Diagnosis::Surroundings, Conditions { variant: places[1], trial }),
+            (Diagnosis::Surroundings, Conditions { variant: places[1], ..plain }),
+            (Diagnosis::Tracing, Conditions { traced: true, ..plain }),
         ] {
             let unusual = self.digest_under(changed)?;
             if unusual == usual {
@@ -58,6 +62,9 @@ impl Check<'_> {
                 if self.digest_under(conditions)? != digest {
                     return Some(Verdict::Erratic);
                 }
+            }
+            if matches!(diagnosis, Diagnosis::Tracing) {
+                return Some(Verdict::Tracing);
             }
             // These two may part sooner than the runs that gave the leak away.
             let (handler, versions) = self.parting([plain, changed])?;
@@ -112,12 +119,13 @@ impl Check<'_> {
     }
 
     fn try_quietly(&mut self, conditions: Conditions) -> Option<(Process, Reply<'static>)> {
-        self.try_out(conditions, Tracing::Off, &mut |_| Ok(()))
+        let tracing = if conditions.traced { Tracing::Discard } else { Tracing::Off };
+        self.try_out(conditions, tracing, &mut |_| Ok(()))
     }
 
     fn try_out(
         &mut self,
-        Conditions { variant, trial }: Conditions,
+        Conditions { variant, trial, .. }: Conditions,
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Option<(Process, Reply<'static>)> {

@@ -43,6 +43,8 @@ impl Expansion<'_> {
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,
             settings: self.settings(),
+            fixed_settings: self.rules.fixed_settings(),
+            recorded: None,
             report: self.rules.report.clone(),
             workload,
             faults,

@@ -136,6 +136,14 @@ pub(crate) enum Signal {
     Echoes,
 }
 
+impl Rules {
+    /// The settings that every seed takes from the profile. Their defaults may be outside it.
+    pub fn fixed_settings(&self) -> Vec<String> {
+        let fixed = self.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100);
+        fixed.map(|(name, _)| name.clone()).collect()
+    }
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct SettingRule {

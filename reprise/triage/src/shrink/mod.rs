@@ -48,7 +48,7 @@ pub struct Shrunk {
 
 /// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
 pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
-    let mut search = Search::start(oracle, plan)?;
+    let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
     let mut sturdy = None;
     let finished = (|| {
         make_cheap(&mut search)?;

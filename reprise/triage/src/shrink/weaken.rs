@@ -6,13 +6,17 @@ use crate::timeline::TICK;
 use crate::vary::is_window;
 use reprise_plan::{Action, Chance, Fault, NodeId, Plan, Span, Target};
 
-/// Returns settings to their defaults.
+/// Returns settings to their defaults, except those that the profile fixes.
 pub(super) fn reset_settings(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let reset = |plan: &mut Plan, gone: std::ops::Range<usize>| {
-        let mut index = 0..;
-        plan.settings.retain(|_, _| index.next().is_some_and(|index| !gone.contains(&index)));
+    let free = |plan: &Plan| -> Vec<String> {
+        plan.settings.keys().filter(|name| !plan.fixed_settings.contains(name)).cloned().collect()
     };
-    search.reduce(1, |plan| plan.settings.len(), reset)
+    let reset = |plan: &mut Plan, gone: std::ops::Range<usize>| {
+        for name in &free(plan)[gone] {
+            plan.settings.remove(name);
+        }
+    };
+    search.reduce(1, |plan| free(plan).len(), reset)
 }
 
 /// Gives each fault the plainest action, trigger and target that will do. One bug can be reached

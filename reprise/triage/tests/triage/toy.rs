@@ -323,6 +323,8 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         calm_at: Span::secs(570),
         calm_for: Span::secs(30),
         settings: [("batch", 9), ("cache", 2), ("window", 5)].map(|(k, v)| (k.into(), v)).into(),
+        fixed_settings: Vec::new(),
+        recorded: None,
         workload: Workload {
             clients: 8,
             skip_clients: Vec::new(),

@@ -183,6 +183,8 @@ impl<'a> Expansion<'a> {
             calm_at: Span::ZERO,
             calm_for: self.rules.calm,
             settings: Default::default(),
+            fixed_settings: self.rules.fixed_settings(),
+            recorded: None,
             report: self.rules.report.clone(),
             workload: self.light_workload(),
             faults: Vec::new(),
