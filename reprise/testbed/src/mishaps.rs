@@ -33,6 +33,7 @@ const ALL: &[(&str, Mishap)] = by_name! {
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
+    leak_through_tracing
 };
 
 #[derive(Clone, Copy)]
@@ -253,4 +254,12 @@ fn leak_into_panic(_: &mut dyn Host, _: u32) -> u64 {
 fn leak_into_log(host: &mut dyn Host, ticket: u32) -> u64 {
     host.log(Level::Info, format_args!("the ticket is at {:p}", &ticket));
     0
+}
+
+/// A log line is only formatted when the run is traced, and this one counts how often it is.
+fn leak_through_tracing(host: &mut dyn Host, _: u32) -> u64 {
+    let formatted = std::cell::Cell::new(0);
+    let count = std::fmt::from_fn(|f| write!(f, "{}", formatted.replace(formatted.get() + 1)));
+    host.log(Level::Info, format_args!("formatted {count} times"));
+    formatted.get()
 }

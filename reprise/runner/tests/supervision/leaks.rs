@@ -178,3 +178,15 @@ fn a_leak_that_only_reaches_a_log_line_is_caught_in_a_sample() {
     assert_eq!(failure.symptom, "node handler of message Copy");
     assert!(failure.evidence.last().unwrap().contains("the ticket is at 0x"), "{failure:#?}");
 }
+
+#[test]
+fn a_run_that_tracing_changes_is_reported_as_that() {
+    let mut runner = runner(&TESTBED);
+    // Only a sample of passing runs is traced.
+    let failure = (0..4_096).find_map(|seed| {
+        let plan = plan_with(&mut runner, seed, "leak_through_tracing");
+        runner.check(&Input::Plan(&plan)).unwrap().failure
+    });
+    let failure = failure.expect("some run is traced");
+    assert_eq!(failure.symptom, "tracing changes the run", "{failure:#?}");
+}
