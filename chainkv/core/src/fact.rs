@@ -15,8 +15,8 @@ pub enum Fact {
     DamageFound,
     /// `count` of a connection's commands were put in `request`, from its `offset`th command on.
     Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
-    /// It executed `request` for the first time, as the log's entry `index`.
-    Applied { request: RequestId, index: u64, reply_hash: u64 },
+    /// It executed so many of `request`'s commands, for the first time, as the log's entry `index`.
+    Applied { request: RequestId, index: u64, executed: u32, reply_hash: u64 },
     /// As the tail, it received a read, perhaps from its own gateway.
     ReadArrived(ReadId),
     /// As the tail, it is about to answer a read, under the lease or after a probe round.

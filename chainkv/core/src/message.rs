@@ -26,7 +26,9 @@ pub enum Message {
     Submit(Entry),
     /// Down the chain: these entries follow `after`.
     Append { epoch: Epoch, after: Position, entries: Vec<Entry> },
-    /// Up the chain: the tail has made everything up to `index` durable.
+    /// Down the chain: the sender and every member before it have synced everything up to `index`.
+    Synced { epoch: Epoch, index: u64 },
+    /// Up the chain: everything up to `index` is committed.
     Ack { epoch: Epoch, index: u64 },
     /// Tail to gateway: the process `boot` has this session.
     Registered { boot: BootId, session: u64 },
@@ -89,6 +91,7 @@ layout!(enum Message {
     18: SnapshotFetch { loan, number },
     19: SnapshotChunk { loan, number, changes, last },
     20: SnapshotKeep { loan },
+    21: Synced { epoch, index },
 });
 
 /// What a process says about itself.
@@ -169,7 +172,7 @@ layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
 
 impl Message {
     /// The name of each variant, in order.
-    pub const KINDS: [&str; 21] = [
+    pub const KINDS: [&str; 22] = [
         "heartbeat",
         "submit",
         "append",
@@ -191,6 +194,7 @@ impl Message {
         "snapshot_fetch",
         "snapshot_chunk",
         "snapshot_keep",
+        "synced",
     ];
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.

@@ -18,6 +18,7 @@ pub fn message(bytes: &[u8]) -> String {
         Message::Append { epoch, after, entries } => {
             format!("append in {epoch:?} after {after:?}: {}", list(entries.iter().map(entry)))
         }
+        Message::Synced { epoch, index } => format!("synced in {epoch:?} up to #{index}"),
         Message::Ack { epoch, index } => format!("ack in {epoch:?} up to #{index}"),
         Message::Registered { boot, session } => {
             format!("registered {boot:?} as session {session}")

@@ -167,9 +167,9 @@ impl Record {
                 let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
                 self.requests.entry(request_key(request)).or_default().extend(placed);
             }
-            Fact::Applied { request, index, .. } => {
-                for (op, offset) in self.requests.remove(&request_key(request)).unwrap_or_default()
-                {
+            Fact::Applied { request, index, executed, .. } => {
+                let ops = self.requests.remove(&request_key(request)).unwrap_or_default();
+                for (op, offset) in ops.into_iter().filter(|&(_, offset)| offset < executed) {
                     self.hint(op, Hint::Written { index, offset });
                 }
             }

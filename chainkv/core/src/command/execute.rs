@@ -4,6 +4,7 @@ use super::{Command, Condition, Reply, transfer_ids};
 use crate::codec;
 use crate::engine::StorageError;
 use alloc::vec::Vec;
+use core::cell::LazyCell;
 
 /// A request's reads stop once their replies are this long. A few bytes can ask for a long value,
 /// and a node that is busy copying those seems dead.
@@ -31,9 +32,7 @@ pub(crate) fn read_some(
     let (mut replies, mut fitted) = (Vec::with_capacity(256), true);
     for (answered, command) in (0..).zip(Command::decode_all(commands)) {
         if replies.len() > limit || !fitted {
-            let mut marked = Vec::new();
-            codec::encode(&Reply::Partial(answered), &mut marked);
-            return Ok([marked, replies].concat());
+            return Ok(partial(answered, &replies));
         }
         fitted = read(keys, &command, &mut replies)?;
     }
@@ -78,15 +77,32 @@ fn read(
     Ok(true)
 }
 
-/// Executes a logged request's commands in order, and appends their replies.
+/// Executes a logged request's commands in order, and appends their replies. Answers how many it
+/// executed, which is all of them unless a [`Command::ReplyLimit`] stopped it.
 pub(crate) fn write(
     keys: &mut impl Keyspace,
     commands: &[u8],
     replies: &mut Vec<u8>,
-) -> Result<(), StorageError> {
-    let mut may_read = true;
+) -> Result<u32, StorageError> {
+    let (mut may_read, mut executed) = (true, 0);
+    let reply_limit = LazyCell::new(|| match Command::decode_all(commands).last() {
+        Some(Command::ReplyLimit(bytes)) => Some(bytes as usize),
+        _ => None,
+    });
     for command in Command::decode_all(commands) {
+        executed += 1;
         let reply = match command {
+            Command::ReplyLimit(_) => return Ok(executed - 1),
+            _ if command.is_read()
+                && let Some(limit) = *reply_limit =>
+            {
+                if replies.len() > limit || !may_read {
+                    *replies = partial(executed - 1, replies);
+                    return Ok(executed - 1);
+                }
+                may_read = read(keys, &command, replies)?;
+                continue;
+            }
             Command::Set { key, value, only_if } => {
                 if holds(keys, key, only_if)? {
                     keys.put(key, Some(value));
@@ -125,7 +141,15 @@ pub(crate) fn write(
         };
         codec::encode(&reply, replies);
     }
-    Ok(())
+    Ok(executed)
+}
+
+/// Marks `replies` as those of only the first `executed` commands of a request.
+fn partial(executed: u32, replies: &[u8]) -> Vec<u8> {
+    let mut marked = Vec::new();
+    codec::encode(&Reply::Partial(executed), &mut marked);
+    marked.extend_from_slice(replies);
+    marked
 }
 
 fn holds(keys: &impl Keyspace, key: &[u8], condition: Condition<'_>) -> Result<bool, StorageError> {

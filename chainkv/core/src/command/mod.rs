@@ -35,6 +35,9 @@ pub enum Command<'a> {
     Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
     /// `TRANSFER` with an `ID`.
     TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
+    /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
+    /// of a transaction: execution stops at the first read that follows so many bytes of replies.
+    ReplyLimit(u32),
 }
 
 layout!(enum Command<'a> {
@@ -47,6 +50,7 @@ layout!(enum Command<'a> {
     6: Increment { key, by },
     7: Transfer { from, to, amount },
     8: TransferOnce { from, to, amount, id },
+    9: ReplyLimit(bytes),
 });
 
 /// When a `SET` takes effect.
@@ -83,7 +87,7 @@ pub enum Reply<'a> {
     Overflow,
     /// The values are too long for one reply, or for a logged request's replies to be remembered.
     TooMuchRead,
-    /// Not a reply, but comes before them: only so many of a request's reads are answered.
+    /// Not a reply, but comes before them: only so many of a request's commands were executed.
     Partial(u32),
     /// The ID belongs to a transfer with other accounts or another amount. Nothing changed.
     IdReused,
@@ -115,7 +119,9 @@ impl<'a> Command<'a> {
     /// Whether `test` holds of any key whose value the command may have to know.
     pub(crate) fn any_key_read(&self, mut test: impl FnMut(&[u8]) -> bool) -> bool {
         match self {
-            Command::Set { only_if: Condition::Always, .. } | Command::SetMany(_) => false,
+            Command::Set { only_if: Condition::Always, .. }
+            | Command::SetMany(_)
+            | Command::ReplyLimit(_) => false,
             Command::Get(key) | Command::Set { key, .. } | Command::Increment { key, .. } => {
                 test(key)
             }
@@ -149,6 +155,7 @@ impl<'a> Command<'a> {
             Command::Transfer { .. } | Command::TransferOnce { .. } => 2,
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
+            Command::ReplyLimit(_) => 0,
         }
     }
 }

@@ -51,9 +51,12 @@ pub(super) struct Origin {
     pub(super) conn: ConnId,
     pub(super) first_command: u64,
     pub(super) count: u32,
+    /// How many of them are reads outside a transaction.
+    pub(super) reads: u32,
 }
 
-/// Consecutive commands of one connection, all on one path.
+/// Consecutive commands of one connection, all on one path. Reads that follow a write take the
+/// write's path through the log, which keeps their order without a round trip for each.
 pub(super) struct Run {
     pub(super) origin: Origin,
     pub(super) path: Path,
@@ -64,7 +67,7 @@ pub(super) struct Run {
 impl Run {
     pub(super) fn new(conn: ConnId, first_command: u64, path: Path, deadline: Instant) -> Run {
         Run {
-            origin: Origin { conn, first_command, count: 0 },
+            origin: Origin { conn, first_command, count: 0, reads: 0 },
             path,
             load: Load::default(),
             deadline,
@@ -75,6 +78,7 @@ impl Run {
         codec::encode(command, &mut self.load.commands);
         self.load.keys += command.key_count();
         self.origin.count += 1;
+        self.origin.reads += u32::from(command.is_read());
     }
 }
 
@@ -84,6 +88,17 @@ pub(super) struct Flight {
     pub(super) origins: Vec<Origin>,
     pub(super) deadline: Instant,
     pub(super) sent_at: Instant,
+}
+
+impl Flight {
+    /// Its encoded commands.
+    pub(super) fn commands(&self) -> &[u8] {
+        match &self.message {
+            Message::Submit(entry) => entry.commands(),
+            Message::Read { commands, .. } => commands,
+            _ => unreachable!("a gateway sends no other request"),
+        }
+    }
 }
 
 /// One path's traffic.

@@ -1,9 +1,9 @@
 //! Reads of long values, which the tail answers a part at a time.
 
 use super::Gateway;
-use super::lanes::{Flight, Lanes, Origin, Path, Run};
+use super::lanes::{Flight, Lanes, Path, Run};
+use crate::Command;
 use crate::command::LONG_BYTES;
-use crate::{Command, Message};
 use alloc::vec::Vec;
 
 /// How long reads go one at a time after a long answer.
@@ -49,29 +49,32 @@ impl Pace {
 }
 
 impl Gateway {
-    /// The tail has answered only so many of a flight's commands. Leaves the flight with those,
-    /// and queues the rest again. The run that it stopped in goes behind all others.
-    pub(super) fn requeue_after(&mut self, mut answered: u32, flight: &mut Flight) {
-        let Message::Read { mode, commands, .. } = &flight.message else { unreachable!() };
-        let mut commands = Command::decode_all(commands).skip(answered as usize);
-        let (path, mut runs) = (Path::Read(*mode), Vec::new());
-        for Origin { conn, first_command, count } in &mut flight.origins {
-            let done = answered.min(*count);
-            let mut run = Run::new(*conn, *first_command + u64::from(done), path, flight.deadline);
-            for command in commands.by_ref().take((*count - done) as usize) {
-                run.add(&command);
-            }
-            (answered, *count) = (answered - done, done);
+    /// Only so many of a flight's commands were executed. Leaves the flight with those, and queues
+    /// the rest again. The run that it stopped in goes behind all others.
+    pub(super) fn requeue_after(&mut self, mut executed: u32, path: Path, flight: &mut Flight) {
+        let (mut origins, mut untouched) = (core::mem::take(&mut flight.origins), Vec::new());
+        let mut commands = Command::decode_all(flight.commands()).skip(executed as usize);
+        let lanes = &mut self.paths[path.index()];
+        for origin in &mut origins {
+            let done = executed.min(origin.count);
+            let first = origin.first_command + u64::from(done);
+            let mut rest = Run::new(origin.conn, first, path, flight.deadline);
+            commands.by_ref().take((origin.count - done) as usize).for_each(|it| rest.add(&it));
+            (executed, origin.count) = (executed - done, done);
+            origin.reads -= rest.origin.reads;
             // A client that has left is owed nothing.
-            let waiting = self.connections.get(conn).and_then(|it| it.waiting);
-            let Some(waiting) = waiting.filter(|_| run.origin.count > 0) else { continue };
-            run.deadline = waiting.deadline;
-            match done {
-                0 => runs.push(run),
-                _ => self.paths[path.index()].long_reads.push_back(run),
+            let waiting = self.connections.get(&origin.conn).and_then(|it| it.waiting);
+            let Some(waiting) = waiting.filter(|_| rest.origin.count > 0) else { continue };
+            rest.deadline = waiting.deadline;
+            match (done, path) {
+                (0, _) => untouched.push(rest),
+                (_, Path::Write) => lanes.queue.push_back(rest),
+                (_, Path::Read(_)) => lanes.long_reads.push_back(rest),
             }
         }
-        flight.origins.retain(|origin| origin.count > 0);
-        runs.into_iter().rev().for_each(|run| self.paths[path.index()].queue.push_front(run));
+        drop(commands);
+        origins.retain(|origin| origin.count > 0);
+        flight.origins = origins;
+        untouched.into_iter().rev().for_each(|run| lanes.queue.push_front(run));
     }
 }

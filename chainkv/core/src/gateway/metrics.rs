@@ -30,13 +30,27 @@ pub(super) enum Outcome {
     Written,
     LeaseRead,
     ClockFreeRead,
+    LoggedRead,
     Unavailable,
     Unknown,
     NoLease,
 }
 
-const OUTCOMES: [&str; 6] =
-    ["written", "lease_read", "clock_free_read", "unavailable", "unknown", "no_lease"];
+impl Outcome {
+    pub(super) fn is_success(self) -> bool {
+        !matches!(self, Outcome::Unavailable | Outcome::Unknown | Outcome::NoLease)
+    }
+}
+
+const OUTCOMES: [&str; 7] = [
+    "written",
+    "lease_read",
+    "clock_free_read",
+    "logged_read",
+    "unavailable",
+    "unknown",
+    "no_lease",
+];
 const EVICTIONS: [&str; 3] = ["full", "slow", "overload"];
 
 #[derive(Default)]

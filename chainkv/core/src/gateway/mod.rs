@@ -21,8 +21,8 @@ use crate::command::LONG_BYTES;
 use crate::io::Io;
 use crate::protocol::Protocol;
 use crate::{
-    BootId, Config, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId, Route,
-    Settings,
+    BootId, Command, Config, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId,
+    Route, Settings, codec,
 };
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -34,6 +34,9 @@ use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
 
+/// A logged request's pipelined reads stop once its replies are this long, and the rest is sent again.
+const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
+
 /// Why a command has no reply of its own.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 enum Failure {
@@ -43,6 +46,16 @@ enum Failure {
     Unknown,
     #[error("NOLEASE {0}")]
     NoLease(Refusal),
+}
+
+impl Failure {
+    fn outcome(self) -> Outcome {
+        match self {
+            Failure::Unavailable => Outcome::Unavailable,
+            Failure::Unknown => Outcome::Unknown,
+            Failure::NoLease(_) => Outcome::NoLease,
+        }
+    }
 }
 
 pub(crate) struct Gateway {
@@ -182,7 +195,7 @@ impl Gateway {
     fn launch(&mut self, io: &mut Io<'_>, route: Route, path: Path, lane: usize) {
         let lanes = &mut self.paths[path.index()];
         let alone = lanes.queue.len() > 1 && buggify!(io.host, "gateway.short_request");
-        let (commands, origins, deadline) = lanes.gather(&self.settings, alone);
+        let (mut commands, origins, deadline) = lanes.gather(&self.settings, alone);
         sometimes!(io.host, origins.len() > 1, "gateway.batched");
         self.requests += 1;
         let message = match path {
@@ -195,12 +208,18 @@ impl Gateway {
                 let request =
                     RequestId { node, session, lane: lane as u8, sequence: self.requests };
                 let mut offset = 0;
-                for &Origin { conn, first_command, count } in &origins {
+                for &Origin { conn, first_command, count, .. } in &origins {
                     announce!(
                         io.host,
                         Fact::Submitted { conn, first_command, count, request, offset }
                     );
                     offset += count;
+                }
+                if origins.iter().any(|origin| origin.reads > 0) {
+                    sometimes!(io.host, "gateway.reads_follow_writes");
+                    let is_short = buggify!(io.host, "gateway.short_replies");
+                    let limit = if is_short { 16 } else { LOGGED_REPLIES_BYTES };
+                    codec::encode(&Command::ReplyLimit(limit), &mut commands);
                 }
                 Message::Submit(Entry::Request { request, commands })
             }
@@ -239,11 +258,11 @@ impl Gateway {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
-                self.fail(io, protocol, &flight.origins, failure);
+                self.fail(io, protocol, &flight.origins, flight.commands(), failure);
             }
             while let Some(run) = self.paths[path.index()].pop_late(now) {
                 sometimes!(io.host, "gateway.never_sent");
-                self.fail(io, protocol, &[run.origin], Failure::Unavailable);
+                self.fail(io, protocol, &[run.origin], &run.load.commands, Failure::Unavailable);
             }
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
@@ -264,21 +283,25 @@ impl Gateway {
         replies: Option<Vec<u8>>,
     ) {
         let is_it = |flight: &Flight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
-        let Some(flight) = self.paths[Path::Write.index()].land(is_it) else {
+        let Some(mut flight) = self.paths[Path::Write.index()].land(is_it) else {
             sometimes!(io.host, "gateway.stray_reply");
             return;
         };
-        if replies.is_some() {
-            self.count(io, &flight.origins, Outcome::Written);
-        }
-        match replies {
-            Some(replies) => self.answer(io, protocol, &flight.origins, &replies),
+        match replies.as_deref() {
+            Some(mut replies) => {
+                if let Some(executed) = Reply::take_partial(&mut replies) {
+                    sometimes!(io.host, "write.executed_in_part");
+                    self.requeue_after(executed, Path::Write, &mut flight);
+                }
+                self.count(io, &flight.origins, Outcome::Written, Outcome::LoggedRead);
+                self.answer(io, protocol, &flight.origins, replies);
+            }
             None => {
                 // A late registration by an earlier process on this machine has replaced ours.
                 // An earlier try of the request may have been executed before that.
                 sometimes!(io.host, "session.lost");
                 self.session.take_if(|session| *session == id.session);
-                self.fail(io, protocol, &flight.origins, Failure::Unknown);
+                self.fail(io, protocol, &flight.origins, flight.commands(), Failure::Unknown);
             }
         }
     }
@@ -291,17 +314,17 @@ impl Gateway {
         (index, leased): (u64, bool),
         mut replies: &[u8],
     ) {
-        let Some(mut flight) = self.land_read(read) else { return };
+        let Some((path, mut flight)) = self.land_read(read) else { return };
         self.pace.answered(replies.len());
         if let Some(answered) = Reply::take_partial(&mut replies) {
             sometimes!(io.host, "read.answered_in_part");
-            self.requeue_after(answered, &mut flight);
+            self.requeue_after(answered, path, &mut flight);
         }
-        for &Origin { conn, first_command, count } in &flight.origins {
+        for &Origin { conn, first_command, count, .. } in &flight.origins {
             announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
         }
         let outcome = if leased { Outcome::LeaseRead } else { Outcome::ClockFreeRead };
-        self.count(io, &flight.origins, outcome);
+        self.count(io, &flight.origins, outcome, outcome);
         self.answer(io, protocol, &flight.origins, replies);
     }
 
@@ -312,16 +335,16 @@ impl Gateway {
         read: ReadId,
         why: Refusal,
     ) {
-        if let Some(flight) = self.land_read(read) {
+        if let Some((_, flight)) = self.land_read(read) {
             sometimes!(io.host, "read.refused");
-            self.fail(io, protocol, &flight.origins, Failure::NoLease(why));
+            self.fail(io, protocol, &flight.origins, flight.commands(), Failure::NoLease(why));
         }
     }
 
-    fn land_read(&mut self, id: ReadId) -> Option<Flight> {
+    fn land_read(&mut self, id: ReadId) -> Option<(Path, Flight)> {
         let is_it =
             |flight: &Flight| matches!(flight.message, Message::Read { read, .. } if read == id);
-        self.paths.iter_mut().find_map(|lanes| lanes.land(is_it))
+        Path::ALL.into_iter().find_map(|path| Some((path, self.paths[path.index()].land(is_it)?)))
     }
 
     /// Deals a request's replies out to the connections whose commands it carried.
@@ -354,32 +377,48 @@ impl Gateway {
         }
     }
 
-    fn fail(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, origins: &[Origin], why: Failure) {
-        let outcome = match why {
-            Failure::Unavailable => Outcome::Unavailable,
-            Failure::Unknown => Outcome::Unknown,
-            Failure::NoLease(_) => Outcome::NoLease,
-        };
-        self.count(io, origins, outcome);
+    /// Answers `commands`, which came from `origins`, with an error each.
+    fn fail(
+        &mut self,
+        io: &mut Io<'_>,
+        protocol: &mut Protocol,
+        origins: &[Origin],
+        commands: &[u8],
+        why: Failure,
+    ) {
+        // A read has no effect, so its outcome is never in doubt.
+        let for_reads = if let Failure::Unknown = why { Failure::Unavailable } else { why };
+        self.count(io, origins, why.outcome(), for_reads.outcome());
+        let mut failures =
+            Command::decode_all(commands).map(|it| if it.is_read() { for_reads } else { why });
         for origin in origins {
-            self.finish(io, protocol, origin, |writer, is_transaction| {
-                (0..if is_transaction { 1 } else { origin.count }).for_each(|_| writer.error(why))
+            let own: Vec<Failure> = failures.by_ref().take(origin.count as usize).collect();
+            self.finish(io, protocol, origin, |writer, is_transaction| match is_transaction {
+                true => writer.error(why),
+                false => own.iter().for_each(|failure| writer.error(failure)),
             });
         }
     }
 
-    fn count(&mut self, io: &mut Io<'_>, origins: &[Origin], outcome: Outcome) {
-        let counts = origins.iter().map(|origin| u64::from(origin.count));
-        self.metrics.commands[outcome as usize] += counts.sum::<u64>();
-        let histogram = match (outcome, &mut self.metrics.latencies) {
-            (Outcome::Written, Some([writes, _])) => writes,
-            (Outcome::LeaseRead | Outcome::ClockFreeRead, Some([_, reads])) => reads,
-            _ => return,
-        };
+    fn count(
+        &mut self,
+        io: &mut Io<'_>,
+        origins: &[Origin],
+        of_writes: Outcome,
+        of_reads: Outcome,
+    ) {
+        for origin in origins {
+            self.metrics.commands[of_writes as usize] += u64::from(origin.count - origin.reads);
+            self.metrics.commands[of_reads as usize] += u64::from(origin.reads);
+        }
+        let latencies = self.metrics.latencies.as_mut();
+        let Some([writes, reads]) = latencies.filter(|_| of_reads.is_success()) else { return };
         let deadline_from_now = io.host.now() + Span::millis(self.settings.request_timeout_ms);
         for origin in origins {
             if let Some(run) = self.connections.get(&origin.conn).and_then(|it| it.waiting) {
-                histogram.add(deadline_from_now.since(run.deadline), origin.count.into());
+                let took = deadline_from_now.since(run.deadline);
+                writes.add(took, (origin.count - origin.reads).into());
+                reads.add(took, origin.reads.into());
             }
         }
     }

@@ -120,6 +120,7 @@ impl Protocol {
             Message::Heartbeat(status) => self.on_status(io, from, status),
             Message::Submit(entry) => self.on_submit(io, entry),
             Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
+            Message::Synced { epoch, index } => self.on_synced(epoch, index),
             Message::Ack { epoch, index } => self.on_ack(io, epoch, index),
             Message::Read { read, mode, commands } => {
                 self.on_read(io, Read { from, id: read, commands }, mode)?;
@@ -175,7 +176,6 @@ impl Protocol {
     pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
         self.store.log.synced();
         self.sync_timer.stop(io.host.now());
-        self.entries_synced(io);
     }
 
     pub(crate) fn job_done(
@@ -226,8 +226,10 @@ impl Protocol {
         }
         self.lender.advance(io, &mut self.store);
         self.advance_duty(io);
+        self.pass_on_syncs(io);
         self.apply(io)?;
         self.admit(io);
+        self.forward(io);
         self.look_up_reads(io);
         self.store.flush(io.host);
         if self.store.log.is_syncing() && !self.sync_timer.is_running() {

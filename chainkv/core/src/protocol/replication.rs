@@ -1,5 +1,6 @@
-//! Writes within one epoch. Each member syncs an entry before it forwards it, so an entry is on
-//! every member's disk by the time the tail has synced it. That is when it commits.
+//! Writes within one epoch. Each member forwards an entry while it syncs it, so the members' syncs
+//! overlap. [`Message::Synced`] then tells each member how far all before it have synced. An entry
+//! commits when the tail knows that it is on every member's disk.
 
 use super::Protocol;
 use super::backlog::{EarlyEntries, Submissions};
@@ -23,6 +24,10 @@ pub(super) struct Membership {
     start: u64,
     /// The last index sent downstream.
     sent: u64,
+    /// The last index that every member before this one has synced.
+    synced_upstream: u64,
+    /// The last index that the next member was told is synced on this one and all before it.
+    synced_reported: u64,
     pub(super) since: Instant,
     /// When the chain was last seen to commit, or to have a good reason not to.
     pub(super) progress_at: Instant,
@@ -43,6 +48,8 @@ impl Membership {
             chain,
             start: inherited + 1,
             sent: inherited,
+            synced_upstream: if place == 0 { u64::MAX } else { inherited },
+            synced_reported: inherited,
             since: now,
             progress_at: now,
             at_last_tick: (0, 0),
@@ -142,25 +149,39 @@ impl Protocol {
         self.store.log.append(entry);
     }
 
-    pub(super) fn entries_synced(&mut self, io: &mut Io<'_>) {
+    pub(super) fn on_synced(&mut self, epoch: Epoch, index: u64) {
+        if let Some(member) = within(&mut self.membership, epoch) {
+            member.synced_upstream = member.synced_upstream.max(index);
+        }
+    }
+
+    /// Tells the next member how far this one and all before it have synced. The tail commits that.
+    pub(super) fn pass_on_syncs(&mut self, io: &mut Io<'_>) {
         let durable = self.store.log.durable_index();
-        let Some(member) = self.membership.as_ref().filter(|member| member.has_started_by(durable))
+        let Some(member) = self.membership.as_mut().filter(|member| member.has_started_by(durable))
         else {
             return;
         };
         sometimes!(io.host, !self.voter, "start.makes_voter");
         self.voter = true;
-        if member.downstream.is_none() {
-            self.commit_as_member(io, durable);
-        } else if !buggify!(io.host, "member.hold_forward") {
-            self.forward(io);
+        let index = durable.min(member.synced_upstream);
+        if index <= member.synced_reported {
+            return;
+        }
+        sometimes!(io.host, index < durable, "write.synced_before_upstream");
+        member.synced_reported = index;
+        match member.downstream {
+            None => self.commit_as_member(io, index),
+            Some(_) if buggify!(io.host, "member.skip_synced") => {}
+            Some(next) => io.send(next, Message::Synced { epoch: member.chain.epoch, index }),
         }
     }
 
-    fn forward(&mut self, io: &mut Io<'_>) {
+    /// Sends the next member every entry that it has not been sent, synced or not.
+    pub(super) fn forward(&mut self, io: &mut Io<'_>) {
         let (log, Some(member)) = (&self.store.log, &mut self.membership) else { return };
         let Some(downstream) = member.downstream else { return };
-        while member.sent < log.durable_index() {
+        while member.sent < log.last().index && !buggify!(io.host, "member.hold_forward") {
             let after = log.position(member.sent).expect("uncommitted entries are not trimmed");
             let mut room = if buggify!(io.host, "member.short_append") {
                 1
@@ -169,7 +190,7 @@ impl Protocol {
             };
             let mut entries = Vec::new();
             for entry in log.unapplied_after(member.sent) {
-                if room == 0 || member.sent == log.durable_index() {
+                if room == 0 {
                     break;
                 }
                 room = room.saturating_sub(entry.weight());
@@ -263,7 +284,7 @@ impl Protocol {
         let is_overdue = committed == was_committed && was_sent > acknowledged;
         if is_overdue || (member.sent > acknowledged && buggify!(io.host, "member.resend_early")) {
             sometimes!(io.host, "append.resent");
-            member.sent = acknowledged;
+            (member.sent, member.synced_reported) = (acknowledged, acknowledged);
         }
         self.forward(io);
         if let Some(member) = &mut self.membership {

@@ -218,11 +218,11 @@ impl Store {
             Ordering::Greater => {
                 lane.sequence = request.sequence;
                 lane.replies.clear();
-                command::write(&mut self.table, &commands, &mut lane.replies)?;
+                let executed = command::write(&mut self.table, &commands, &mut lane.replies)?;
                 let replies = &lane.replies;
                 announce!(
                     instruments,
-                    Fact::Applied { request, index, reply_hash: xxh3_64(replies) }
+                    Fact::Applied { request, index, executed, reply_hash: xxh3_64(replies) }
                 );
             }
         }

@@ -221,7 +221,7 @@ impl Checks {
         self.chains.announced(world, node, fact);
         let scene = &Scene { world, record, chains: &self.chains };
         match *fact {
-            Fact::Applied { request, index, reply_hash } => {
+            Fact::Applied { request, index, reply_hash, .. } => {
                 self.agreement.applied(world, node, request, index, reply_hash)
             }
             Fact::ReadArrived(read) => {

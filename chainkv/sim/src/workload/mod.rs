@@ -179,8 +179,8 @@ impl Workload {
     }
 }
 
-/// A node serves one run of reads or of writes at a time on each connection, so most clients keep
-/// one for each. Every fourth mixes them, and so depends on their order.
+/// Every fourth client mixes reads and writes on one connection, and so depends on their order. The
+/// others keep a connection for each, because only reads that follow no write test the lease.
 fn lane_for(client: u32, reads: bool) -> Lane {
     let mode = match client % 8 {
         1 => ReadMode::Lease,

@@ -12,7 +12,7 @@ use super::scrape;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
 use crate::protocol::Protocol;
-use crate::{ReadMode, Reply, Settings};
+use crate::{Command, ReadMode, Reply, Settings};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 
@@ -204,8 +204,7 @@ impl Connection {
                 }
                 Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
                 Ok(Request::Data(command)) => {
-                    let path =
-                        if command.is_read() { Path::Read(self.read_mode) } else { Path::Write };
+                    let path = self.path_for(&command, run.as_ref());
                     let keys = command.key_count();
                     if let Some(run) = &run {
                         let fits = run.path == path && run.load.has_room(keys, size, settings);
@@ -243,6 +242,18 @@ impl Connection {
             is_transaction,
         });
         run
+    }
+
+    /// A read joins the writes before it in the log. It waits for them instead if it asked for the
+    /// lease alone, or if its answer is likely to be long, since every replica keeps logged replies.
+    fn path_for(&self, command: &Command<'_>, run: Option<&Run>) -> Path {
+        let follows_write = run.is_some_and(|run| run.path == Path::Write);
+        let may_be_logged = self.read_mode != ReadMode::Lease && !self.heard_long_answer;
+        if command.is_read() && !(follows_write && may_be_logged) {
+            Path::Read(self.read_mode)
+        } else {
+            Path::Write
+        }
     }
 
     fn begin_run(&self, io: &mut Io<'_>, settings: &Settings, path: Path) -> Run {
