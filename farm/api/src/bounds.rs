@@ -1,6 +1,7 @@
 //! What a well-formed request may hold. A build can make a worker say almost anything.
 
 use crate::{End, Exchange, NewToken, Piece, Submission};
+use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, Tally};
 use reprise_triage::Class;
 use serde::Serialize;
@@ -78,7 +79,8 @@ impl Piece {
         require(self.batch.examinations.len() <= 1, "a piece may have one examination")?;
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
         self.batch.examinations.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
-        self.plans.values().try_for_each(|plan| within(1 << 20, "a plan", plan))?;
+        let mut plans = self.plans.values().chain(self.batch.plans.values());
+        plans.try_for_each(|plan| within(1 << 20, "a plan", plan))?;
         match &self.end {
             Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
             Some(End::Repeated(repetition)) => within(1 << 20, "a repetition", repetition),
@@ -94,16 +96,24 @@ fn check_results(batch: &Batch) -> Result<(), String> {
     let totals = &batch.tally.totals;
     require(checked <= 1 << 20, "a piece may have 1,048,576 seeds")?;
     require(
-        totals.seeds_checked == checked && totals.seeds_failed == batch.failures.len() as u64,
+        totals.seeds_checked.checked_add(totals.guided.seeds) == Some(checked)
+            && totals.seeds_failed == batch.failures.len() as u64
+            && totals.guided.failed == batch.plans.len() as u64,
         "a piece's tally must count its seeds and failures",
     )?;
     let mut failing = BTreeSet::new();
     for (seed, signature) in &batch.failures {
-        let once = batch.checked.contains(&seed.0) && failing.insert(*seed);
-        require(once, "a failure must be of one of the piece's seeds, and the only one")?;
+        let is_own = batch.checked.contains(&seed.0) != batch.plans.contains_key(seed);
+        let once = is_own && failing.insert(*seed);
+        require(once, "a failure must be of one of the piece's seeds or plans, and the only one")?;
         require(batch.examples.contains_key(&signature.class), "a class must have an example")?;
         require(signature.marks.numbers().len() <= 512, "a signature may have 512 marks")?;
     }
+    let is_named = |(id, plan)| failing.contains(id) && *id == failure_id(plan);
+    require(
+        batch.plans.iter().all(is_named),
+        "a short run's plan must be of a failure with its ID",
+    )?;
     for (class, example) in &batch.examples {
         let is_it = |(seed, signature): &(_, reprise_triage::Signature)| {
             *seed == example.seed && signature.class == *class

@@ -86,6 +86,9 @@ pub struct Status {
     pub finished: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,
+    /// The guided search's short runs.
+    #[serde(default)]
+    pub guided_runs: u64,
     /// Those that failed.
     pub seeds_failed: u64,
     /// The findings that they make.

@@ -43,8 +43,7 @@ pub struct Exchange {
 pub struct Orders {
     /// New leases. One whose first announcement was lost is announced again.
     pub assignments: Vec<Assignment>,
-    /// Leases to end as [`End::Done`] as soon as the seed under way, if any, has its result. A
-    /// guided seed is called off.
+    /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub wind_up: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
     /// those of their pieces that have failures.
@@ -68,6 +67,9 @@ pub struct Assignment {
     pub limits: Limits,
     /// What to do.
     pub task: Task,
+    /// If the task is to shrink a failing short run, its plan.
+    #[serde(default)]
+    pub plan: Option<Box<Plan>>,
     /// How long that should take, so that the next lease can be asked for in time.
     pub expected: Duration,
 }
@@ -76,7 +78,7 @@ pub struct Assignment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Task {
-    /// [`Goal::check`] these seeds, in order.
+    /// [`Goal::check`] these seeds in order, each with the short runs that the goal's mode adds.
     Seeds {
         /// The seeds.
         seeds: SeedRange,
@@ -109,7 +111,8 @@ pub struct Piece {
     /// The results. Its seeds carry on from the last piece's. Its tally has their CPU time, or the
     /// task's, and as `elapsed` the real time for which they held the core.
     pub batch: Batch,
-    /// The [`Goal::plan`] of each of the batch's examples, unless its class is known.
+    /// The [`Goal::plan`] of each of the batch's examples, unless its class is known or the batch
+    /// has the plan.
     pub plans: BTreeMap<Seed, Plan>,
     /// One of the batch's passes, if it has any, which may be repeated on another machine.
     pub witness: Option<Witness>,
@@ -118,6 +121,11 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// The plan of one of its failures, if it has that.
+    pub fn plan_of(&self, seed: Seed) -> Option<&Plan> {
+        self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
+    }
+
     /// A piece with nothing in it yet.
     pub fn new(lease: LeaseId, number: u32) -> Piece {
         let (batch, plans) = Default::default();

@@ -113,6 +113,14 @@ CREATE TABLE failures (
     PRIMARY KEY (campaign, number)
 ) /* clustered */;
 
+-- The plans of the guided search's failing runs. Their `seed` here and above is the plan's ID.
+CREATE TABLE plans (
+    seed     BIGINT NOT NULL,
+    campaign BIGINT NOT NULL,
+    plan     TEXT NOT NULL,
+    PRIMARY KEY (campaign, seed)
+);
+
 -- Each way in which a campaign's seeds failed, with the first such failure in full.
 CREATE TABLE classes (
     campaign BIGINT NOT NULL,

@@ -85,7 +85,7 @@ impl Lease {
             return;
         }
         self.heard = Instant::now();
-        self.seeds_checked += more.piece.batch.tally.totals.seeds_checked;
+        self.seeds_checked += more.piece.batch.tally.totals.seeds_done();
         self.time_spent += more.piece.batch.tally.totals.elapsed;
         self.estimate();
         if more.piece.end.is_some() {

@@ -5,8 +5,8 @@ use crate::recorder::Recorder;
 use crate::sys::{self, Statics};
 use crate::{Status, channel, death, output, system_calls, watchdog};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
-use reprise_plan::{Plan, PlanError, Seed};
-use reprise_sim::{Expedition, Profile, System};
+use reprise_plan::{Plan, PlanError, SearchStep, Seed};
+use reprise_sim::{Attempt, Profile, Search, System};
 use std::borrow::Cow;
 use std::fs::File;
 use std::hint::black_box;
@@ -18,8 +18,6 @@ use std::sync::mpsc;
 pub const STACK_BYTES: usize = 8 << 20;
 /// Far from any that a hunt or a benchmark is likely to use.
 const TRAINING_SEEDS: std::ops::Range<u64> = 1 << 62..(1 << 62) + 32;
-/// An expedition reports this often, so that the driver can charge for it and call it off.
-const EVENTS_PER_ANSWER: u64 = 50_000;
 
 /// Processes of different variants lay out their memory differently.
 pub fn serve<S: System + 'static>(variant: &str) -> Status {
@@ -41,7 +39,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
         sys::vary_heap(variant);
         sys::find_generators();
         let mut server =
-            Server { recorder, statics: Statics::snapshot(), profile: None, expedition: None };
+            Server { recorder, statics: Statics::snapshot(), profile: None, search: None };
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
         sys::trap_cycle_counter();
         system_calls::trap(socket.as_raw_fd());
@@ -57,7 +55,7 @@ pub fn train<S: System>() -> Status {
     sys::vary_heap(1);
     sys::find_generators();
     let (recorder, statics) = (Recorder::unshared(), Statics::snapshot());
-    let mut server = Server { recorder, statics, profile: None, expedition: None };
+    let mut server = Server { recorder, statics, profile: None, search: None };
     for seed in TRAINING_SEEDS {
         let subject = Subject::Seed(Seed(seed), None);
         server.answer::<S>(Request::Run(subject, Tracing::Off, Limits::default()))?;
@@ -81,8 +79,8 @@ struct Server {
     statics: Statics,
     /// The latest profile, with its text unless it is the reference.
     profile: Option<(Option<String>, Profile)>,
-    /// The expedition under way, with its seed and its profile's text.
-    expedition: Option<(Seed, Option<String>, Expedition)>,
+    /// The guided search, once it has begun. A process has at most one.
+    search: Option<Search>,
 }
 
 impl Server {
@@ -106,8 +104,14 @@ impl Server {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, None, &[])
             }
-            Request::Explore { seed, profile, after_runs, limits } => {
-                self.explore::<S>(seed, profile.map(Cow::into_owned), after_runs, limits)
+            Request::Search { seed, profile, shares, step, limits } => {
+                if self.search.is_none() {
+                    self.search = Some(supervised(Limits::default(), || {
+                        let profile = Profile::parse::<S>(profile.as_deref().unwrap_or_default())?;
+                        Ok(Search::new::<S>(profile, seed, &shares))
+                    })?);
+                }
+                self.search::<S>(step, limits)
             }
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;
@@ -140,34 +144,25 @@ impl Server {
         })
     }
 
-    fn explore<S: System>(
+    fn search<S: System>(
         &mut self,
-        seed: Seed,
-        text: Option<String>,
-        after_runs: u64,
+        step: SearchStep,
         limits: Limits,
     ) -> Result<Reply<'static>, PlanError> {
-        let mut expedition = match self.expedition.take() {
-            Some((known, its_text, it)) if (known, &its_text) == (seed, &text) => it,
-            _ => supervised(Limits::default(), || {
-                let profile = Profile::parse::<S>(text.as_deref().unwrap_or_default())?;
-                Ok(Expedition::new::<S>(profile, seed))
-            })?,
-        };
-        let pause_at = expedition.logbook().sum.events + EVENTS_PER_ANSWER;
-        while let Some(plan) = expedition.next_plan() {
-            channel::send_plan(plan);
+        let search = self.search.as_mut().expect("it has begun");
+        let mut prepared = supervised(Limits::default(), || search.prepare(step))?;
+        loop {
+            channel::send_plan(prepared.plan());
             self.recorder.begin_run();
-            let mut observer = Observer::new(plan, Tracing::Off, limits, &mut self.recorder);
-            supervised(limits, || expedition.advance::<S>(&mut observer))?;
-            if expedition.logbook().runs > after_runs && expedition.logbook().sum.events >= pause_at
-            {
-                break;
+            let mut observer =
+                Observer::new(prepared.plan(), Tracing::Off, limits, &mut self.recorder);
+            match supervised(limits, || search.run::<S>(prepared, &mut observer))? {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => {
+                    return Ok(Reply::Searched { run, cpu_micros: sys::process_cpu_micros() });
+                }
             }
         }
-        let logbook = expedition.logbook().clone();
-        self.expedition = (!logbook.ended).then_some((seed, text, expedition));
-        Ok(Reply::Explored { logbook, cpu_micros: sys::process_cpu_micros() })
     }
 
     fn run<S: System>(

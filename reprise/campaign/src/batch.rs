@@ -2,7 +2,7 @@
 
 use crate::{Recheck, Tally};
 use rangemap::RangeSet;
-use reprise_plan::{Catalog, Failure, Seed};
+use reprise_plan::{Catalog, Failure, Plan, Seed};
 use reprise_runner::Run;
 use reprise_triage::{Class, Sample, Signature};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,12 @@ pub struct Batch {
     /// The seeds that have a result. Those that are not among `failures` passed.
     #[serde(with = "crate::range::as_list")]
     pub checked: RangeSet<u64>,
-    /// The seeds that failed, and how.
+    /// The seeds and short runs that failed, and how. A short run goes by its
+    /// [ID](crate::guided::failure_id).
     pub failures: Vec<(Seed, Signature)>,
+    /// The plans of the short runs among those, which no seed could give again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub plans: BTreeMap<Seed, Plan>,
     /// The first of those in each class.
     #[serde(with = "as_pairs")]
     pub examples: BTreeMap<Class, Example>,
@@ -69,6 +73,24 @@ impl Batch {
         assert!(!self.checked.contains(&seed.0), "seed {seed} was checked twice");
         self.checked.insert(seed.0..seed.0 + 1);
         self.tally.add_run(seed, &run);
+        self.add_failure(catalog, seed, run);
+    }
+
+    /// Adds a seed of a hunt with no reference seeds, once its short runs have all been made.
+    pub fn add_guided_seed(&mut self, seed: Seed) {
+        self.checked.insert(seed.0..seed.0 + 1);
+        self.tally.totals.guided.seeds += 1;
+    }
+
+    /// Adds a short run that failed.
+    pub fn add_guided_failure(&mut self, catalog: &Catalog, id: Seed, plan: Plan, run: Run) {
+        assert!(run.failure.is_some() && self.plans.insert(id, plan).is_none());
+        self.tally.totals.seeds_failed += 1;
+        self.tally.totals.guided.failed += 1;
+        self.add_failure(catalog, id, run);
+    }
+
+    fn add_failure(&mut self, catalog: &Catalog, seed: Seed, run: Run) {
         if let Some((signature, failure)) = Signature::of(catalog, &run).zip(run.failure) {
             let example = Example { seed, failure, replayed: run.replayed };
             self.examples.entry(signature.class.clone()).or_insert(example);
@@ -80,6 +102,7 @@ impl Batch {
     pub fn append(&mut self, later: Batch) {
         self.checked.extend(later.checked);
         self.failures.extend(later.failures);
+        self.plans.extend(later.plans);
         for (class, example) in later.examples {
             self.examples.entry(class).or_insert(example);
         }

@@ -55,6 +55,19 @@ impl Profile {
     }
 }
 
+/// Which kinds of run a hunt makes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Reference seeds only.
+    #[default]
+    Blind,
+    /// The guided search's short runs only. A seed stands for a fixed number of them.
+    Guided,
+    /// Each reference seed is followed by short runs, for nearly three times as long as it took.
+    Mixed,
+}
+
 /// Which seeds to check, and when to stop. The search ends at whichever limit comes first;
 /// findings are still shrunk after that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +76,12 @@ pub struct Goal {
     pub seeds: SeedRange,
     /// Their profile. By default, the reference profile.
     pub profile: Option<Profile>,
-    /// Each seed stands for an expedition of guided search, and not for one plan.
+    /// Which kinds of run to make.
     #[serde(default)]
-    pub guided: bool,
+    pub mode: Mode,
+    /// Each core searches by itself, and neither reads nor adds to any corpus but its own.
+    #[serde(default)]
+    pub isolated: bool,
     /// Stop after this much CPU time.
     pub budget: Option<Duration>,
     /// Stop after this much real time.
@@ -84,7 +100,8 @@ impl Goal {
         Goal {
             seeds,
             profile: None,
-            guided: false,
+            mode: Mode::Blind,
+            isolated: false,
             budget: None,
             time_limit: None,
             first: false,
@@ -93,30 +110,38 @@ impl Goal {
         }
     }
 
-    /// Checks one of its seeds. A local hunt and a farm's worker both come through here.
+    /// Checks one of its reference seeds. A local hunt and a farm's worker both come through here.
     pub fn check(&self, runner: &mut Runner, seed: Seed) -> Result<Run, RunError> {
-        let profile = Profile::text(&self.profile);
-        match self.guided {
-            true => runner.explore(seed, profile).finish(),
-            false => runner.check(&Input::seed(seed, profile)),
-        }
+        runner.check(&Input::seed(seed, Profile::text(&self.profile)))
     }
 
-    /// The plan whose result [`Goal::check`] gives for a seed. For a guided seed that takes its
-    /// whole expedition again, unless it is the last that `runner` has checked.
+    /// The plan of one of its reference seeds.
     pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
-        let profile = Profile::text(&self.profile);
-        match self.guided {
-            true => runner.last_plan_of(seed, profile),
-            false => runner.expand(seed, profile),
+        runner.expand(seed, Profile::text(&self.profile))
+    }
+
+    /// The name of the corpus that it shares with other hunts of `system`, if it shares any.
+    ///
+    /// A custom profile has a corpus of its own, since plans from another could break its
+    /// assumptions. What a profile reports has no bearing on that.
+    pub fn corpus_name(&self, system: &str) -> Option<String> {
+        let plain = |it: char| if it.is_ascii_alphanumeric() { it } else { '-' };
+        let mut name: String = system.chars().take(64).map(plain).collect();
+        let text = Profile::text(&self.profile).unwrap_or_default();
+        let mut profile: toml::Table = text.parse().ok()?;
+        profile.remove("report");
+        if !profile.is_empty() {
+            name +=
+                &format!("-{:016x}", xxhash_rust::xxh3::xxh3_64(profile.to_string().as_bytes()));
         }
+        (self.mode != Mode::Blind && !self.isolated).then_some(name)
     }
 
     /// How near the nearest limit is, from 0 to 1.
-    pub fn done(&self, seeds_checked: u64, cpu: Duration, elapsed: Duration) -> f64 {
+    pub fn done(&self, seeds_done: u64, cpu: Duration, elapsed: Duration) -> f64 {
         let of =
             |used: Duration, limit: Option<_>| limit.map_or(0.0, |it| used.div_duration_f64(it));
-        let seeds = seeds_checked as f64 / self.seeds.count() as f64;
+        let seeds = seeds_done as f64 / self.seeds.count() as f64;
         seeds.max(of(cpu, self.budget)).max(of(elapsed, self.time_limit)).min(1.0)
     }
 }

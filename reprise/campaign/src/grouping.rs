@@ -17,6 +17,8 @@ pub enum News {
     Failing(Box<Example>),
     /// A seed could not be shrunk, for this reason.
     CannotShrink(Seed, String),
+    /// The corpus could not be saved, for this reason.
+    CorpusNotSaved(String),
 }
 
 /// Triage's groups, with what it takes to make [`Finding`]s of them. It touches neither a record

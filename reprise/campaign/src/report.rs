@@ -54,11 +54,11 @@ pub struct Firings {
     /// Its file and line, if it is in the system's code.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
-    /// The seeds in which it happened.
+    /// The reference seeds in which it happened.
     pub seeds: u64,
     /// Their share, from 0 to 1.
     pub share: f64,
-    /// The times that it happened.
+    /// The times that it happened, in reference seeds and short runs.
     pub total: u64,
 }
 

@@ -1,7 +1,7 @@
 //! Statistics over many seeds. Tallies add up, so they can be gathered anywhere, in any order.
 
-use reprise_plan::{Outcome, Seed};
-use reprise_runner::{GUIDED_RUNS, Run};
+use reprise_plan::{GuidedRun, Outcome, Seed};
+use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,11 +19,11 @@ pub struct Tally {
 /// The sums of a [`Tally`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// Seeds with a result.
+    /// Reference seeds with a result.
     pub seeds_checked: u64,
-    /// Those that failed.
+    /// The failures on record, of reference seeds and of short runs.
     pub seeds_failed: u64,
-    /// Those that lived to report their stats, faults and probes.
+    /// The reference seeds that lived to report their stats, faults and probes.
     pub seeds_measured: u64,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,
@@ -44,14 +44,69 @@ pub struct Totals {
     pub faults: BTreeMap<String, Count>,
     /// The hits of each probe, in the catalog's order.
     pub probes: Vec<Count>,
+    /// The guided search's part.
+    #[serde(default)]
+    pub guided: GuidedTotals,
+}
+
+/// What the guided search did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GuidedTotals {
+    /// In a hunt with no reference seeds, the seeds whose short runs have all been made.
+    pub seeds: u64,
+    /// Short runs, not counting second runs.
+    pub runs: u64,
+    /// Those that were run again in another process.
+    pub second_runs: u64,
+    /// Those that are on record as failing.
+    pub failed: u64,
+    /// Those that failed in a way that was already on record hundreds of times, and were left out.
+    pub failures_unrecorded: u64,
+    /// Those that met a violation which the hunt was told to ignore.
+    pub failures_ignored: u64,
+    /// Their CPU time, second runs included.
+    pub cpu: Duration,
+    /// The plans that entered the corpus.
+    pub plans_added: u64,
+    /// The corpus's plans from other builds that were replayed.
+    pub plans_compared: u64,
+    /// Those whose run was no longer the same.
+    pub plans_diverged: u64,
+    /// The corpus's plans that had to be altered to fit this build.
+    pub plans_repaired: u64,
+    /// Those that could not be.
+    pub plans_dropped: u64,
+}
+
+impl GuidedTotals {
+    /// A farm's worker may claim any numbers, so no sum may overflow.
+    fn add(&mut self, other: &GuidedTotals) {
+        self.cpu = self.cpu.saturating_add(other.cpu);
+        for (sum, more) in [
+            (&mut self.seeds, other.seeds),
+            (&mut self.runs, other.runs),
+            (&mut self.second_runs, other.second_runs),
+            (&mut self.failed, other.failed),
+            (&mut self.failures_unrecorded, other.failures_unrecorded),
+            (&mut self.failures_ignored, other.failures_ignored),
+            (&mut self.plans_added, other.plans_added),
+            (&mut self.plans_compared, other.plans_compared),
+            (&mut self.plans_diverged, other.plans_diverged),
+            (&mut self.plans_repaired, other.plans_repaired),
+            (&mut self.plans_dropped, other.plans_dropped),
+        ] {
+            *sum = sum.saturating_add(more);
+        }
+    }
 }
 
 /// How often something happened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Count {
-    /// The seeds in which it happened at all.
+    /// The reference seeds in which it happened at all.
     pub seeds: u64,
-    /// The times that it happened, over all seeds.
+    /// The times that it happened, over all seeds and short runs.
     pub total: u64,
 }
 
@@ -88,9 +143,14 @@ impl Tally {
         }
     }
 
-    /// Counts the runs of an expedition that was called off, and so is no checked seed.
-    pub fn add_called_off(&mut self, runs: u64) {
-        slot(&mut self.totals.stats, GUIDED_RUNS).add(Count { seeds: 0, total: runs });
+    /// Counts the faults and probes of a short run. Its stats are left out, so that medians
+    /// describe reference seeds.
+    pub fn add_guided_coverage(&mut self, run: &GuidedRun) {
+        let count = |times: u32| Count { seeds: 0, total: times.into() };
+        for (kind, times) in &run.faults {
+            slot(&mut self.totals.faults, kind).add(count(*times));
+        }
+        self.totals.add_probes(run.probe_hits.iter().map(|&hits| count(hits)));
     }
 
     fn add_outcome(&mut self, outcome: &Outcome) {
@@ -137,9 +197,9 @@ impl Tally {
 }
 
 impl Totals {
-    /// The short runs that a guided search has made.
-    pub fn guided_runs(&self) -> u64 {
-        self.stats.get(GUIDED_RUNS).map_or(0, |count| count.total)
+    /// The seeds of the goal's range that are done, whichever kind of run they stood for.
+    pub fn seeds_done(&self) -> u64 {
+        self.seeds_checked + self.guided.seeds
     }
 
     /// A process keeps its memory, so the seeds that follow there show the same peak.
@@ -157,6 +217,7 @@ impl Totals {
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
+        self.guided.add(&other.guided);
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.add_peak(other.peak_memory, other.peak_memory_seed);
         add_by_name(&mut self.stats, &other.stats, |sum, &count| sum.add(count));

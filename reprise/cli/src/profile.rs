@@ -1,6 +1,5 @@
 //! Reading `--profile`.
 
-use crate::show::spinner;
 use anyhow::{Context as _, Result};
 use reprise_campaign::Profile;
 use reprise_plan::{Plan, Seed};
@@ -16,10 +15,6 @@ pub struct ProfileChoice {
     /// Report only these properties, besides crashes, hangs, failed assertions and nondeterminism
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     pub properties: Vec<String>,
-    /// Let a seed stand for an expedition: thousands of short runs, dense with faults, that branch
-    /// from each other's rarest moments. It finds deep bugs far sooner
-    #[arg(long)]
-    pub guided: bool,
 }
 
 impl ProfileChoice {
@@ -66,12 +61,6 @@ pub fn extend_report(
 /// A seed's plan. If the build refuses the profile, the error names the file and the field.
 pub fn expand(build: &Build, seed: Seed, profile: &Option<Profile>) -> Result<Plan> {
     blame(Runner::new(build).expand(seed, Profile::text(profile)), profile)
-}
-
-/// The plan with which a guided seed's expedition ends.
-pub fn explore(build: &Build, seed: Seed, profile: &Option<Profile>) -> Result<Plan> {
-    let _spinner = spinner("Exploring", format!("seed {seed}, to find its last plan"));
-    blame(Runner::new(build).last_plan_of(seed, Profile::text(profile)), profile)
 }
 
 fn blame(plan: Result<Plan, RunError>, profile: &Option<Profile>) -> Result<Plan> {

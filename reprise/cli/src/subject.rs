@@ -4,7 +4,7 @@ use crate::Context;
 use crate::build_choice::BuildChoice;
 use crate::profile::{self, ProfileChoice};
 use crate::show::{note, quoted};
-use anyhow::{Context as _, Result, anyhow, bail};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, Sighting};
 use reprise_plan::{Failure, Plan, Seed};
 use reprise_runner::{Build, Run, RunError, Runner};
@@ -23,6 +23,9 @@ pub struct SubjectChoice {
     /// Run a finding on the working tree, instead of on the build that showed it
     #[arg(long, conflicts_with = "build")]
     pub tree: bool,
+    /// Insist that the seed is the ID of a short run that failed in a guided search
+    #[arg(long)]
+    pub guided: bool,
 }
 
 /// What the user named.
@@ -30,8 +33,8 @@ pub struct SubjectChoice {
 pub enum Named {
     /// A seed, under a profile or the reference profile.
     Seed(Seed, Option<Profile>),
-    /// The same in a guided search, where a seed stands for the last plan of its expedition.
-    Guided(Seed, Option<Profile>),
+    /// A short run that failed in a guided search, by its ID, with its plan.
+    Guided(Seed, Box<Plan>),
     /// A finding, as it was last seen.
     Finding(Box<Sighting>),
     /// A plan file.
@@ -53,7 +56,7 @@ impl SubjectChoice {
     /// A subject with no options.
     pub fn plain(subject: &str) -> SubjectChoice {
         let (profile, build) = (ProfileChoice::default(), BuildChoice::default());
-        SubjectChoice { subject: subject.into(), profile, build, tree: false }
+        SubjectChoice { subject: subject.into(), profile, build, tree: false, guided: false }
     }
 
     /// Reads what was named, and only then finds or compiles the build, so that a slip is
@@ -66,9 +69,8 @@ impl SubjectChoice {
         };
         let plan = match &named {
             Named::Seed(seed, profile) => profile::expand(&build, *seed, profile)?,
-            Named::Guided(seed, profile) => profile::explore(&build, *seed, profile)?,
             Named::Finding(sighting) => sighting.finding.plan.clone(),
-            Named::Plan(_, plan) => Plan::clone(plan),
+            Named::Guided(_, plan) | Named::Plan(_, plan) => Plan::clone(plan),
         };
         Ok(Subject { named, build, plan })
     }
@@ -77,10 +79,7 @@ impl SubjectChoice {
     pub fn name(&self, cx: &Context) -> Result<Named> {
         let (text, path) = (&self.subject, Path::new(&self.subject));
         let not_a_seed = match text.parse() {
-            Ok(seed) if self.profile.guided => {
-                return Ok(Named::Guided(seed, self.profile.read()?));
-            }
-            Ok(seed) => return Ok(Named::Seed(seed, self.profile.read()?)),
+            Ok(seed) => return self.name_seed(cx, seed),
             Err(error) => error,
         };
         let named = if path.is_file() || text.contains('/') || text.ends_with(".json") {
@@ -96,10 +95,21 @@ impl SubjectChoice {
         if !self.profile.properties.is_empty() {
             note("note: --properties is ignored, since a plan says what it reports in `report`");
         }
-        if self.profile.guided {
-            note("note: --guided is ignored, since it only changes what a seed stands for");
-        }
         Ok(named)
+    }
+
+    /// A failing short run is listed among the failing seeds, so its ID is accepted as one.
+    fn name_seed(&self, cx: &Context, seed: Seed) -> Result<Named> {
+        let may_be_guided = seed.0 >> 63 == 1 && cx.directory().exists();
+        if let Some((_, plan)) = if may_be_guided { cx.state()?.guided_plan(seed)? } else { None } {
+            return Ok(Named::Guided(seed, Box::new(plan)));
+        }
+        ensure!(
+            !self.guided,
+            "--guided: no short run with the ID {seed} has failed in {}; give its plan file instead",
+            cx.directory().display()
+        );
+        Ok(Named::Seed(seed, self.profile.read()?))
     }
 
     fn build_for(&self, cx: &Context, sighting: &Sighting) -> Result<Build> {
@@ -153,7 +163,7 @@ impl Subject {
             }
             Named::Finding(sighting) => sighting.finding.id.to_string(),
             Named::Seed(seed, profile) => format!("{seed}{}", option(profile)),
-            Named::Guided(seed, profile) => format!("{seed} --guided{}", option(profile)),
+            Named::Guided(id, _) => format!("{id} --guided"),
             Named::Plan(path, _) => quoted(path),
         };
         format!("{named} --build {}", self.build.id().short())
@@ -173,9 +183,7 @@ impl std::fmt::Display for Named {
         match self {
             Named::Seed(seed, None) => write!(f, "seed {seed}"),
             Named::Seed(seed, Some(profile)) => write!(f, "seed {seed} of {}", profile.name),
-            Named::Guided(seed, profile) => {
-                write!(f, "guided {}", Named::Seed(*seed, profile.clone()))
-            }
+            Named::Guided(id, _) => write!(f, "short run {id}"),
             Named::Finding(sighting) => write!(f, "finding {}", sighting.finding.id),
             Named::Plan(path, _) => write!(f, "plan {}", path.display()),
         }

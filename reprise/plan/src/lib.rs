@@ -6,7 +6,7 @@
 mod catalog;
 mod failure;
 mod fault;
-mod logbook;
+mod guided;
 mod odds;
 mod outcome;
 mod plan;
@@ -21,7 +21,7 @@ mod workload;
 pub use catalog::{Catalog, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
-pub use logbook::Logbook;
+pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
 pub use odds::{Odds, OddsAt};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{LuckChange, Plan, PlanError, RecordedRun};

@@ -5,7 +5,7 @@
 //! reach and says [`Reply::Ready`]. Each [`Request`] is then a line of JSON, answered by any
 //! number of trace events, a line each, and one line that holds [`REPLY_MARK`] and a [`Reply`].
 
-use crate::{Catalog, Logbook, Outcome, Plan, PlanError, Seed, TraceOptions};
+use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
@@ -38,16 +38,18 @@ pub enum Request<'a> {
     Expand(Subject<'a>),
     /// Run the plan.
     Run(Subject<'a>, Tracing, Limits),
-    /// Carry a guided seed's expedition on for a moment. Each plan is sent, as a line of JSON, just
-    /// before it runs, so that the driver has it whatever the run does to the process.
-    Explore {
-        /// The seed.
+    /// Make one short run of a guided search. Its plan is sent, as a line of JSON, just before it
+    /// runs, so that the driver has it whatever the run does to the process.
+    Search {
+        /// Seeds the search. Only a process's first step reads this and the next two fields.
         seed: Seed,
         /// A profile's text, unless it is the reference profile.
         profile: Option<Cow<'a, str>>,
-        /// The runs that the driver has heard of. A new process makes those again first.
-        after_runs: u64,
-        /// What each run may use.
+        /// The shares with which an earlier search ended.
+        shares: Shares,
+        /// Where the plan comes from.
+        step: SearchStep,
+        /// What the run may use.
         limits: Limits,
     },
     /// Run the start of the plan on a heap made to order, and exit.
@@ -168,10 +170,10 @@ pub enum Reply<'a> {
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },
-    /// An expedition has ended, or waits to be carried on.
-    Explored {
-        /// What it has done.
-        logbook: Logbook,
+    /// A short run of a guided search reached its end or a violation.
+    Searched {
+        /// What it showed.
+        run: Box<GuidedRun>,
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },

@@ -20,4 +20,7 @@ mod run;
 pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Mode, Source};
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
-pub use run::{Expedition, GUIDED_RUNS, Input, Keeper, ReplayDiffers, Run, RunError, Runner, Wait};
+pub use run::{
+    Input, Keeper, ReplayDiffers, Run, RunError, Runner, SearchProcess, StepEnd, StepResult, Wait,
+    unrepeated_in_search,
+};

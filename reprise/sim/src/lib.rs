@@ -2,7 +2,7 @@
 //!
 //! - `api` is what a system implements and is handed.
 //! - `profile` and `expand` turn a seed into a plan; `validate` checks a plan from anywhere.
-//! - `explore` turns a guided seed into many short plans, each chosen by what the earlier showed.
+//! - `explore` is the guided search: many short plans, each chosen by what the earlier ones showed.
 //! - `run` is the event loop, `world` all that it acts on, and `disk` the largest part of that.
 //!
 //! There is one thread, no floating point and no global state. Times are microseconds.
@@ -25,6 +25,6 @@ mod world;
 pub use api::*;
 pub use catalog::catalog;
 pub use expand::expand;
-pub use explore::Expedition;
+pub use explore::{Attempt, PreparedRun, Search};
 pub use profile::Profile;
 pub use run::run;

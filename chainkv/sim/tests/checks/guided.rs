@@ -1,24 +1,29 @@
 //! The guided search's signals that need a system whose roles change.
 
 use chainkv_sim::ChainKv;
-use reprise_plan::{Plan, Seed};
-use reprise_sim::{Expedition, Profile};
+use reprise_plan::{Plan, SearchStep, Seed};
+use reprise_sim::{Attempt, Profile, Search};
 
-/// The first plans of an expedition that could be branches.
+/// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {
     let profile = Profile::parse::<ChainKv>(&format!("guided.signals = {signals}")).unwrap();
-    let mut expedition = Expedition::new::<ChainKv>(profile, Seed(0));
-    let plans = std::iter::from_fn(|| {
-        expedition.advance::<ChainKv>(&mut ()).unwrap();
-        expedition.next_plan().cloned()
+    let mut search = Search::new::<ChainKv>(profile, Seed(0), &Default::default());
+    let plans = std::iter::repeat_with(|| {
+        let mut prepared = search.prepare(SearchStep::Propose).unwrap();
+        let plan = prepared.plan().clone();
+        loop {
+            match search.run::<ChainKv>(prepared, &mut ()).unwrap() {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => break assert_eq!(run.violation, None),
+            }
+        }
+        plan
     });
-    let plans: Vec<_> = plans.skip(100).take(10).collect();
-    assert_eq!(expedition.logbook().sum.violation, None);
-    plans
+    plans.skip(101).take(10).collect()
 }
 
 #[test]
-fn ignorance_and_echoes_each_steer_an_expedition() {
+fn ignorance_and_echoes_each_steer_a_search() {
     let unsteered = steered_by("[]");
     assert!(steered_by("['ignorance']") != unsteered);
     assert!(steered_by("['echoes']") != unsteered);

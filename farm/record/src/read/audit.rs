@@ -2,11 +2,13 @@
 
 use super::results::listed;
 use super::{accounted, failing, progress, tally};
+use crate::sql::values;
 use crate::state::Progress;
 use crate::{Error, Record};
 use rangemap::RangeSet;
 use reprise_farm_api::{Audit, Ending, FarmId};
 use reprise_plan::Seed;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 const PROBLEMS_MAX: usize = 100;
@@ -14,8 +16,10 @@ const PROBLEMS_MAX: usize = 100;
 impl Record {
     /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued.
     pub fn audit(&self, id: FarmId) -> Result<Audit, Error> {
-        let (progress, (checked, leased), failing, totals) = self.database.read(|sql| {
-            Ok((progress(sql, id)?, accounted(sql, id)?, failing(sql, id)?, tally(sql, id)?.totals))
+        let (progress, (checked, leased), failing, totals, guided) = self.database.read(|sql| {
+            let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
+            let (guided, totals) = (BTreeSet::<Seed>::from_iter(guided), tally(sql, id)?.totals);
+            Ok((progress(sql, id)?, accounted(sql, id)?, failing(sql, id)?, totals, guided))
         })?;
         let unissued: Vec<_> = progress.unissued.iter().cloned().collect();
         let mut problems = misplaced(&progress, [&checked, &leased, &unissued]);
@@ -23,11 +27,17 @@ impl Record {
         let (results, failed) = (count(&checked), failing.len() as u64);
         let failed_ahead = count(&Vec::from_iter(progress.failed_ahead.iter().cloned()));
         let checked: RangeSet<u64> = checked.into_iter().filter(|it| !it.is_empty()).collect();
-        problems.extend(stray_failures(&failing, &checked, &progress.failed_ahead));
+        problems.extend(stray_failures(&failing, &checked, &progress.failed_ahead, &guided));
 
         for (what, rows, status, statistics) in [
-            ("checked", results, progress.seeds_checked, totals.seeds_checked),
+            ("checked", results, progress.seeds_checked, totals.seeds_done()),
             ("failed", failed, progress.seeds_failed, totals.seeds_failed),
+            (
+                "failed as short runs",
+                guided.len() as u64,
+                totals.guided.failed,
+                totals.guided.failed,
+            ),
         ] {
             if rows != status || rows != statistics {
                 problems.push(format!(
@@ -44,7 +54,8 @@ impl Record {
             campaign: id,
             finished: progress.finished.is_some(),
             checked: listed(&checked),
-            passed: results.saturating_sub(failed.saturating_sub(failed_ahead)),
+            passed: results
+                .saturating_sub(failed.saturating_sub(failed_ahead + guided.len() as u64)),
             failed,
             leased,
             unissued,
@@ -78,10 +89,12 @@ fn stray_failures(
     failing: &[Seed],
     checked: &RangeSet<u64>,
     ahead: &RangeSet<u64>,
+    guided: &BTreeSet<Seed>,
 ) -> impl Iterator<Item = String> {
     let repeated = failing.windows(2).filter(|pair| pair[0] == pair[1]);
-    let unchecked =
-        failing.iter().filter(|seed| !checked.contains(&seed.0) && !ahead.contains(&seed.0));
+    let unchecked = failing.iter().filter(|seed| {
+        !checked.contains(&seed.0) && !ahead.contains(&seed.0) && !guided.contains(seed)
+    });
     (repeated.map(|pair| format!("seed {} has failed twice", pair[0])))
         .chain(unchecked.map(|seed| format!("seed {seed} has failed, but is not checked")))
         .take(PROBLEMS_MAX)

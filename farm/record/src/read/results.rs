@@ -6,8 +6,12 @@ use crate::{Error, Record};
 use rangemap::RangeSet;
 use reprise_campaign::{Finding, Import, Label, Recheck, SeedRange, Tally};
 use reprise_farm_api::{Confirmation, FarmId, FindingView, Results, Status};
-use reprise_plan::{Catalog, Seed};
+use reprise_plan::{Catalog, Plan, Seed};
 use reprise_triage::FindingId;
+use std::collections::BTreeMap;
+
+/// A copy of a campaign holds this many plans of failing short runs, besides its findings' examples.
+const PLANS_EXPORTED: u64 = 2_000;
 
 impl Record {
     /// How a campaign stands.
@@ -59,8 +63,10 @@ impl Record {
             let recheck = |(id, still_fails)| Recheck { id: FindingId(id), still_fails };
             let rechecks = sql.rows(query, values![id])?.into_iter().map(recheck).collect();
             let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
+            let examples = findings.iter().map(|(it, _)| it.example_seed.0.cast_signed()).collect();
+            let plans = guided_plans(sql, id, examples)?;
             let Status { build_id, goal, .. } = status;
-            Ok(Import { build_id, catalog, goal, checked, tally, findings, rechecks })
+            Ok(Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans })
         })
     }
 
@@ -71,6 +77,19 @@ impl Record {
         let page = self.database.read(|sql| sql.maybe(query, values![id, &*finding.0]))?;
         Ok(page.map(|Packed(page)| page))
     }
+}
+
+/// The plans of the short runs among `examples`, and of as many others as a copy should hold.
+fn guided_plans(
+    sql: &mut Sql,
+    id: FarmId,
+    examples: Vec<i64>,
+) -> Result<BTreeMap<Seed, Plan>, Error> {
+    let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+    let mut rows = sql.rows(query, values![examples, id])?;
+    let query = "SELECT seed, plan FROM plans WHERE campaign = $1 ORDER BY seed LIMIT $2";
+    rows.extend(sql.rows(query, values![id, PLANS_EXPORTED])?);
+    Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
 }
 
 pub(super) fn listed(seeds: &RangeSet<u64>) -> Vec<SeedRange> {

@@ -2,7 +2,7 @@
 
 use super::{Alphabet, price, span};
 use rangemap::RangeSet;
-use reprise_campaign::{Goal, SeedRange};
+use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_farm_api::{Ending, FarmId, Priority, Status};
 use reprise_plan::Seed;
 use reprise_runner::BuildId;
@@ -38,7 +38,9 @@ pub struct Progress {
     pub unissued: RangeSet<u64>,
     pub seeds_leased: u64,
     pub seeds_checked: u64,
+    /// The failures on record, of seeds and of short runs.
     pub seeds_failed: u64,
+    pub guided_runs: u64,
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
     pub failed_ahead: RangeSet<u64>,
@@ -102,6 +104,7 @@ impl Progress {
             seeds_leased: 0,
             seeds_checked: 0,
             seeds_failed: 0,
+            guided_runs: 0,
             failed_ahead: RangeSet::new(),
             leases: 0,
             cpu: Duration::ZERO,
@@ -161,6 +164,13 @@ impl Progress {
         self.ending = self.ending.take().or(reached);
     }
 
+    /// Has it grouped, and finished, again after a late failure. The time between is not counted.
+    pub fn reopen(&mut self, now: i64) {
+        if let Some(finished) = self.finished.take() {
+            self.started = self.started.map(|started| started + now - finished);
+        }
+    }
+
     /// How many more seeds it can hand out now. Those on lease are as good as paid for.
     pub fn available(&self) -> u64 {
         let unissued = self.goal.seeds.count() - self.seeds_checked - self.seeds_leased;
@@ -178,7 +188,7 @@ impl Progress {
         let count = (target.div_duration_f64(each) as u64)
             .min(self.seeds_checked.saturating_mul(2))
             .min(self.available().div_ceil(cores))
-            .clamp(1, if self.goal.guided { 1 } else { LEASE_SEEDS_MAX });
+            .clamp(1, LEASE_SEEDS_MAX);
         let Range { start, end } = self.unissued.first().expect("some are available").clone();
         let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
         self.unissued.remove(seeds.numbers());
@@ -211,12 +221,13 @@ impl Progress {
             owner: self.owner,
             system: self.system,
             build_id: self.build,
+            seeds_checked: if goal.mode == Mode::Guided { 0 } else { self.seeds_checked },
             goal,
             priority: self.priority,
             submitted: self.submitted / 1000,
             ending: self.ending,
             finished: self.finished.is_some(),
-            seeds_checked: self.seeds_checked,
+            guided_runs: self.guided_runs,
             seeds_failed: self.seeds_failed,
             findings: self.findings,
             findings_shrunk: self.findings_shrunk,

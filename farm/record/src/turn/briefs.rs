@@ -7,6 +7,7 @@ use crate::sql::{Json, Later, values};
 use crate::state::{Chore, Work, span};
 use reprise_campaign::{Goal, SeedRange};
 use reprise_farm_api::{Assignment, FarmId, LeaseId, Priority, Task};
+use reprise_plan::Plan;
 use reprise_runner::{BuildId, Limits};
 use reprise_triage::Class;
 use serde::de::DeserializeOwned;
@@ -28,6 +29,7 @@ pub(super) struct Asked {
     goals: Later<(FarmId, Json<Goal>)>,
     classes: Later<(FarmId, Json<Class>)>,
     subjects: Later<(u64, String)>,
+    plans: Vec<(LeaseId, Later<Json<Plan>>)>,
 }
 
 pub(super) struct Briefs {
@@ -36,6 +38,8 @@ pub(super) struct Briefs {
     campaigns: BTreeMap<FarmId, (Goal, Vec<Class>)>,
     /// The plan or finding that each job is about, as JSON.
     subjects: BTreeMap<u64, String>,
+    /// The plans of the short runs that are to be shrunk.
+    plans: BTreeMap<LeaseId, Plan>,
 }
 
 impl Turn<'_> {
@@ -51,8 +55,16 @@ impl Turn<'_> {
         let jobs: Vec<_> = outlines.values().filter_map(job).collect();
         let goals = "SELECT id, goal FROM campaigns WHERE id = ANY($1)";
         let classes = "SELECT campaign, class FROM classes WHERE campaign = ANY($1)";
+        let mut plans = Vec::new();
+        for (&lease, outline) in &outlines {
+            if let Some(Chore::Shrink(seed)) = outline.chore {
+                let query = "SELECT plan FROM plans WHERE campaign = $1 AND seed = $2";
+                plans.push((lease, self.sql.later(query, values![outline.campaign, seed])));
+            }
+        }
         Asked {
             outlines,
+            plans,
             goals: self.sql.later(goals, values![campaigns.clone()]),
             classes: self.sql.later(classes, values![campaigns]),
             subjects: self
@@ -86,7 +98,11 @@ impl Asked {
             campaigns.entry(id).and_modify(|(_, classes)| classes.push(class));
         }
         let subjects = self.subjects.rows()?.into_iter().collect();
-        Ok(Briefs { outlines: self.outlines, campaigns, subjects })
+        let mut plans = BTreeMap::new();
+        for (lease, plan) in self.plans {
+            plans.extend(plan.rows()?.into_iter().map(|Json(plan)| (lease, plan)));
+        }
+        Ok(Briefs { outlines: self.outlines, campaigns, subjects, plans })
     }
 }
 
@@ -109,7 +125,8 @@ impl Briefs {
             },
         };
         let (build_id, goal) = (build_id.clone(), goal.clone());
-        Ok(Assignment { lease, campaign, build_id, goal, limits, task, expected })
+        let plan = self.plans.get(&lease).cloned().map(Box::new);
+        Ok(Assignment { lease, campaign, build_id, goal, limits, task, plan, expected })
     }
 
     fn subject<T: DeserializeOwned>(&self, job: u64) -> Result<T, Error> {

@@ -24,12 +24,14 @@ impl Record {
         let (answers, briefs) = self.turn_asking(ask, |turn, known| {
             turn.load_workers(known)?;
             let were_open = turn.leases.keys().copied().collect();
+            let holders = turn.seed_lease_holders();
             // All results come first, since they may end a campaign or make new work.
             let workers: Vec<_> = callers().map(|(id, exchange)| turn.hear(id, exchange)).collect();
             let pieces = workers.iter().zip(exchanges).flat_map(|(worker, (_, exchange))| {
                 exchange.pieces.iter().map(move |piece| (worker, piece))
             });
-            turn.take_late_failures(pieces, &were_open)?;
+            turn.take_late_failures(pieces.clone(), &were_open)?;
+            turn.take_guided_failures(pieces, holders)?;
             let mut answers = Vec::new();
             for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
                 answers.push((turn.renew(worker, exchange), turn.supply(worker, exchange)));
@@ -111,9 +113,7 @@ impl Turn<'_> {
             let (campaign, since) = (lease.campaign, self.now - lease.renewed);
             let is_job = matches!(lease.work, Work::Job(_));
             let is_over = self.campaigns[&campaign].ending.is_some();
-            // A guided lease is one long seed, and winding it up would only start it again.
-            let is_guided = self.campaigns[&campaign].goal.guided;
-            if !is_job && (is_over || !is_guided && self.now - lease.granted > OVERDUE) {
+            if !is_job && (is_over || self.now - lease.granted > OVERDUE) {
                 orders.wind_up.push(id);
             }
             if self.is_due(lease.renewed) {

@@ -62,7 +62,9 @@ impl Turn<'_> {
             for &(worker, piece) in
                 pieces.iter().filter(|(by, it)| it.lease == id && by.id == holder)
             {
-                let own = piece.batch.failures.iter().filter(|it| (next..until).contains(&it.0.0));
+                let own = piece.batch.failures.iter().filter(|(seed, _)| {
+                    (next..until).contains(&seed.0) && !piece.batch.plans.contains_key(seed)
+                });
                 by_campaign.entry(campaign).or_default().extend(own.map(|(seed, signature)| {
                     Late { seed: *seed, signature, piece, worker, failures_before }
                 }));
@@ -73,11 +75,7 @@ impl Turn<'_> {
 
     fn take_late(&mut self, campaign: FarmId, late: &[Late<'_>]) -> Result<(), Error> {
         let Some(since) = late.iter().map(|it| it.failures_before).min() else { return Ok(()) };
-        // It may have finished meanwhile.
-        let Json(progress) =
-            self.sql.one("SELECT state FROM progress WHERE campaign = $1", values![campaign])?;
-        self.campaigns.load([(campaign, progress)]);
-        if self.campaigns[&campaign].is_abandoned() {
+        if !self.takes_failures(campaign)? {
             return Ok(());
         }
         self.save_failures();
@@ -103,7 +101,7 @@ impl Turn<'_> {
     fn add_late_failure(&mut self, campaign: FarmId, late: &Late<'_>, has_passed: bool) {
         let Late { seed, signature, piece, worker, .. } = *late;
         let example = &piece.batch.examples[&signature.class];
-        let plan = piece.plans.get(&example.seed);
+        let plan = piece.plan_of(example.seed);
         // A class needs an example with its plan. Without one, the failure stands as it was seen.
         let unrepeated = Example { seed, failure: unrepeated(example, worker), replayed: false };
         let (example, marks) = if has_passed
@@ -125,10 +123,15 @@ impl Turn<'_> {
         if !has_passed {
             progress.failed_ahead.insert(seed.0..seed.0 + 1);
         }
-        // It is grouped, and finished, again. The time between does not count as spent.
-        if let Some(finished) = progress.finished.take() {
-            progress.started = progress.started.map(|started| started + self.now - finished);
-        }
+        progress.reopen(self.now);
+    }
+
+    /// Whether a campaign, which may have finished meanwhile, still wants to hear of failures.
+    pub(super) fn takes_failures(&mut self, campaign: FarmId) -> Result<bool, Error> {
+        let Json(progress) =
+            self.sql.one("SELECT state FROM progress WHERE campaign = $1", values![campaign])?;
+        self.campaigns.load([(campaign, progress)]);
+        Ok(!self.campaigns[&campaign].is_abandoned())
     }
 
     /// Counts as checked the seeds that failed late, and that no one will now run again.

@@ -10,6 +10,7 @@
 mod briefs;
 mod campaigns;
 mod exchange;
+mod guided;
 mod jobs;
 mod late;
 mod leases;

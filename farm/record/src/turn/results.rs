@@ -64,7 +64,7 @@ impl Turn<'_> {
             return Err("it reported seeds that were not the next of its lease");
         }
         let is_whole = |(class, example): (&Class, &Example)| {
-            self.has_class(campaign, class) || piece.plans.contains_key(&example.seed)
+            self.has_class(campaign, class) || piece.plan_of(example.seed).is_some()
         };
         let whole = piece.batch.examples.iter().all(is_whole);
         whole.then_some(()).ok_or("it reported a new kind of failure without its plan")
@@ -87,7 +87,12 @@ impl Turn<'_> {
         if progress.finished.is_none() && piece.batch.tally != Tally::default() {
             progress.cpu += totals.cpu;
             progress.shrink_cpu += totals.shrink_cpu;
-            self.tallies.entry(campaign).or_default().add(&piece.batch.tally);
+            progress.guided_runs = progress.guided_runs.saturating_add(totals.guided.runs);
+            let sum = self.tallies.entry(campaign).or_default();
+            sum.add(&piece.batch.tally);
+            // Failing short runs are counted as they are recorded, since some may be repeats.
+            sum.totals.seeds_failed -= totals.guided.failed;
+            sum.totals.guided.failed -= totals.guided.failed;
         }
         self.charge(campaign, cost - covered);
     }
@@ -106,8 +111,9 @@ impl Turn<'_> {
         let ahead = progress.failed_ahead.clone();
         progress.failed_ahead.remove(seeds.clone());
         for (class, example) in &batch.examples {
-            let number = self.class_number(campaign, example, piece.plans.get(&example.seed));
-            for (seed, signature) in batch.failures.iter().filter(|(_, it)| it.class == *class) {
+            let number = self.class_number(campaign, example, piece.plan_of(example.seed));
+            let of_seeds = batch.failures.iter().filter(|(seed, _)| seeds.contains(&seed.0));
+            for (seed, signature) in of_seeds.filter(|(_, it)| it.class == *class) {
                 if ahead.contains(&seed.0) {
                     // Both the late report and this piece's tally have counted it.
                     self.tallies.entry(campaign).or_default().totals.seeds_failed -= 1;

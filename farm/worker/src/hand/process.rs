@@ -31,11 +31,12 @@ pub fn assist_if_asked() {
     let mut line = String::new();
     let _ = io::stdin().read_line(&mut line);
     let mut runner = serde_json::from_str(&line).map_err(Trouble::from).and_then(confined_runner);
+    let mut search = None;
     for assignment in listen() {
         let mut report = Report::new(&assignment);
         let done = runner.and_then(|runner| {
             let mut runner = runner.with_limits(assignment.limits);
-            let end = tasks::perform(&assignment, &mut runner, &mut report)?;
+            let end = tasks::perform(&assignment, &mut runner, &mut search, &mut report)?;
             report.finish(end).map(|()| runner)
         });
         if let Err(trouble) = &done {

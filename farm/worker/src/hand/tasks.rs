@@ -1,7 +1,7 @@
 //! Each kind of lease.
 
 use super::process::{Report, Trouble};
-use super::seeds::{self, abridge};
+use super::seeds::{self, CampaignSearch, abridge};
 use reprise_campaign::{Examination, Finding, Goal};
 use reprise_explain::{Case, Limits, explain};
 use reprise_farm_api::{Assignment, End, Repetition, Task, Witness};
@@ -20,12 +20,15 @@ const PAGE_BYTES_MAX: usize = 5 << 20;
 pub fn perform(
     assignment: &Assignment,
     runner: &mut Runner,
+    search: &mut Option<CampaignSearch>,
     report: &mut Report,
 ) -> Result<End, Trouble> {
     let goal = &assignment.goal;
     match &assignment.task {
-        Task::Seeds { seeds, known } => seeds::check(runner, goal, *seeds, known, report)?,
-        Task::Shrink(seed) => shrink(runner, goal, *seed, report)?,
+        Task::Seeds { seeds, known } => {
+            seeds::check(runner, assignment, *seeds, known, search, report)?
+        }
+        Task::Shrink(seed) => shrink(runner, assignment, *seed, report)?,
         Task::Repeat { witness, plan } => {
             return repeat(runner, goal, *witness, plan.as_deref(), report);
         }
@@ -41,11 +44,12 @@ pub fn perform(
 
 fn shrink(
     runner: &mut Runner,
-    goal: &Goal,
+    Assignment { goal, plan, .. }: &Assignment,
     seed: Seed,
     report: &mut Report,
 ) -> Result<(), Trouble> {
-    let (catalog, plan) = (runner.catalog()?, goal.plan(runner, seed)?);
+    let plan = plan.clone().map_or_else(|| goal.plan(runner, seed), |plan| Ok(*plan))?;
+    let catalog = runner.catalog()?;
     let oracle = OneCore { catalog, began: Instant::now(), bench: Mutex::new((runner, report)) };
     let examination = match examine(&oracle, &plan) {
         Ok(mut sample) => {

@@ -1,11 +1,11 @@
 //! The threads that make runs, and the ledger in which they leave their results.
 
-use super::cores::{Core, Cores};
-use super::plans::Plans;
+use super::cores::Cores;
 use super::search::Search;
-use crate::{Batch, Campaign, Error, Examination, Profile, Sighting};
+use crate::guided::{Searcher, Shared};
+use crate::{Batch, Campaign, Error, Examination, Mode, Sighting};
 use reprise_plan::{Catalog, Plan, Seed};
-use reprise_runner::{Build, Input, Run, RunError, Runner};
+use reprise_runner::{Build, Input, Run, Runner};
 use reprise_triage::{BuildOracle, Oracle, TriageError, examine};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,7 +18,6 @@ pub(super) struct Crew {
     pub build: Build,
     cores: Cores,
     ledger: Mutex<Ledger>,
-    plans: Mutex<Plans>,
     stop: AtomicBool,
     /// The thread to wake when one of the crew has finished.
     recorder: Thread,
@@ -36,29 +35,34 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    pub fn add(&mut self, results: Batch) {
+        self.search.totals.add(&results.tally.totals);
+        self.batch.append(results);
+    }
+
     /// Counts CPU time that belongs to no seed's check.
     pub fn charge(&mut self, cpu: Duration) {
-        self.search.cpu += cpu;
+        self.search.totals.cpu += cpu;
         self.batch.tally.totals.cpu += cpu;
     }
 
     fn charge_shrinking(&mut self, cpu: Duration) {
         self.charge(cpu);
-        self.search.shrink_cpu += cpu;
+        self.search.totals.shrink_cpu += cpu;
         self.batch.tally.totals.shrink_cpu += cpu;
     }
 }
 
 impl Crew {
-    /// Starts searching on `jobs` cores.
+    /// Starts searching on one core for each of `shared`.
     pub fn start(
         campaign: Campaign,
         build: Build,
         search: Search,
         to_recheck: Vec<Sighting>,
-        jobs: usize,
+        shared: Vec<Arc<Mutex<Shared>>>,
     ) -> Arc<Crew> {
-        let batch = Batch::default();
+        let (batch, jobs) = (Batch::default(), shared.len());
         let ledger =
             Ledger { search, to_recheck, batch, searchers: jobs, shrinkers: 0, error: None };
         let crew = Arc::new(Crew {
@@ -66,13 +70,12 @@ impl Crew {
             build,
             cores: Cores::new(jobs),
             ledger: Mutex::new(ledger),
-            plans: Mutex::default(),
             stop: AtomicBool::new(false),
             recorder: thread::current(),
         });
-        for _ in 0..jobs {
+        for shared in shared {
             crew.spawn(|crew| {
-                let searched = crew.search();
+                let searched = crew.search(shared);
                 let mut ledger = crew.ledger();
                 ledger.searchers -= 1;
                 ledger.error = ledger.error.take().or(searched.err());
@@ -81,11 +84,11 @@ impl Crew {
         crew
     }
 
-    /// Starts shrinking a seed, with up to `jobs` runs at once.
-    pub fn shrink(self: &Arc<Crew>, seed: Seed, jobs: usize) {
+    /// Starts shrinking a failing seed's plan, with up to `jobs` runs at once.
+    pub fn shrink(self: &Arc<Crew>, seed: Seed, plan: Plan, jobs: usize) {
         self.ledger().shrinkers += 1;
         self.spawn(move |crew| {
-            let examination = match crew.examine(seed, jobs) {
+            let examination = match crew.examine(seed, &plan, jobs) {
                 Ok(examination) => Some(examination),
                 // A resumed hunt starts on it again.
                 Err(TriageError::Stopped) => None,
@@ -119,8 +122,9 @@ impl Crew {
         });
     }
 
-    fn search(&self) -> Result<(), Error> {
-        let mut runner = Runner::new(&self.build);
+    fn search(&self, shared: Arc<Mutex<Shared>>) -> Result<(), Error> {
+        let Campaign { goal, catalog, .. } = &self.campaign;
+        let (mut runner, mut searcher) = (Runner::new(&self.build), None);
         loop {
             let core = self.cores.take_to_search();
             if self.is_stopped() {
@@ -132,50 +136,42 @@ impl Crew {
                 continue;
             }
             let Some(seed) = self.ledger().search.next() else { return Ok(()) };
-            let run = if self.campaign.goal.guided {
-                self.explore(&mut runner, seed, core)
-            } else {
-                self.campaign.goal.check(&mut runner, seed).map(Some)
-            };
-            let Some(run) = run.map_err(|error| Error::Seed(seed, error))? else { return Ok(()) };
-            let mut ledger = self.ledger();
-            ledger.search.checked(run.failure.is_some(), run.cpu);
-            ledger.batch.add(&self.campaign.catalog, seed, run);
-        }
-    }
-
-    /// Checks a guided seed. That takes so long that it gives way to shrinkers as it goes, and is
-    /// called off, with no result, when the hunt stops or reaches a limit.
-    fn explore<'a>(
-        &'a self,
-        runner: &mut Runner,
-        seed: Seed,
-        mut core: Core<'a>,
-    ) -> Result<Option<Run>, RunError> {
-        let goal = &self.campaign.goal;
-        let mut expedition = runner.explore(seed, Profile::text(&goal.profile));
-        while expedition.advance()? {
-            let mut ledger = self.ledger();
-            ledger.charge(expedition.take_cpu());
-            if self.is_stopped() || ledger.search.at_limit() {
-                ledger.batch.tally.add_called_off(expedition.runs());
-                return Ok(None);
+            let mut results = Batch::default();
+            if goal.mode != Mode::Guided {
+                let run =
+                    goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
+                results.add(catalog, seed, run);
+                self.ledger().search.landed();
             }
-            drop((ledger, core));
-            core = self.cores.take_to_search();
+            let searcher = searcher
+                .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
+            searcher.begin_turn(results.tally.totals.cpu);
+            self.ledger().add(results);
+            drop(core);
+            self.take_guided_turn(&mut runner, searcher, seed)?;
         }
-        let run = expedition.finish()?;
-        if run.failure.is_some() {
-            let plan = goal.plan(runner, seed)?;
-            self.plans.lock().expect("it is only a map").keep(seed, &run, plan);
-        }
-        Ok(Some(run))
     }
 
-    /// See [`Goal::plan`](crate::Goal::plan).
-    pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
-        let kept = self.plans.lock().expect("it is only a map").get(seed);
-        kept.map_or_else(|| self.campaign.goal.plan(runner, seed), Ok)
+    /// Makes the short runs that follow a seed. Each is recorded as it ends, so a hunt that stops
+    /// in the middle loses none.
+    fn take_guided_turn(
+        &self,
+        runner: &mut Runner,
+        searcher: &mut Searcher,
+        seed: Seed,
+    ) -> Result<(), Error> {
+        while searcher.has_turn() {
+            let _core = self.cores.take_to_search();
+            if self.is_stopped() || self.ledger().search.at_limit() {
+                return Ok(());
+            }
+            let mut results = searcher.step(runner).map_err(|error| Error::Seed(seed, error))?;
+            if self.campaign.goal.mode == Mode::Guided && !searcher.has_turn() {
+                results.add_guided_seed(seed);
+            }
+            self.ledger().add(results);
+        }
+        Ok(())
     }
 
     fn recheck(&self, runner: &mut Runner, sighting: Sighting) -> Result<(), Error> {
@@ -187,11 +183,10 @@ impl Crew {
     }
 
     /// Shrinks a seed, and then sees whether the result replays.
-    fn examine(&self, seed: Seed, jobs: usize) -> Result<Examination, TriageError> {
+    fn examine(&self, seed: Seed, plan: &Plan, jobs: usize) -> Result<Examination, TriageError> {
         let mut runner = Runner::new(&self.build);
-        let plan = self.plan(&mut runner, seed)?;
         let oracle = SharingOracle { crew: self, runs: BuildOracle::new(&self.build, jobs)? };
-        let mut sample = examine(&oracle, &plan)?;
+        let mut sample = examine(&oracle, plan)?;
         let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&sample.plan))?))?;
         runner.record(&mut sample.plan, &run);
         Ok(Examination::shrunk(seed, sample, &run))

@@ -4,16 +4,19 @@
 //! a second, to record what they have done and to choose what to shrink.
 
 mod cores;
+mod corpus;
 mod crew;
 mod meter;
-mod plans;
 mod search;
 
-use crate::{Campaign, CampaignId, Error, Grouping, News, Pace, Recheck, Sighting, State};
+use crate::{Campaign, CampaignId, Error, Grouping, Mode, News, Pace, Recheck, Sighting, State};
+use corpus::HuntCorpus;
 use crew::Crew;
 use meter::Meter;
+use reprise_plan::{Plan, Seed};
 use reprise_runner::{Build, Runner};
 use search::Search;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -30,9 +33,11 @@ const REST: u32 = 100;
 /// How a hunt stands. The counts are for the whole campaign.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress<'a> {
-    /// Seeds with a result.
+    /// Reference seeds with a result.
     pub seeds_checked: u64,
-    /// Those that failed.
+    /// The guided search's short runs.
+    pub guided_runs: u64,
+    /// The failures of both.
     pub seeds_failed: u64,
     /// The findings that they make.
     pub findings: usize,
@@ -50,18 +55,29 @@ pub struct Progress<'a> {
     pub news: &'a [News],
 }
 
-/// Starts or resumes a campaign on `jobs` cores, until its goal is reached or `interrupted` is set.
+/// What a hunt may use on this machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources<'a> {
+    /// The number of cores.
+    pub jobs: usize,
+    /// The directory in which the corpus is kept.
+    pub corpus: &'a Path,
+    /// Whether to add what the hunt learns to that directory.
+    pub saves_corpus: bool,
+}
+
+/// Starts or resumes a campaign, until its goal is reached or `interrupted` is set.
 ///
 /// All CPU time that this process and its children spend meanwhile is charged to the campaign.
 pub fn hunt(
     state: &State,
     campaign: CampaignId,
     build: &Build,
-    jobs: usize,
+    resources: Resources<'_>,
     interrupted: &AtomicBool,
     watch: impl FnMut(&Progress<'_>),
 ) -> Result<(), Error> {
-    let _claim = state.claim(campaign)?;
+    let (_claim, jobs) = (state.claim(campaign)?, resources.jobs);
     let campaign = state.campaign(campaign)?;
     assert!(jobs > 0 && *build.id() == campaign.build_id);
     if campaign.finished {
@@ -73,9 +89,11 @@ pub fn hunt(
     let mut grouping = Grouping::new(state.known(campaign.id)?);
     grouping.add(state.failures(campaign.id)?);
     let to_recheck = to_recheck(state, &campaign)?;
+    let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
-        crew: Crew::start(campaign, build.clone(), search, to_recheck, jobs),
+        crew: Crew::start(campaign, build.clone(), search, to_recheck, corpus.for_each_core()),
+        corpus,
         jobs,
         grouping,
         findings: 0,
@@ -105,9 +123,23 @@ fn to_recheck(state: &State, campaign: &Campaign) -> Result<Vec<Sighting>, Error
     Ok(sightings)
 }
 
+/// The plan of a failure that is on record, whether of a reference seed or of a short run.
+fn plan_of(
+    state: &State,
+    campaign: &Campaign,
+    runner: &mut Runner,
+    seed: Seed,
+) -> Result<Plan, Error> {
+    match state.guided_plan(seed)? {
+        Some((_, plan)) if campaign.goal.mode != Mode::Blind => Ok(plan),
+        _ => campaign.goal.plan(runner, seed).map_err(|error| Error::Seed(seed, error)),
+    }
+}
+
 struct Hunt<'a> {
     state: &'a State,
     crew: Arc<Crew>,
+    corpus: HuntCorpus,
     jobs: usize,
     grouping: Grouping,
     /// How many findings were last published.
@@ -134,16 +166,18 @@ impl Hunt<'_> {
             // Asked first, so that all that an idle crew did is in the batch.
             let was_idle = self.is_idle();
             let samples_before = self.grouping.samples();
-            let news = self.record()?;
+            let mut news = self.record()?;
             let eventful = was_idle || self.grouping.samples() > samples_before;
-            let started = self.start_shrinkers(eventful);
+            let started = self.start_shrinkers(eventful)?;
             if (was_idle && !started) || stopped_at.is_some_and(|at| at.elapsed() > GRACE) {
+                news.extend(self.corpus.save());
                 watch(&self.progress(&news));
                 return self.finish();
             }
             let mut publishing = self.publishing;
             publishing.run(!news.is_empty(), REST, || self.publish()).transpose()?;
             self.publishing = publishing;
+            news.extend(self.corpus.save_if_due());
             watch(&self.progress(&news));
             std::thread::park_timeout(TICK);
         }
@@ -158,7 +192,7 @@ impl Hunt<'_> {
         let (elapsed, own_cpu) = (self.meter.elapsed(), self.meter.own_cpu());
         let mut ledger = self.crew.ledger();
         ledger.charge(own_cpu);
-        ledger.search.elapsed += elapsed;
+        ledger.search.totals.elapsed += elapsed;
         ledger.batch.tally.totals.elapsed = elapsed;
         let batch = std::mem::take(&mut ledger.batch);
         drop(ledger);
@@ -173,14 +207,14 @@ impl Hunt<'_> {
         }
         let (campaign, mut runner) = (&self.crew.campaign, Runner::new(&self.crew.build));
         let checked = self.state.totals(campaign.id)?.seeds_checked;
-        let plan_of = |seed| self.crew.plan(&mut runner, seed);
+        let plan_of = |seed| plan_of(self.state, campaign, &mut runner, seed);
         let findings = self.grouping.findings(checked, plan_of)?;
         self.findings = findings.len();
         self.state.replace_findings(campaign.id, &findings)
     }
 
     /// Says whether it started any.
-    fn start_shrinkers(&mut self, eventful: bool) -> bool {
+    fn start_shrinkers(&mut self, eventful: bool) -> Result<bool, Error> {
         let mut started = false;
         while self.has_room_to_shrink() {
             let spare = self.has_spare_cpu();
@@ -189,10 +223,12 @@ impl Hunt<'_> {
                 spare.then(|| self.choosing.run(eventful || started, REST, choose))??
             });
             let Some(seed) = seed else { break };
-            self.crew.shrink(seed, self.jobs.min(JOBS_PER_SHRINKER));
+            let mut runner = Runner::new(&self.crew.build);
+            let plan = plan_of(self.state, &self.crew.campaign, &mut runner, seed)?;
+            self.crew.shrink(seed, plan, self.jobs.min(JOBS_PER_SHRINKER));
             started = true;
         }
-        started
+        Ok(started)
     }
 
     fn has_room_to_shrink(&self) -> bool {
@@ -211,16 +247,21 @@ impl Hunt<'_> {
         let ledger = self.crew.ledger();
         let search = &ledger.search;
         !search.at_limit()
-            && self.grouping.can_spare(search.cpu, search.shrink_cpu, ledger.shrinkers)
+            && self.grouping.can_spare(
+                search.totals.cpu,
+                search.totals.shrink_cpu,
+                ledger.shrinkers,
+            )
     }
 
     fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {
         let ledger = self.crew.ledger();
         Progress {
-            seeds_checked: ledger.search.seeds_checked,
-            seeds_failed: ledger.search.seeds_failed,
+            seeds_checked: ledger.search.totals.seeds_checked,
+            guided_runs: ledger.search.totals.guided.runs,
+            seeds_failed: ledger.search.totals.seeds_failed,
             findings: self.findings,
-            elapsed: ledger.search.elapsed,
+            elapsed: ledger.search.totals.elapsed,
             done: ledger.search.done(),
             searching: ledger.searchers > 0,
             shrinking: ledger.shrinkers,
@@ -233,7 +274,7 @@ impl Hunt<'_> {
         // Now that the build's processes have ended, the kernel knows what they cost, starting
         // and talking included.
         let (mut ledger, own_cpu) = (self.crew.ledger(), self.meter.own_cpu());
-        let counted = ledger.search.cpu - self.cpu_before;
+        let counted = ledger.search.totals.cpu - self.cpu_before;
         ledger.charge(self.meter.all_cpu().saturating_sub(counted).max(own_cpu));
         let error = ledger.error.take();
         drop(ledger);

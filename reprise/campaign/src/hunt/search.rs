@@ -1,6 +1,6 @@
 //! Which seed comes next, and when to stop.
 
-use crate::{Goal, Totals};
+use crate::{Goal, Mode, Totals};
 use rangemap::RangeSet;
 use reprise_plan::Seed;
 use std::ops::Range;
@@ -12,34 +12,20 @@ pub(super) struct Search {
     goal: Goal,
     /// What is left, the lowest seeds last.
     unchecked: Vec<Range<u64>>,
+    /// The reference seeds that are being checked.
     in_flight: u32,
     /// How the whole campaign stands, results not yet recorded included.
-    pub seeds_checked: u64,
-    pub seeds_failed: u64,
-    pub cpu: Duration,
-    pub shrink_cpu: Duration,
-    pub elapsed: Duration,
+    pub totals: Totals,
 }
 
 impl Search {
     pub fn new(goal: &Goal, checked: &RangeSet<u64>, totals: &Totals) -> Search {
         let mut unchecked: Vec<_> = checked.gaps(&goal.seeds.numbers()).collect();
         unchecked.reverse();
-        let Totals { seeds_checked, seeds_failed, cpu, shrink_cpu, elapsed, .. } = *totals;
-        let goal = goal.clone();
-        Search {
-            goal,
-            unchecked,
-            in_flight: 0,
-            seeds_checked,
-            seeds_failed,
-            cpu,
-            shrink_cpu,
-            elapsed,
-        }
+        Search { goal: goal.clone(), unchecked, in_flight: 0, totals: totals.clone() }
     }
 
-    /// The next seed, which is in flight until [`Search::checked`] is called.
+    /// The next seed. A reference seed is in flight until [`Search::landed`] is called.
     pub fn next(&mut self) -> Option<Seed> {
         if self.at_limit() {
             return None;
@@ -47,31 +33,29 @@ impl Search {
         let range = self.unchecked.last_mut()?;
         let seed = range.next().expect("empty ranges are dropped");
         self.unchecked.pop_if(|range| range.is_empty());
-        self.in_flight += 1;
+        self.in_flight += u32::from(self.goal.mode != Mode::Guided);
         Some(Seed(seed))
     }
 
-    pub fn checked(&mut self, failed: bool, cpu: Duration) {
+    pub fn landed(&mut self) {
         self.in_flight -= 1;
-        self.seeds_checked += 1;
-        self.seeds_failed += u64::from(failed);
-        self.cpu += cpu;
     }
 
     /// Whether the goal allows no more work, apart from shrinking each finding once.
     pub fn at_limit(&self) -> bool {
+        let Totals { seeds_checked, seeds_failed, cpu, shrink_cpu, elapsed, guided, .. } =
+            self.totals;
         // The seeds in flight are as good as paid for. On many cores they are much of a budget.
-        let each = (self.cpu - self.shrink_cpu).div_f64(self.seeds_checked.max(1) as f64);
-        // An expedition is charged as it goes, and called off at the limit.
-        let committed = if self.goal.guided { self.cpu } else { self.cpu + each * self.in_flight };
-        self.goal.budget.is_some_and(|budget| committed >= budget)
-            || self.goal.time_limit.is_some_and(|limit| self.elapsed >= limit)
-            || (self.goal.first && self.seeds_failed > 0)
+        let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
+        let each = if seeds_checked == 0 { Duration::ZERO } else { each };
+        self.goal.budget.is_some_and(|budget| cpu + each * self.in_flight >= budget)
+            || self.goal.time_limit.is_some_and(|limit| elapsed >= limit)
+            || (self.goal.first && seeds_failed > 0)
     }
 
     /// How near the nearest limit is, from 0 to 1.
     pub fn done(&self) -> f64 {
-        self.goal.done(self.seeds_checked, self.cpu, self.elapsed)
+        self.goal.done(self.totals.seeds_done(), self.totals.cpu, self.totals.elapsed)
     }
 }
 
@@ -99,7 +83,8 @@ mod tests {
         let goal = Goal { budget: Some(Duration::from_secs(4)), ..goal("0..100") };
         let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
         search.next();
-        search.checked(false, Duration::from_secs(1));
+        search.landed();
+        (search.totals.seeds_checked, search.totals.cpu) = (1, Duration::from_secs(1));
         assert_eq!(drain(&mut search), [1, 2, 3]);
     }
 
@@ -108,7 +93,7 @@ mod tests {
         let goal = Goal { first: true, ..goal("0..100") };
         let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
         search.next();
-        search.checked(true, Duration::ZERO);
+        search.totals.seeds_failed = 1;
         assert_eq!(search.next(), None);
     }
 }

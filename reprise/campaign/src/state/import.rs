@@ -5,10 +5,11 @@ use super::{State, replace_file};
 use crate::{
     Batch, Campaign, CampaignId, Error, Example, Finding, Goal, Recheck, SeedRange, Tally, Totals,
 };
-use reprise_plan::{Catalog, Seed};
+use reprise_plan::{Catalog, Plan, Seed};
 use reprise_runner::BuildId;
 use reprise_triage::{Class, Marks, Signature};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
@@ -29,6 +30,9 @@ pub struct Import {
     pub findings: Vec<(Finding, Vec<Seed>)>,
     /// What became of other builds' findings.
     pub rechecks: Vec<Recheck>,
+    /// The plans of failing short runs: those of the findings' examples, and many others.
+    #[serde(default)]
+    pub plans: BTreeMap<Seed, Plan>,
 }
 
 /// Where an imported campaign came from.
@@ -50,9 +54,9 @@ pub struct Origin {
 impl State {
     /// Records a copy of a campaign, over any earlier copy. It gets a name of this directory's own.
     pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
-        let Import { build_id, catalog, goal, checked, tally, findings, rechecks } = import;
+        let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans } = import;
         let checked = checked.iter().map(SeedRange::numbers).collect();
-        let mut batch = Batch { checked, tally, rechecks, ..Batch::default() };
+        let mut batch = Batch { checked, tally, rechecks, plans, ..Batch::default() };
         for (finding, seeds) in &findings {
             // Signatures serve only for grouping, which has been done.
             let signature =
@@ -108,7 +112,7 @@ impl State {
 
     fn forget_results(&self, campaign: CampaignId) -> Result<(), Error> {
         let transaction = self.write()?;
-        for table in ["checked", "failures", "classes", "spreads", "rechecks"] {
+        for table in ["checked", "failures", "plans", "classes", "spreads", "rechecks"] {
             self.change(&format!("DELETE FROM {table} WHERE campaign = ?"), [campaign])?;
         }
         let nothing = Json(Totals::default());

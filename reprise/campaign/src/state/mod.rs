@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: u32 = 1;
+const LAYOUT: u32 = 2;
 
 /// How long to wait for another process's transaction. Each takes milliseconds, but its process
 /// may have been paused.
@@ -55,6 +55,13 @@ impl State {
             0 => {
                 let transaction = state.write()?;
                 transaction.execute_batch(include_str!("schema.sql"))?;
+                transaction.execute_batch(include_str!("plans.sql"))?;
+                transaction.pragma_update(None, "user_version", LAYOUT)?;
+                transaction.commit()?;
+            }
+            1 => {
+                let transaction = state.write()?;
+                transaction.execute_batch(include_str!("plans.sql"))?;
                 transaction.pragma_update(None, "user_version", LAYOUT)?;
                 transaction.commit()?;
             }

@@ -4,7 +4,7 @@ use super::State;
 use super::column::{Json, Wide, json, wide};
 use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
 use rangemap::RangeSet;
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
 use reprise_triage::{Class, Signature};
 use rusqlite::Params;
 use std::collections::BTreeMap;
@@ -56,6 +56,9 @@ impl State {
             let row = (campaign, Wide(seed.0), numbers[class], Json(marks));
             self.change("INSERT INTO failures VALUES (?, ?, ?, ?)", row)?;
         }
+        for (id, plan) in &batch.plans {
+            self.change("INSERT INTO plans VALUES (?, ?, ?)", (campaign, Wide(id.0), Json(plan)))?;
+        }
         Ok(())
     }
 
@@ -90,6 +93,15 @@ impl State {
     pub fn failing_seeds(&self, campaign: CampaignId) -> Result<Vec<Seed>, Error> {
         let query = "SELECT seed FROM failures WHERE campaign = ? ORDER BY seed < 0, seed";
         self.rows(query, [campaign], |row| wide(row, 0).map(Seed))
+    }
+
+    /// The plan of the failing short run with this ID, and the latest campaign in which it failed.
+    pub fn guided_plan(&self, id: Seed) -> Result<Option<(CampaignId, Plan)>, Error> {
+        let query =
+            "SELECT campaign, plan FROM plans WHERE seed = ? ORDER BY campaign DESC LIMIT 1";
+        let mut found: Vec<_> =
+            self.rows(query, [Wide(id.0)], |row| Ok((row.get(0)?, json(row, 1)?)))?;
+        Ok(found.pop())
     }
 
     /// The campaign's sums so far.

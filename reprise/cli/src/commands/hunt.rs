@@ -5,10 +5,11 @@ use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{Farm, FarmChoice, Follower, Stake};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
+use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
-use reprise_campaign::{Campaign, Goal, Origin, Report, SeedRange, State};
+use reprise_campaign::{Campaign, Goal, Origin, Report, Resources, SeedRange, State};
 use reprise_farm_api::{Client, Key, Priority, Submission};
 use reprise_plan::{Catalog, Seed};
 use reprise_runner::{Build, Runner};
@@ -19,7 +20,7 @@ const DEFAULT_TIME: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The seeds to check, from A up to but not including B [default: fresh random ones]
+    /// Check exactly these reference seeds, from A up to but not including B
     #[arg(long, value_name = "A..B", allow_hyphen_values = true)]
     seeds: Option<SeedRange>,
     /// Stop searching after this much CPU time, counted over all cores
@@ -48,10 +49,12 @@ pub struct Args {
         value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
-            "detach", "background", "guided", "properties",
+            "detach", "background", "guided", "blind", "isolated", "properties",
         ]
     )]
     resume: Option<Option<String>>,
+    #[command(flatten)]
+    search: SearchChoice,
     #[command(flatten)]
     profile: ProfileChoice,
     #[command(flatten)]
@@ -98,13 +101,15 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         }
     };
     let jobs = args.jobs.count();
+    let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
+    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
 
     let interrupted = interrupted()?;
     let (name, place) = (campaign.id.to_string(), show::counted(jobs as u64, "core"));
     let mut view =
         ProgressView::new(&name, &campaign.catalog.system, build.id(), &campaign.goal, &place);
     let hunted =
-        reprise_campaign::hunt(&state, campaign.id, &build, jobs, &interrupted, |progress| {
+        reprise_campaign::hunt(&state, campaign.id, &build, resources, &interrupted, |progress| {
             view.show(progress)
         });
     drop(view);
@@ -140,7 +145,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         profile: args.profile.read()?,
-        guided: args.profile.guided,
+        mode: args.search.mode(args.seeds.is_some()),
+        isolated: args.search.isolated,
         budget: args.budget,
         time_limit: args.seconds.or(unlimited.then_some(DEFAULT_TIME)),
         first: args.first,

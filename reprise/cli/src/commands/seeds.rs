@@ -42,8 +42,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     } else {
         let build = campaign.build_id.short();
         let profile = profile.as_ref().map(|path| format!(" --profile {}", quoted(path)));
-        let guided = if campaign.goal.guided { " --guided" } else { "" };
-        let replay = format!("replay SEED{guided} --build {build}{}", profile.unwrap_or_default());
+        let replay = format!("replay SEED --build {build}{}", profile.unwrap_or_default());
         note(format_args!("To repeat one: {}", cx.command(replay)));
     }
     Ok(Answer {
@@ -53,7 +52,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
             "campaign": name,
             "build_id": campaign.build_id,
             "profile": profile.map(|path| path.display().to_string()),
-            "guided": campaign.goal.guided,
+            "mode": campaign.goal.mode,
             "failing": failing,
         }),
     })

@@ -105,6 +105,7 @@ impl<'a> Follower<'a> {
 fn progress<'a>(status: &Status, news: &'a [News], stopping: bool) -> Progress<'a> {
     Progress {
         seeds_checked: status.seeds_checked,
+        guided_runs: status.guided_runs,
         seeds_failed: status.seeds_failed,
         findings: status.findings,
         elapsed: status.elapsed,

@@ -1,45 +1,48 @@
 //! Which faults took effect, and which sites and probes fired.
 
 use super::Table;
-use super::words::{counted, flow, grouped, paragraph, percent};
+use super::words::{grouped, paragraph, percent};
 use console::style;
 use reprise_campaign::{Coverage, Firings};
 use serde_json::{Value, json};
 
-/// How many of the rarest are named when there is no room for all.
-const RAREST: usize = 3;
+/// How many of the things that never happened are named in the short report.
+const NAMED: usize = 3;
 
-pub fn coverage_text(coverage: &Coverage, full: bool) -> String {
+/// One line for each sort of thing of which some never happened.
+pub fn never_text(coverage: &Coverage) -> Vec<String> {
+    let describe = |(sort, all): (&str, &Vec<Firings>)| {
+        let never = never(all);
+        let more = if never.len() > NAMED { ", ..." } else { "" };
+        let names = never[..never.len().min(NAMED)].join(", ");
+        (!never.is_empty())
+            .then(|| format!("{} of {} {sort}: {names}{more}", never.len(), all.len()))
+    };
+    let sorts = [
+        ("fault kinds", &coverage.faults),
+        ("buggify sites", &coverage.buggify_sites),
+        ("probes", &coverage.probes),
+    ];
+    sorts.into_iter().filter_map(describe).collect()
+}
+
+/// A table for each sort of thing.
+pub fn coverage_text(coverage: &Coverage) -> String {
     let sections = [
-        ("Faults", "kinds took effect", &coverage.faults, shares as fn(&[&Firings]) -> String),
-        ("Buggify", "sites fired", &coverage.buggify_sites, rarest),
-        ("Probes", "fired", &coverage.probes, rarest),
+        ("Faults", "kinds took effect", &coverage.faults),
+        ("Buggify", "sites fired", &coverage.buggify_sites),
+        ("Probes", "fired", &coverage.probes),
     ];
     let mut text = String::new();
-    for (title, verb, all, briefly) in sections.into_iter().filter(|section| !section.2.is_empty())
-    {
-        let fired: Vec<_> = all.iter().filter(|firings| firings.seeds > 0).collect();
-        let tally = format!("{} of {} {verb}", fired.len(), all.len());
-        text += &format!("\n{}  {tally}\n", style(title).bold());
-        text += &if full { table(all) } else { briefly(&fired) };
-        if fired.len() < all.len() {
-            text += &paragraph(&format!("{} {}", style("never:").yellow(), never(all).join(", ")));
+    for (title, verb, all) in sections.into_iter().filter(|section| !section.2.is_empty()) {
+        let never = never(all);
+        let tally = format!("{} of {} {verb}", all.len() - never.len(), all.len());
+        text += &format!("\n{}  {tally}\n{}", style(title).bold(), table(all));
+        if !never.is_empty() {
+            text += &paragraph(&format!("{} {}", style("never:").yellow(), never.join(", ")));
         }
     }
     text
-}
-
-fn shares(fired: &[&Firings]) -> String {
-    flow(fired.iter().map(|firings| format!("{} {}", firings.name, percent(firings.share))))
-}
-
-fn rarest(fired: &[&Firings]) -> String {
-    let mut fired = fired.to_vec();
-    fired.sort_by_key(|firings| firings.seeds);
-    flow(fired.iter().take(RAREST).enumerate().map(|(place, firings)| {
-        let lead = if place == 0 { "rarest: " } else { "" };
-        format!("{lead}{} in {}", firings.name, counted(firings.seeds, "seed"))
-    }))
 }
 
 fn table(all: &[Firings]) -> String {
@@ -52,7 +55,7 @@ fn table(all: &[Firings]) -> String {
 }
 
 fn never(all: &[Firings]) -> Vec<&str> {
-    all.iter().filter(|firings| firings.seeds == 0).map(|firings| firings.name.as_str()).collect()
+    all.iter().filter(|firings| firings.total == 0).map(|firings| firings.name.as_str()).collect()
 }
 
 pub fn never_json(coverage: &Coverage) -> Value {

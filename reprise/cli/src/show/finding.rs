@@ -26,12 +26,13 @@ pub fn label(label: Label) -> String {
     .to_string()
 }
 
-/// A finding of a campaign that checked so many seeds, with what to do next.
+/// A finding, with what to do next. `blind_seeds` is the number of seeds that its campaign checked,
+/// if no short run failed there.
 pub fn finding_text(
     cx: &Context,
     state: &State,
     sighting: &Sighting,
-    seeds_checked: u64,
+    blind_seeds: Option<u64>,
 ) -> anyhow::Result<String> {
     let finding = &sighting.finding;
     let (id, seed) = (&finding.id, finding.example_seed);
@@ -40,14 +41,15 @@ pub fn finding_text(
     text += &paragraph(&finding.failure.summary);
 
     let (seeds, before) = (finding.seeds, counted(finding.faults_before as u64, "fault"));
-    let share = percent(seeds as f64 / seeds_checked.max(1) as f64);
+    // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
+    let share = |checked: u64| format!(" ({})", percent(seeds as f64 / checked.max(1) as f64));
+    let share = blind_seeds.map(share).unwrap_or_default();
     let shrunk = match finding.shrunk {
         true => format!("shrunk from {before} to {}", finding.plan.faults.len()),
         false => format!("has {before}, and was not shrunk"),
     };
     let doubt = if finding.replayed { "" } else { "; it may not replay" };
-    text +=
-        &paragraph(&format!("{} ({share}); seed {seed} {shrunk}{doubt}", counted(seeds, "seed")));
+    text += &paragraph(&format!("{}{share}; seed {seed} {shrunk}{doubt}", counted(seeds, "seed")));
     text += &format!("  {}\n", style(quoted(&sighting.plan_file)).dim());
 
     // The ID alone means the latest sighting, which may be on a later build.

@@ -29,7 +29,7 @@ impl ProgressView {
     ) -> ProgressView {
         note(format_args!(
             "{:>12} {system} with build {} and profile {}, on {place}, as {name}",
-            style(if goal.guided { "Exploring" } else { "Hunting" }).green().bold().for_stderr(),
+            style("Hunting").green().bold().for_stderr(),
             build.short(),
             profile_name(goal),
         ));
@@ -51,6 +51,10 @@ impl ProgressView {
             let (word, seed, what) = match news {
                 News::Failing(example) => ("Failing", example.seed, headline(&example.failure)),
                 News::CannotShrink(seed, why) => ("Not shrunk", *seed, why.clone()),
+                News::CorpusNotSaved(why) => {
+                    self.bar.suspend(|| note(format_args!("note: the corpus is not saved: {why}")));
+                    continue;
+                }
             };
             let word = style(word).red().bold().for_stderr();
             self.bar.suspend(|| note(format_args!("{word:>12} seed {seed}: {what}")));
@@ -84,6 +88,9 @@ fn standing(progress: &Progress<'_>) -> String {
     let Progress { seeds_checked, seeds_failed, findings, shrinking, elapsed, done, .. } =
         *progress;
     let mut parts = vec![counted(seeds_checked, "seed")];
+    if progress.guided_runs > 0 {
+        parts.push(counted(progress.guided_runs, "short run"));
+    }
     if seeds_failed > 0 {
         parts.push(format!("{} failed", grouped(seeds_failed)));
         parts.push(counted(findings as u64, "finding"));
@@ -91,8 +98,10 @@ fn standing(progress: &Progress<'_>) -> String {
     if shrinking > 0 {
         parts.push(format!("shrinking {shrinking}"));
     }
-    if progress.searching && seeds_checked > 0 && elapsed.as_secs() > 0 {
-        parts.push(format!("{:.1}/s", seeds_checked as f64 / elapsed.as_secs_f64()));
+    if progress.searching && done > 0.0 && elapsed.as_secs() > 0 {
+        if progress.guided_runs == 0 {
+            parts.push(format!("{:.1}/s", seeds_checked as f64 / elapsed.as_secs_f64()));
+        }
         if let Ok(left) = Duration::try_from_secs_f64(elapsed.as_secs_f64() * (1.0 / done - 1.0)) {
             parts.push(format!("{:#} left", HumanDuration(left)));
         }

@@ -1,20 +1,22 @@
 //! A campaign's report. The findings come last, where the eye falls when a hunt ends.
 
 use super::Table;
-use super::coverage::{coverage_text, never_json};
+use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{finding_json, finding_text, headline, label};
 use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context};
 use anyhow::Result;
 use console::style;
-use reprise_campaign::{Campaign, CampaignId, Goal, Label, Report, State, Totals};
+use reprise_campaign::{
+    Campaign, CampaignId, Goal, GuidedTotals, Label, Mode, Report, State, Totals,
+};
 use serde_json::{Value, json};
 use std::time::Duration;
 
 /// How much of a report to show.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Detail {
-    /// Show how often every fault kind, buggify site and probe fired, and the stats that are zero
+    /// Also show costs, the work done, and how often each fault kind, buggify site and probe fired
     #[arg(long)]
     full: bool,
 }
@@ -43,14 +45,19 @@ pub fn profile_name(goal: &Goal) -> &str {
 /// The report, both ways.
 pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> Result<Answer> {
     let status = status(state, &report.campaign);
-    let mut text = cost(state, report) + &work(report, detail);
-    if report.totals.seeds_measured > 0 {
-        text += &coverage_text(&report.coverage, detail.full);
+    let mut text = overview(state, report);
+    if detail.full {
+        text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
     text += &earlier(cx, report);
     for sighting in &report.findings {
         text += "\n";
-        text += &finding_text(cx, state, sighting, report.totals.seeds_checked)?;
+        text += &finding_text(
+            cx,
+            state,
+            sighting,
+            (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked),
+        )?;
     }
     text += &verdict(cx, state, report, &status);
     Ok(Answer {
@@ -60,12 +67,18 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> 
     })
 }
 
-/// What one checked seed costs, shrinking aside.
+/// What one checked reference seed costs.
 fn cpu_per_seed(totals: &Totals) -> Duration {
-    totals.cpu.saturating_sub(totals.shrink_cpu).div_f64(totals.seeds_checked.max(1) as f64)
+    let others = totals.shrink_cpu + totals.guided.cpu;
+    totals.cpu.saturating_sub(others).checked_div(totals.seeds_checked as u32).unwrap_or_default()
 }
 
-fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
+fn line(name: &str, value: &str) -> String {
+    format!("  {:13}{value}\n", style(name).dim())
+}
+
+/// What ran, and what it never reached.
+fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -> String {
     let mut text = format!(
         "{}  {}, build {}, profile {}\n",
         style(campaign_name(state, campaign.id)).bold(),
@@ -73,40 +86,63 @@ fn cost(state: &State, Report { campaign, totals, .. }: &Report) -> String {
         campaign.build_id.short(),
         profile_name(&campaign.goal)
     );
-    let mut line = |name: &str, value: String| {
-        text += &format!("  {:13}{value}\n", style(name).dim());
-    };
-    let (checked, failed) = (grouped(totals.seeds_checked), grouped(totals.seeds_failed));
-    let (elapsed, first) = (time(totals.elapsed), campaign.goal.seeds.numbers().start);
-    line("seeds", format!("{checked} checked in {elapsed}, from {first} on; {failed} failed"));
-    if campaign.goal.guided {
-        let runs = counted(totals.guided_runs(), "short run");
-        line("guided", format!("{runs}; each seed is an expedition, and counts once it has ended"));
+    let guided = &totals.guided;
+    if campaign.goal.mode != Mode::Guided {
+        let (checked, first) = (grouped(totals.seeds_checked), campaign.goal.seeds.numbers().start);
+        let failed = grouped(totals.seeds_failed.saturating_sub(guided.failed));
+        text += &line("seeds", &format!("{checked} checked, from {first} on; {failed} failed"));
+    }
+    if campaign.goal.mode != Mode::Blind {
+        let failed = grouped(guided.failed + guided.failures_unrecorded);
+        text += &line("short runs", &format!("{} made; {failed} failed", grouped(guided.runs)));
+        text += &line("corpus", &corpus_news(guided));
     }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
         cpu => format!(", of which {} shrinking", time(cpu)),
     };
-    if let Some((slowest, seed)) = totals.slowest_run {
-        let (each, all) = (time(cpu_per_seed(totals)), time(totals.cpu));
-        line("CPU", format!("{each} a checked seed; {all} in all{shrinking}"));
-        line("slowest run", format!("{}, seed {seed}", time(slowest)));
-        let peak = indicatif::HumanBytes(totals.peak_memory);
-        let since = totals.peak_memory_seed.map_or(String::new(), |seed| format!(", seed {seed}"));
-        line("peak memory", format!("{peak} in one process{since}"));
+    let (elapsed, cpu) = (time(totals.elapsed), time(totals.cpu));
+    text += &line("time", &format!("{elapsed}; {cpu} of CPU{shrinking}"));
+    if totals.seeds_measured + guided.runs > 0 {
+        for (index, never) in never_text(coverage).iter().enumerate() {
+            text += &line(if index == 0 { "not reached" } else { "" }, never);
+        }
     }
     text
 }
 
-fn work(report: &Report, detail: Detail) -> String {
+fn corpus_news(guided: &GuidedTotals) -> String {
+    let mut text = format!("{} added", counted(guided.plans_added, "plan"));
+    if guided.plans_compared > 0 {
+        let (replayed, changed) = (grouped(guided.plans_compared), grouped(guided.plans_diverged));
+        text += &format!("; {replayed} from other builds replayed, {changed} with a changed run");
+    }
+    for (count, fate) in [(guided.plans_repaired, "repaired"), (guided.plans_dropped, "dropped")] {
+        if count > 0 {
+            text += &format!("; {} {fate}", grouped(count));
+        }
+    }
+    text
+}
+
+fn costs(totals: &Totals) -> String {
+    let Some((slowest, seed)) = totals.slowest_run else { return String::new() };
+    let peak = indicatif::HumanBytes(totals.peak_memory);
+    let since = totals.peak_memory_seed.map_or(String::new(), |seed| format!(", seed {seed}"));
+    line("CPU", &format!("{} a checked seed", time(cpu_per_seed(totals))))
+        + &line("slowest run", &format!("{}, seed {seed}", time(slowest)))
+        + &line("peak memory", &format!("{peak} in one process{since}"))
+}
+
+fn work(report: &Report) -> String {
     if report.stats.is_empty() {
         return String::new();
     }
     let mut table = Table::new(["", ">median", ">total", ">seeds"]);
-    for (name, stat) in report.stats.iter().filter(|(_, stat)| detail.full || stat.total > 0) {
+    for (name, stat) in &report.stats {
         table.row([name.clone(), grouped(stat.median), abridged(stat.total), percent(stat.share)]);
     }
-    format!("\n{}\n{}", style("Work done").bold(), table.folded(width()))
+    format!("\n{}\n{}", style("Work done by reference seeds").bold(), table.folded(width()))
 }
 
 fn earlier(cx: &Context, report: &Report) -> String {
@@ -126,12 +162,12 @@ fn earlier(cx: &Context, report: &Report) -> String {
 
 fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String {
     let Report { campaign, totals, findings, .. } = report;
-    let checked = match campaign.goal.guided {
-        true => {
-            let runs = counted(totals.guided_runs(), "short run");
-            format!("{} ({runs})", counted(totals.seeds_checked, "guided seed"))
-        }
-        false => counted(totals.seeds_checked, "checked seed"),
+    let seeds = counted(totals.seeds_checked, "checked seed");
+    let runs = counted(totals.guided.runs, "short run");
+    let checked = match campaign.goal.mode {
+        Mode::Blind => seeds,
+        Mode::Guided => runs,
+        Mode::Mixed => format!("{seeds} and {runs}"),
     };
     let lingers = report.earlier.iter().any(|(label, _)| *label == Label::Known);
     let verdict = if totals.seeds_failed == 0 && lingers {
@@ -156,9 +192,22 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
             let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
             format!(" The hunt was stopped early; to go on:\n  {}", style(resume).cyan())
         }
+        ("finished", None) if totals.seeds_failed == 0 => {
+            let longer = cx.command(format_args!("hunt --budget {}", next_budget(totals.cpu)));
+            let report = cx.command(format_args!("report {} --full", campaign.id));
+            let (longer, report) = (style(longer).cyan(), style(report).cyan());
+            format!("\n  {longer}  # to search ten times as long\n  {report}  # for all the counts")
+        }
         _ => String::new(),
     };
     format!("\n{}{rest}\n", verdict.bold())
+}
+
+/// Ten times the CPU time, in core-seconds, to one significant digit.
+fn next_budget(cpu: Duration) -> u64 {
+    let seconds = (cpu * 10).as_secs().max(10);
+    let unit = 10u64.pow(seconds.ilog10());
+    (seconds + unit / 2) / unit * unit
 }
 
 fn to_json(state: &State, report: &Report, status: &str) -> Value {
@@ -171,8 +220,21 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "status": status,
         "build_id": campaign.build_id,
         "profile": profile_name(&campaign.goal),
-        "guided": campaign.goal.guided,
-        "guided_runs": totals.guided_runs(),
+        "mode": campaign.goal.mode,
+        "guided": campaign.goal.mode == Mode::Guided,
+        "guided_runs": totals.guided.runs,
+        "guided_second_runs": totals.guided.second_runs,
+        "guided_failed": totals.guided.failed,
+        "guided_failures_unrecorded": totals.guided.failures_unrecorded,
+        "guided_failures_ignored": totals.guided.failures_ignored,
+        "guided_cpu_seconds": totals.guided.cpu.as_secs_f64(),
+        "corpus": {
+            "added": totals.guided.plans_added,
+            "compared": totals.guided.plans_compared,
+            "diverged": totals.guided.plans_diverged,
+            "repaired": totals.guided.plans_repaired,
+            "dropped": totals.guided.plans_dropped,
+        },
         "first_seed": campaign.goal.seeds.numbers().start.to_string(),
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,

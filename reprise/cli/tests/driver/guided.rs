@@ -1,11 +1,8 @@
-//! Guided hunts, in which a seed is an expedition of many short runs.
+//! The guided search's short runs, alone and mixed with reference seeds.
 
 use crate::desk::{Desk, list, number, text, wait_until};
 use crate::stopping::give_an_end;
 use nix::sys::signal::Signal::{SIGINT, SIGKILL};
-
-/// A profile in which no expedition would end in any test's lifetime.
-const ENDLESS: &str = "guided.events = 10000000000";
 
 #[test]
 fn a_guided_finding_is_a_plan_like_any_other() {
@@ -18,13 +15,13 @@ fn a_guided_finding_is_a_plan_like_any_other() {
     desk.json(1, &format!("replay {plan} --build BUGGY"));
     desk.json(0, &format!("replay {plan} --build CLEAN"));
 
-    // The seed leads to its plan again, and that needs nothing else.
+    // The state directory has the plan of every failing short run, under the ID that is listed.
     let seed = text(&finding["example_seed"]);
     desk.write("whole.json", &desk.run(&format!("plan {seed} --guided --build BUGGY")).text(0));
-    let [by_seed, by_plan] = [format!("{seed} --guided"), "whole.json".into()]
+    let [by_seed, by_plan] = [seed, "whole.json"]
         .map(|subject| desk.json(1, &format!("replay {subject} --build BUGGY")));
     assert_eq!(by_seed["trace_hash"], by_plan["trace_hash"]);
-    assert!(desk.run("seeds").errors().contains("replay SEED --guided"));
+    assert!(list(&desk.json(0, "seeds")["failing"]).contains(&finding["example_seed"]));
 
     // On two cores any early seed may be the first to fail, and a few need a third fault.
     let alone = Desk::new().json(1, "hunt --guided --build BUGGY --seeds 0..1000 --first --jobs 1");
@@ -32,9 +29,9 @@ fn a_guided_finding_is_a_plan_like_any_other() {
 }
 
 #[test]
-fn a_sound_system_passes_its_expeditions_although_their_calm_is_cut_short() {
+fn a_sound_system_passes_its_short_runs_although_their_calm_is_cut_short() {
     let hunt = Desk::new().json(0, "hunt --guided --build CLEAN --seeds 0..8 --jobs 2");
-    assert_eq!(hunt["seeds_checked"], 8);
+    assert_eq!(hunt["seeds_checked"], 0, "only reference seeds count");
     assert!(number(&hunt["guided_runs"]) > 500, "{hunt:#}");
 }
 
@@ -49,7 +46,7 @@ fn a_system_that_never_recovers_is_reported_with_the_whole_calm() {
 }
 
 #[test]
-fn a_run_that_ends_the_expeditions_process_leaves_its_plan_behind() {
+fn a_run_that_ends_the_searchs_process_leaves_its_plan_behind() {
     let mishaps = [
         ("die_by_abort", "crash"),
         ("die_by_standstill", "hang"),
@@ -69,7 +66,7 @@ fn a_run_that_ends_the_expeditions_process_leaves_its_plan_behind() {
 }
 
 #[test]
-fn state_that_outlives_a_run_keeps_an_expedition_from_passing() {
+fn state_that_outlives_a_run_keeps_a_search_from_passing() {
     let desk = Desk::new();
     desk.profile("it.toml", &["leak_static_counter"]);
     let hunt = desk.json(1, "hunt --guided --build CLEAN --profile it.toml --seeds 0..4 -j2");
@@ -77,59 +74,78 @@ fn state_that_outlives_a_run_keeps_an_expedition_from_passing() {
 }
 
 #[test]
-fn a_guided_hunt_that_is_killed_ends_like_an_undisturbed_one() {
-    let (calm, stormy) = (Desk::new(), Desk::new());
-    let words = "hunt --guided --build CLEAN --jobs 2 --seeds";
-    let hunt = stormy.start(&format!("{words} 0..1000000000"));
-    wait_until(|| stormy.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64() > Some(0));
+fn a_guided_hunt_that_is_killed_is_resumed_to_its_end_with_each_failure_listed_once() {
+    let desk = Desk::new();
+    let hunt = desk.start("hunt --guided --build BUGGY --jobs 2 --no-shrink --seeds 0..1000000000");
+    wait_until(|| desk.json(0, "campaigns")["campaigns"][0]["seeds_failed"].as_u64() > Some(0));
     hunt.signal(SIGKILL);
     hunt.finish();
+    let before = desk.json(0, "seeds")["failing"].clone();
 
-    let undisturbed = calm.start(&format!("{words} {} --json", give_an_end(&stormy, 40, 20)));
-    let (resumed, undisturbed) =
-        (stormy.json(0, "hunt --resume -j3"), undisturbed.finish().json(0));
-    for field in ["guided", "seeds_checked", "guided_runs", "stats", "coverage"] {
-        assert_eq!(resumed[field], undisturbed[field], "{field}");
-    }
+    give_an_end(&desk, 4, 4);
+    let resumed = desk.json(1, "hunt --resume -j3");
+    assert_eq!(resumed["status"], "finished");
+    let after = desk.json(0, "seeds")["failing"].clone();
+    assert!(list(&before).iter().all(|id| list(&after).contains(id)));
+    assert!(list(&after).windows(2).all(|pair| pair[0] != pair[1]));
+    assert_eq!(list(&after).len() as u64, number(&resumed["seeds_failed"]));
 }
 
 #[test]
-fn standings_steer_a_long_expedition_the_same_way_every_time() {
+fn one_core_makes_the_same_search_from_the_same_seed_and_corpus() {
     let desk = Desk::new();
-    let long = "[guided]\nevents = 5000000\npointed_percent = 100";
-    desk.write("with.toml", &format!("{long}\nsignals = ['standings']"));
-    desk.write("without.toml", &format!("{long}\nsignals = []"));
-    let words = "hunt --guided --build CLEAN --seeds 0..1 -j1 --json --profile";
+    desk.write("with.toml", "");
+    desk.write("without.toml", "guided.signals = []");
+    let words = "hunt --guided --isolated --build CLEAN --seeds 0..8 -j1 --json --profile";
     let hunts = ["with", "with", "without"].map(|it| desk.start(&format!("{words} {it}.toml")));
-    let [first, second, unsteered] = hunts.map(|hunt| hunt.finish().json(0)["stats"].clone());
+    let [first, second, unsteered] = hunts.map(|hunt| hunt.finish().json(0)["coverage"].clone());
     assert_eq!(first, second);
     assert_ne!(first, unsteered);
 }
 
 #[test]
-fn a_budget_calls_expeditions_off_and_does_not_count_them_as_checked() {
-    let desk = Desk::new();
-    desk.write("long.toml", ENDLESS);
-    let hunt = desk.json(0, "hunt --guided --build CLEAN --profile long.toml --budget 1 --jobs 2");
-    assert_eq!((text(&hunt["status"]), number(&hunt["seeds_checked"])), ("finished", 0));
-    assert!(number(&hunt["guided_runs"]) > 0);
+fn a_plain_hunt_mixes_both_kinds_of_run_even_on_one_core() {
+    let hunt = Desk::new().json(0, "hunt --build CLEAN --budget 2 --jobs 1");
+    let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());
+    assert!(number(&hunt["seeds_checked"]) > 0 && number(&hunt["guided_runs"]) > 0, "{hunt:#}");
+    assert!(guided < 0.75 * all, "{guided} of {all} core-seconds went to short runs");
+    assert!(number(&hunt["guided_second_runs"]) >= number(&hunt["corpus"]["added"]));
+
+    for blind in ["--blind --budget 0.2", "--seeds 0..3"] {
+        assert_eq!(Desk::new().json(0, &format!("hunt --build CLEAN {blind}"))["guided_runs"], 0);
+    }
 }
 
 #[test]
-fn ctrl_c_calls_expeditions_off() {
+fn a_failure_does_not_end_the_search() {
+    for switches in [&["bug_no_resend"][..], &["die_by_abort", "mishap_needs_restart"]] {
+        let desk = Desk::new();
+        desk.profile("it.toml", switches);
+        let words = "hunt --guided --build CLEAN --profile it.toml --seeds 0..1 --no-shrink";
+        let hunt = desk.json(1, words);
+        assert!(number(&hunt["guided_failed"]) > 1, "{switches:?}: {}", hunt["guided_failed"]);
+        assert!(number(&hunt["guided_runs"]) > 150 && number(&hunt["corpus"]["added"]) > 0);
+    }
+}
+
+#[test]
+fn ctrl_c_keeps_the_short_runs_that_were_made() {
     let desk = Desk::new();
-    desk.write("long.toml", ENDLESS);
-    let hunt =
-        desk.start("hunt --guided --build CLEAN --profile long.toml --seeds 0..2 -j2 --json");
+    let hunt = desk.start("hunt --guided --build CLEAN --seeds 0..1000000000 -j2 --json");
     wait_until(|| desk.json(0, "campaigns")["campaigns"][0]["status"] == "running");
-    wait_until(|| desk.build_processes() >= 2);
+    wait_until(|| number(&desk.json(0, "report")["corpus"]["added"]) > 0);
     hunt.signal(SIGINT);
-    assert_eq!(hunt.finish().json(0)["status"], "stopped");
+    let stopped = hunt.finish().json(0);
+    assert_eq!(stopped["status"], "stopped");
+    assert!(list(&stopped["coverage"]["probes"]).iter().any(|probe| probe["total"] != 0));
     wait_until(|| desk.build_processes() == 0);
+
+    let next = desk.json(1, "hunt --guided --build BUGGY --seeds 0..1000 --first --no-shrink -j1");
+    assert!(number(&next["corpus"]["compared"]) + number(&next["guided_failed"]) > 0);
 }
 
 #[test]
-fn expeditions_use_only_the_faults_that_the_profile_allows() {
+fn short_runs_use_only_the_faults_that_the_profile_allows() {
     let desk = Desk::new();
     desk.write("few.toml", "only_faults = ['pause', 'loss']");
     let hunt = desk.json(0, "hunt --guided --build CLEAN --profile few.toml --seeds 0..2 -j2");

@@ -10,7 +10,7 @@ on_both_databases! {
     a_campaign_can_be_left_looked_at_followed_and_cancelled,
     ctrl_c_stops_a_hunt_as_it_does_a_local_one,
     crashes_and_leaks_are_findings_on_a_farm_too,
-    a_guided_hunt_on_a_farm_ends_like_a_local_one,
+    a_guided_failure_on_a_farm_is_a_plan_that_replays_here,
 }
 
 fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
@@ -112,22 +112,24 @@ fn crashes_and_leaks_are_findings_on_a_farm_too(rig: Rig) {
     }
 }
 
-fn a_guided_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
+fn a_guided_failure_on_a_farm_is_a_plan_that_replays_here(rig: Rig) {
     let _workers = [rig.work("east"), rig.work("west")];
-    let hunt = "--guided --build BUGGY --seeds 0..12";
-    let summary = rig.json(1, &format!("hunt {hunt}"));
-    rig.assert_matches_local(&summary, hunt);
+    let summary = rig.json(1, "hunt --guided --build BUGGY --seeds 0..12");
     let finding = &summary["findings"][0];
     assert!(finding["shrunk"] == true && finding["replayed"] == true, "{finding}");
     rig.desk.json(1, &format!("replay {}", text(&finding["id"])));
 
-    // No such expedition would end in the test's lifetime, so the budget must call them off.
-    rig.desk.write("long.toml", "guided.events = 10000000000");
-    let cut_short = rig.json(0, "hunt --guided --build CLEAN --profile long.toml --budget 2");
-    assert!(
-        cut_short["seeds_checked"] == 0 && number(&cut_short["guided_runs"]) > 0,
-        "{cut_short}"
-    );
+    let campaign = text(&summary["campaign"]);
+    let failing = rig.json(0, &format!("seeds {campaign}"))["failing"].clone();
+    assert_eq!(list(&failing).len() as u64, number(&summary["seeds_failed"]));
+    assert_eq!(summary["seeds_failed"], summary["guided_failed"]);
+    for id in list(&failing).iter().take(3) {
+        rig.desk.json(1, &format!("replay {} --build BUGGY", text(id)));
+    }
+    assert_eq!(rig.json(0, &format!("farm audit {campaign}"))["problems"], serde_json::json!([]));
+
+    let mixed = rig.json(0, "hunt --build CLEAN --budget 2");
+    assert!(number(&mixed["seeds_checked"]) > 0 && number(&mixed["guided_runs"]) > 0, "{mixed}");
 }
 
 #[test]

@@ -4,7 +4,6 @@ mod again;
 mod check;
 mod death;
 mod diagnosis;
-mod explore;
 mod keeper;
 mod mismatch;
 mod pasts;
@@ -13,14 +12,15 @@ mod recorded;
 mod recording;
 mod residue;
 mod runner;
+mod search;
 mod sides;
 mod trials;
 mod wording;
 
-pub use explore::{Expedition, GUIDED_RUNS};
 pub use keeper::{Keeper, Wait};
 pub use recorded::ReplayDiffers;
 pub use runner::Runner;
+pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
 
 use reprise_plan::protocol::Subject;
 use reprise_plan::{Failure, Outcome, Plan, PlanError, Seed, Span, TraceHash};

@@ -1,6 +1,5 @@
 //! One job's processes, and single runs on them.
 
-use super::explore::Ending;
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
 use super::{Input, Run, RunError, death};
@@ -39,8 +38,6 @@ pub struct Runner {
     pub(super) processes: [Option<Process>; LASTING + 1],
     /// Counts checked runs, to rotate the processes.
     pub(super) turn: usize,
-    /// The latest expedition, whose plan would be dear to find again.
-    pub(super) ending: Option<Ending>,
 }
 
 /// One run in one process.
@@ -58,8 +55,8 @@ impl Runner {
     /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
     pub fn new(build: &Build) -> Runner {
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (program, limits, processes, turn, ending) = Default::default();
-        let runner = Runner { build: build.clone(), program, limits, processes, turn, ending };
+        let (program, limits, processes, turn) = Default::default();
+        let runner = Runner { build: build.clone(), program, limits, processes, turn };
         runner.under(&emulator)
     }
 

@@ -1,100 +1,147 @@
-//! Guided search: a seed stands for an *expedition* of thousands of short runs, some of them fresh
-//! and the rest branches off the rarest moments of earlier ones. See `docs/guided-search.md`.
+//! Guided search: short runs that are dense with faults, most of them mutations of earlier runs
+//! that showed something rare. See `docs/guided-search.md`.
 //!
-//! `scout` says what a run showed, with `gauges` to compare the nodes and `hearsay` to tell who
-//! could know what. `archive` remembers it and chooses where to go back to, and `expand::breed`
-//! makes the plans.
+//! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
+//! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
 
 mod archive;
+mod fingerprint;
 mod gauges;
 mod hearsay;
+mod repair;
 mod scout;
 mod strategy;
 
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
 use crate::{Dice, Profile, System, Watcher, catalog};
-use reprise_plan::{Logbook, Plan, PlanError, Seed, Span};
+use fingerprint::Fingerprinter;
+use repair::repair;
+use reprise_plan::{
+    Catalog, Fingerprint, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares,
+    Span,
+};
 use strategy::{Candidate, Strategy};
 
-/// What a run costs apart from its events, in events.
-const OVERHEAD: u64 = 1_000;
 /// One run in so many is given the whole calm at once, in case the harm shows only late in it.
 const RUNS_PER_WHOLE_CALM: u64 = 32;
+const RUNS_PER_SHARES_REPORT: u64 = 256;
 
-/// One guided seed. All that it does depends only on the build, the profile and the seed.
-pub struct Expedition {
+/// The part of a guided search that lives in a build's process. What it does depends only on the
+/// build, the profile, the seed and the steps that it is asked for.
+pub struct Search {
     rules: Rules,
+    catalog: Catalog,
     dice: Dice,
     strategy: Strategy,
-    logbook: Logbook,
-    /// The events that it may use in all.
-    allowance: u64,
+    runs: u64,
     /// How long a run is at first given to recover. The profile's calm is generous, and would be
     /// most of a short run, so a run gets all of it only if it fails with less.
     short_calm: Span,
-    next: Option<Candidate>,
 }
 
-impl Expedition {
-    /// The expedition that a seed stands for.
-    pub fn new<S: System>(Profile(rules): Profile, seed: Seed) -> Expedition {
+/// A short run that is ready to be made.
+pub struct PreparedRun {
+    candidate: Candidate,
+    /// For a replay, the fingerprint to compare with.
+    earlier: Fingerprint,
+    repaired: bool,
+}
+
+/// What came of [`Search::run`].
+pub enum Attempt {
+    /// The run has its verdict.
+    Finished(Box<GuidedRun>),
+    /// The run failed with a shortened calm, and must be made again with the whole calm.
+    Again(Box<PreparedRun>),
+}
+
+impl PreparedRun {
+    /// The plan that will run.
+    pub fn plan(&self) -> &Plan {
+        &self.candidate.plan
+    }
+}
+
+impl Search {
+    /// A search that knows nothing but the shares with which an earlier one ended.
+    pub fn new<S: System>(Profile(rules): Profile, seed: Seed, shares: &Shares) -> Search {
         let mut dice = Dice::new(mix(seed.0, Purpose::Expansion.of(0)));
-        let mut expedition = Expedition {
-            allowance: rules.guided.events.log_uniform(&mut dice),
-            strategy: Strategy::new(rules.clone(), catalog::<S>(), Seed(dice.roll())),
-            short_calm: rules.calm / 8,
-            rules,
-            dice,
-            logbook: Logbook::default(),
-            next: None,
+        let catalog = catalog::<S>();
+        let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(dice.roll()));
+        strategy.set_shares(shares);
+        Search { short_calm: rules.calm / 8, rules, catalog, dice, strategy, runs: 0 }
+    }
+
+    /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
+    pub fn prepare(&mut self, step: SearchStep) -> Result<PreparedRun, PlanError> {
+        let mut candidate = match step {
+            SearchStep::Replay(mut plan, earlier) => {
+                let repaired = repair(&mut plan, &self.rules, &self.catalog)?;
+                let earlier = if repaired { Fingerprint::default() } else { earlier };
+                return Ok(PreparedRun {
+                    candidate: self.strategy.adopt(*plan),
+                    earlier,
+                    repaired,
+                });
+            }
+            SearchStep::Mutate(mut plan, RunPoint { at, node }) => {
+                repair(&mut plan, &self.rules, &self.catalog)?;
+                let at = at.min(plan.calm_at + self.rules.calm);
+                self.strategy.branch(&plan, at, NodeId(node.0 % self.catalog.nodes))
+            }
+            SearchStep::Propose => self.strategy.propose(),
         };
-        expedition.next = Some(expedition.breed());
-        expedition
+        let is_whole = self.dice.below(RUNS_PER_WHOLE_CALM) == 0;
+        candidate.plan.calm_for = if is_whole { self.rules.calm } else { self.short_calm };
+        Ok(PreparedRun { candidate, earlier: Fingerprint::default(), repaired: false })
     }
 
-    /// The plan that [`Expedition::advance`] will run, unless the expedition has ended.
-    pub fn next_plan(&self) -> Option<&Plan> {
-        self.next.as_ref().map(|next| &next.plan)
-    }
-
-    /// What it has done so far.
-    pub fn logbook(&self) -> &Logbook {
-        &self.logbook
-    }
-
-    /// Runs the next plan. The expedition ends at a violation, or when its events are used up.
+    /// Makes a run, and learns from it if it passes.
     ///
     /// # Panics
     ///
     /// If the system does.
-    pub fn advance<S: System>(&mut self, watcher: &mut dyn Watcher) -> Result<(), PlanError> {
-        let Some(mut candidate) = self.next.take() else { return Ok(()) };
-        let (outcome, observation) = self.strategy.run::<S>(&candidate, watcher)?;
-        self.logbook.add(&outcome);
+    pub fn run<S: System>(
+        &mut self,
+        mut prepared: PreparedRun,
+        watcher: &mut dyn Watcher,
+    ) -> Result<Attempt, PlanError> {
+        let mut watcher = Fingerprinter::new(watcher, &prepared.earlier);
+        let (outcome, observation) = self.strategy.run::<S>(&prepared.candidate, &mut watcher)?;
+        let Fingerprinter { fingerprint, diverged, .. } = watcher;
 
         // These two steps balance when one run in seventeen needs a second try.
         let step = self.short_calm / 256 + Span::micros(1);
-        if outcome.violation.is_none() {
-            self.short_calm = self.short_calm.saturating_sub(step).max(self.rules.calm / 64);
-            self.strategy.learn(candidate, observation, &outcome);
-            let used = self.logbook.sum.events + self.logbook.runs * OVERHEAD;
-            self.next = (used < self.allowance).then(|| self.breed());
-        } else if candidate.plan.calm_for < self.rules.calm {
+        let failed = outcome.violation.is_some();
+        if failed && prepared.plan().calm_for < self.rules.calm {
             self.short_calm = (self.short_calm + step * 16).min(self.rules.calm);
-            candidate.plan.calm_for = self.rules.calm;
-            self.next = Some(candidate);
-        } else {
-            self.logbook.sum.violation = outcome.violation;
+            prepared.candidate.plan.calm_for = self.rules.calm;
+            return Ok(Attempt::Again(Box::new(prepared)));
         }
-        self.logbook.ended = self.next.is_none();
-        Ok(())
-    }
-
-    fn breed(&mut self) -> Candidate {
-        let mut candidate = self.strategy.propose();
-        let is_whole = self.dice.below(RUNS_PER_WHOLE_CALM) == 0;
-        candidate.plan.calm_for = if is_whole { self.rules.calm } else { self.short_calm };
-        candidate
+        self.runs += 1;
+        let mut features = Vec::new();
+        if failed {
+            // The short calm was not to blame, so a common failure must not lengthen it.
+            self.short_calm = self.short_calm.saturating_sub(step * 15).max(self.rules.calm / 64);
+        } else if outcome.ignored.is_none() {
+            self.short_calm = self.short_calm.saturating_sub(step).max(self.rules.calm / 64);
+            features = self.strategy.learn(prepared.candidate, observation, &outcome);
+        }
+        let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);
+        let reports_shares = self.runs.is_multiple_of(RUNS_PER_SHARES_REPORT);
+        Ok(Attempt::Finished(Box::new(GuidedRun {
+            trace_hash: outcome.trace_hash,
+            events: outcome.events,
+            violation: outcome.violation,
+            ignored: outcome.ignored.is_some(),
+            features,
+            fingerprint,
+            repaired: prepared.repaired,
+            diverged,
+            probe_hits: outcome.probe_hits,
+            faults: faults.map(|fault| (fault.kind, fault.count)).collect(),
+            shares: reports_shares.then(|| self.strategy.shares()),
+        })))
     }
 }

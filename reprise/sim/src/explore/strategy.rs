@@ -34,7 +34,6 @@ pub(super) struct Strategy {
     runs: u64,
 }
 
-#[allow(dead_code)]
 impl Strategy {
     pub fn new(rules: Rules, catalog: Catalog, seed: Seed) -> Strategy {
         Strategy { rules, catalog, dice: Dice::new(seed.0), archive: Archive::default(), runs: 0 }

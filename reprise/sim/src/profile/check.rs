@@ -11,7 +11,6 @@ use std::fmt::Display;
 /// The most faults of one kind, or bursts, in a seed.
 const MAX_COUNT: u32 = 2_000;
 /// Some hours of one core.
-const MAX_EXPEDITION_EVENTS: u64 = 10_000_000_000;
 const MAX_WEIGHT: u32 = 1_000_000;
 
 type Checked = Result<(), PlanError>;
@@ -37,7 +36,6 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     rules.aim.patterns.check("aim.patterns", 0, MAX_COUNT)?;
     percent("siege.percent", rules.siege.percent)?;
     span("siege.lasts", rules.siege.lasts)?;
-    rules.guided.events.check("guided.events", 1, MAX_EXPEDITION_EVENTS)?;
     percent("guided.fresh_percent", rules.guided.fresh_percent)?;
     percent("guided.pointed_percent", rules.guided.pointed_percent)?;
     for (name, rule) in &rules.settings {

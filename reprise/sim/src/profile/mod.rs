@@ -110,7 +110,9 @@ pub(crate) struct SiegeRules {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct GuidedRules {
-    pub events: Range<u64>,
+    /// Old profiles give the length of a search here. A search now lasts as long as its hunt.
+    #[serde(default, rename = "events")]
+    _events: serde::de::IgnoredAny,
     pub fresh_percent: u32,
     pub pointed_percent: u32,
     pub signals: Vec<Signal>,

@@ -6,13 +6,13 @@ use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
-use reprise_campaign::{Goal, Report, SeedRange, Sighting};
+use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, Sighting};
 use reprise_runner::{Input, Runner};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-/// A limit on seeds is none for a guided search, whose seeds take a hundred times as long.
+/// A limit on seeds says little about a guided search, so it has one on CPU time.
 const GUIDED_BUDGET: Duration = Duration::from_secs(3_600);
 
 /// One bug's hunt.
@@ -34,9 +34,13 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     let interrupted = interrupted()?;
     let mut clean = Runner::new(&args.build(cx, None)?);
     let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
-    let (profile, guided) = (args.profile.read()?, args.profile.guided);
-    let budget = args.budget.or(guided.then_some(GUIDED_BUDGET));
-    let goal = Goal { first: true, profile, guided, budget, ..Goal::new(seeds) };
+    let (profile, mode) = (args.profile.read()?, args.search.mode(false));
+    let budget = args.budget.or((mode != Mode::Blind).then_some(GUIDED_BUDGET));
+    let isolated = args.search.isolated;
+    let goal = Goal { first: true, profile, mode, isolated, budget, ..Goal::new(seeds) };
+    // No bug's hunt may learn from another's, so the corpus is only read, and is empty by default.
+    let corpus = args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"));
+    let resources = Resources { jobs: args.jobs.count(), corpus: &corpus, saves_corpus: false };
     let mut rows = Vec::new();
     for &bug in bugs {
         let spinner = show::spinner("Hunting", format!("{}: compiling", bug.name));
@@ -46,7 +50,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         }
         let build = build.with_context(|| bug.name.clone())?;
         let id = state.create_campaign(build.id(), &Runner::new(&build).catalog()?, &goal)?.id;
-        reprise_campaign::hunt(&state, id, &build, args.jobs.count(), &interrupted, |progress| {
+        reprise_campaign::hunt(&state, id, &build, resources, &interrupted, |progress| {
             spinner.set_message(format!("{}: {} seeds", bug.name, grouped(progress.seeds_checked)));
         })?;
         spinner.finish_and_clear();
@@ -59,11 +63,11 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         }
         let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
         let shrinking = totals.shrink_cpu.as_secs_f64();
-        let (seeds, guided_runs) = (totals.seeds_checked, totals.guided_runs());
+        let (seeds, guided_runs) = (totals.seeds_checked, totals.guided.runs);
         let row = Row { bug, seeds, guided_runs, searching, shrinking, catch };
         let result = if row.is_found() { style("Found").green() } else { style("Missed").yellow() };
         let result = result.bold().for_stderr();
-        note(format_args!("{result:>12} {} in {} seeds", bug.name, grouped(row.seeds)));
+        note(format_args!("{result:>12} {} in {:.1} core-seconds", bug.name, row.searching));
         rows.push(row);
     }
     Ok(answer(&apart, &rows))
@@ -79,7 +83,7 @@ impl Row<'_> {
         self.catch.as_ref().map(|(sighting, _)| sighting.finding.plan.faults.len())
     }
 
-    fn cells(&self) -> [String; 7] {
+    fn cells(&self) -> [String; 8] {
         let (faults, shrinking, result) = match &self.catch {
             None => (String::new(), String::new(), style("not found".to_string()).yellow()),
             Some((Sighting { finding, .. }, passes_clean)) => (
@@ -95,7 +99,16 @@ impl Row<'_> {
         };
         let (name, area) = (self.bug.name.clone(), self.bug.area.clone());
         let searching = format!("{:.1}", self.searching);
-        [name, area, grouped(self.seeds), searching, shrinking, faults, result.to_string()]
+        [
+            name,
+            area,
+            grouped(self.seeds),
+            grouped(self.guided_runs),
+            searching,
+            shrinking,
+            faults,
+            result.to_string(),
+        ]
     }
 
     fn json(&self) -> Value {
@@ -122,8 +135,16 @@ impl Row<'_> {
 }
 
 fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
-    let mut table =
-        Table::new(["bug", "area", ">seeds", ">core-s to find", ">to shrink", ">faults", "broke"]);
+    let mut table = Table::new([
+        "bug",
+        "area",
+        ">seeds",
+        ">short runs",
+        ">core-s to find",
+        ">to shrink",
+        ">faults",
+        "broke",
+    ]);
     rows.iter().for_each(|row| table.row(row.cells()));
     let found: Vec<_> = rows.iter().filter(|row| row.is_found()).collect();
     let mut text = format!("{table}\nFound {} of {}.\n", found.len(), rows.len());

@@ -7,6 +7,7 @@ mod hunt;
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
 use crate::profile::ProfileChoice;
+use crate::search_choice::SearchChoice;
 use crate::{Answer, Context};
 use anyhow::{Result, ensure};
 use bug::Bug;
@@ -31,16 +32,18 @@ pub struct Args {
     /// The first of those seeds
     #[arg(long, value_name = "SEED", default_value = "0")]
     from: reprise_plan::Seed,
-    /// Give up on a bug after this much CPU time [default: 3600 with --guided, or else never]
+    /// Give up on a bug after this much CPU time [default: 3600, or never with --blind]
     #[arg(long, value_name = "CORE_SECONDS", value_parser = super::hunt::seconds)]
     budget: Option<Duration>,
     #[command(flatten)]
+    search: SearchChoice,
+    #[command(flatten)]
     profile: ProfileChoice,
     /// Hunt nothing; check that every patch applies, and that directed plans fail only with theirs
-    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "profile"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile"])]
     check: bool,
     /// Check only that every patch applies, without compiling
-    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "profile", "rotate", "only"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile", "rotate", "only"])]
     apply_only: bool,
     /// Where the patches are
     #[arg(long, value_name = "DIR", default_value = "zoo")]

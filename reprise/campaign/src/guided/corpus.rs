@@ -1,0 +1,270 @@
+//! The corpus: a bounded set of short plans, each kept because it was the first to show some
+//! features. It lives in the driver, so it outlasts a build's process and is shared between cores.
+
+use reprise_plan::{Fingerprint, GuidedRun, RunPoint, Shares, TraceHash};
+use reprise_runner::BuildId;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use std::collections::{BTreeMap, BinaryHeap, HashSet};
+use std::sync::Arc;
+
+/// The most plans that a corpus keeps. Replaying them all takes chainkv about 30 core-seconds.
+pub const PLANS_MAX: usize = 4_096;
+/// Evicting sorts the whole corpus, so it waits until there are this many plans too many.
+const SURPLUS_MAX: usize = PLANS_MAX / 8;
+/// An entry lists at most this many features, so that it stays small enough to send to a farm.
+const FEATURES_MAX: usize = 2_000;
+/// Beyond this, the features of evicted plans are forgotten.
+const KNOWN_MAX: usize = 2_000_000;
+
+/// Names an entry. It is the hash of the plan's text.
+pub type EntryId = u64;
+
+/// A plan in the corpus, and what its latest run showed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The plan's JSON, which is parsed only when the plan is used.
+    pub plan: Box<RawValue>,
+    /// The features for whose sake it is kept.
+    pub features: Vec<u64>,
+    /// The build on which it last ran.
+    pub build: BuildId,
+    /// That run's events.
+    pub events: u64,
+    /// That run's hash.
+    pub trace_hash: TraceHash,
+    /// That run's fingerprint.
+    pub fingerprint: Fingerprint,
+    /// How that run compared with one on the build before.
+    pub change: Change,
+    /// Whether a second process has repeated the plan's run. Until then it is only a candidate.
+    pub confirmed: bool,
+}
+
+/// What an edit did to a plan's run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// The plan has run on one build only.
+    NotCompared,
+    /// The run is as it was.
+    Unchanged,
+    /// The run first differs here, so this is where it reaches the edited code.
+    Diverged(RunPoint),
+}
+
+impl Entry {
+    /// Its name.
+    pub fn id(&self) -> EntryId {
+        xxhash_rust::xxh3::xxh3_64(self.plan.get().as_bytes())
+    }
+
+    /// A candidate, unless the build's text for the plan is not JSON.
+    pub(super) fn of(plan: &[u8], run: &GuidedRun, build: &BuildId) -> Option<Entry> {
+        Some(Entry {
+            plan: serde_json::from_slice(plan).ok()?,
+            features: run.features.clone(),
+            build: build.clone(),
+            events: run.events,
+            trace_hash: run.trace_hash,
+            fingerprint: run.fingerprint.clone(),
+            change: Change::NotCompared,
+            confirmed: false,
+        })
+    }
+}
+
+/// A corpus, as one build uses it.
+#[derive(Debug)]
+pub struct Corpus {
+    build: BuildId,
+    entries: BTreeMap<EntryId, Arc<Entry>>,
+    /// Every feature that an entry has had, and how many of those are of each kind.
+    known: HashSet<u64>,
+    of_kind: Vec<u32>,
+    /// The entries that have not run on this build yet, the most valuable first.
+    to_replay: BinaryHeap<(u64, EntryId)>,
+    /// The entries that wait for their second run, the most valuable first.
+    to_confirm: BinaryHeap<(u64, EntryId)>,
+    /// The entries whose run this build has changed, and the number that were compared.
+    diverged: Vec<EntryId>,
+    compared: usize,
+    /// The entries that were found not to fit. A merge must not bring them back.
+    dropped: HashSet<EntryId>,
+    /// What the search's specialists had earned when they last said so.
+    pub shares: Shares,
+}
+
+impl Corpus {
+    /// An empty corpus for a hunt on `build`.
+    pub fn new(build: &BuildId) -> Corpus {
+        Corpus {
+            build: build.clone(),
+            entries: BTreeMap::new(),
+            known: HashSet::new(),
+            of_kind: vec![0; 256],
+            to_replay: BinaryHeap::new(),
+            to_confirm: BinaryHeap::new(),
+            diverged: Vec::new(),
+            compared: 0,
+            dropped: HashSet::new(),
+            shares: Shares::new(),
+        }
+    }
+
+    /// Adds entries from a file or a farm, except those that show nothing new.
+    pub fn merge(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        // Values depend on how common each kind of feature is, so all are counted first.
+        let added: Vec<_> = entries.into_iter().filter_map(|entry| self.insert(entry)).collect();
+        added.into_iter().for_each(|id| self.schedule(id));
+        self.evict(SURPLUS_MAX);
+    }
+
+    /// The entries that are worth keeping, the most valuable first.
+    pub fn best(&self) -> Vec<Arc<Entry>> {
+        let mut entries: Vec<_> = self.entries.values().cloned().collect();
+        entries.sort_by_cached_key(|entry| std::cmp::Reverse(self.value(entry)));
+        entries.truncate(PLANS_MAX);
+        entries
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn has_any_new(&self, features: &[u64]) -> bool {
+        features.iter().any(|feature| !self.known.contains(feature))
+    }
+
+    /// Adds a plan that has just run for the first time.
+    pub(super) fn offer(&mut self, entry: Entry) -> Option<EntryId> {
+        let id = self.insert(entry)?;
+        self.schedule(id);
+        self.evict(SURPLUS_MAX);
+        Some(id)
+    }
+
+    fn insert(&mut self, mut entry: Entry) -> Option<EntryId> {
+        let id = entry.id();
+        if self.entries.contains_key(&id) || self.dropped.contains(&id) {
+            return None;
+        }
+        entry.features.retain(|feature| !self.known.contains(feature));
+        entry.features.truncate(FEATURES_MAX);
+        if entry.features.is_empty() {
+            return None;
+        }
+        for &feature in &entry.features {
+            self.of_kind[kind(feature)] += u32::from(self.known.insert(feature));
+        }
+        self.entries.insert(id, Arc::new(entry));
+        Some(id)
+    }
+
+    /// Puts an entry in the queues in which it belongs.
+    fn schedule(&mut self, id: EntryId) {
+        let entry = &self.entries[&id];
+        let place = (self.value(entry), id);
+        if entry.build != self.build {
+            return self.to_replay.push(place);
+        }
+        if !entry.confirmed {
+            self.to_confirm.push(place);
+        }
+        self.compared += usize::from(entry.change != Change::NotCompared);
+        if let Change::Diverged(_) = entry.change {
+            self.diverged.push(id);
+        }
+    }
+
+    /// What an entry is worth for what it costs to run. Each kind of feature has the same total
+    /// worth, so that a kind with countless features cannot crowd out the others.
+    pub(super) fn value(&self, entry: &Entry) -> u64 {
+        let each = |&feature: &u64| (1 << 40) / u64::from(self.of_kind[kind(feature)].max(1));
+        entry.features.iter().map(each).sum::<u64>() / (entry.events.isqrt() + 32)
+    }
+
+    fn evict(&mut self, surplus_max: usize) {
+        if self.entries.len() <= PLANS_MAX + surplus_max {
+            return;
+        }
+        self.entries = self.best().into_iter().map(|entry| (entry.id(), entry)).collect();
+        let entries = &self.entries;
+        self.to_confirm.retain(|(_, id)| entries.contains_key(id));
+        self.to_replay.retain(|(_, id)| entries.contains_key(id));
+        self.diverged.retain(|id| entries.contains_key(id));
+        if self.known.len() > KNOWN_MAX {
+            self.known = entries.values().flat_map(|it| it.features.iter().copied()).collect();
+            self.of_kind.fill(0);
+            self.known.iter().for_each(|&feature| self.of_kind[kind(feature)] += 1);
+        }
+    }
+
+    /// Forgets a plan that no longer fits the system, so that others can claim its features.
+    pub(super) fn remove(&mut self, id: EntryId) {
+        self.dropped.insert(id);
+        self.diverged.retain(|&other| other != id);
+        for &feature in self.entries.remove(&id).iter().flat_map(|entry| &entry.features) {
+            self.of_kind[kind(feature)] -= u32::from(self.known.remove(&feature));
+        }
+    }
+
+    /// Notes a plan's first run on this build.
+    pub(super) fn refresh(&mut self, id: EntryId, run: &GuidedRun) -> Option<Arc<Entry>> {
+        let entry = self.entries.get_mut(&id).filter(|entry| entry.build != self.build)?;
+        let is_same = entry.trace_hash == run.trace_hash;
+        *entry = Arc::new(Entry {
+            build: self.build.clone(),
+            events: run.events,
+            trace_hash: run.trace_hash,
+            fingerprint: run.fingerprint.clone(),
+            change: run.diverged.map_or(Change::Unchanged, Change::Diverged),
+            confirmed: entry.confirmed || is_same,
+            ..Entry::clone(entry)
+        });
+        let entry = entry.clone();
+        self.schedule(id);
+        Some(entry)
+    }
+
+    /// Notes that a second run agreed. Returns the entry if that is news.
+    pub(super) fn confirm(&mut self, id: EntryId) -> Option<Arc<Entry>> {
+        let entry = self.entries.get_mut(&id).filter(|entry| !entry.confirmed)?;
+        Arc::make_mut(entry).confirmed = true;
+        Some(entry.clone())
+    }
+
+    /// The best plan that has not run on this build. Each is handed out once.
+    pub(super) fn next_to_replay(&mut self) -> Option<Arc<Entry>> {
+        let mut queue = std::iter::from_fn(|| self.to_replay.pop());
+        queue.find_map(|(_, id)| self.entries.get(&id).filter(|it| it.build != self.build).cloned())
+    }
+
+    /// The best plan that waits for its second run. Each is handed out once.
+    pub(super) fn next_to_confirm(&mut self) -> Option<Arc<Entry>> {
+        let mut queue = std::iter::from_fn(|| self.to_confirm.pop());
+        queue.find_map(|(_, id)| self.entries.get(&id).filter(|it| !it.confirmed).cloned())
+    }
+
+    /// An entry, picked by a random number.
+    pub(super) fn sample(&self, random: u64) -> Option<(EntryId, &Arc<Entry>)> {
+        let (&id, entry) = self.entries.range(random..).chain(&self.entries).next()?;
+        Some((id, entry))
+    }
+
+    /// A plan whose run this build has changed, picked by a random number, and where it changed.
+    pub(super) fn sample_diverged(&self, random: usize) -> Option<(Arc<Entry>, RunPoint)> {
+        let entry = &self.entries[self.diverged.get(random.checked_rem(self.diverged.len())?)?];
+        let Change::Diverged(point) = entry.change else { return None };
+        Some((entry.clone(), point))
+    }
+
+    /// How many plans' runs this build has changed, and how many were compared.
+    pub(super) fn divergence(&self) -> (usize, usize) {
+        (self.diverged.len(), self.compared)
+    }
+}
+
+fn kind(feature: u64) -> usize {
+    (feature >> 56) as usize
+}

@@ -1,0 +1,90 @@
+//! A corpus on disk: one file in the corpus directory for each system and profile.
+//!
+//! Each line is a checksum and some JSON: first the specialists' shares, and then one entry a line.
+//! A line that is damaged is skipped, so damage costs only the time to find those plans again.
+
+use super::corpus::{Corpus, Entry};
+use reprise_plan::Shares;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+const EXTENSION: &str = "corpus";
+/// Each edit of a custom profile starts a new file, so the least recently saved ones are deleted.
+const FILES_MAX: usize = 16;
+
+/// The file that holds one corpus.
+#[derive(Clone, Debug)]
+pub struct CorpusFile(PathBuf);
+
+impl CorpusFile {
+    /// The file in `directory` for the corpus of this [name](crate::Goal::corpus_name).
+    pub fn new(directory: &Path, name: &str) -> CorpusFile {
+        CorpusFile(directory.join(format!("{name}.{EXTENSION}")))
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// What can be read of it, the most valuable entries first. A missing file is an empty corpus.
+    pub fn read(&self) -> (Shares, Vec<Entry>) {
+        let bytes = fs::read(&self.0).unwrap_or_default();
+        let mut lines = bytes.split(|&byte| byte == b'\n');
+        let shares = lines.next().and_then(decode).unwrap_or_default();
+        (shares, lines.filter_map(decode).collect())
+    }
+
+    /// Adds what can be read of it to `corpus`.
+    pub fn load(&self, corpus: &mut Corpus) {
+        let (shares, entries) = self.read();
+        corpus.shares.extend(shares);
+        corpus.merge(entries);
+    }
+
+    /// Replaces the file. `merge` is given the entries that it holds now, which another hunt may
+    /// have saved, and returns what it is to hold. Hunts that share a directory take turns at this.
+    pub fn update(
+        &self,
+        merge: impl FnOnce(Vec<Entry>) -> (Shares, Vec<Arc<Entry>>),
+    ) -> io::Result<()> {
+        let directory = self.0.parent().expect("the file is in a directory");
+        fs::create_dir_all(directory)?;
+        let lock = File::create(directory.join("lock"))?;
+        lock.lock()?;
+        let (shares, entries) = merge(self.read().1);
+        let draft = directory.join("draft");
+        let mut file = BufWriter::new(File::create(&draft)?);
+        encode(&mut file, &shares)?;
+        entries.iter().try_for_each(|entry| encode(&mut file, &**entry))?;
+        file.into_inner()?.sync_all()?;
+        fs::rename(&draft, &self.0)?;
+        delete_oldest(directory)
+    }
+}
+
+fn encode(file: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    let json = serde_json::to_string(value)?;
+    writeln!(file, "{:016x} {json}", xxh3_64(json.as_bytes()))
+}
+
+fn decode<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
+    let (checksum, json) = str::from_utf8(line).ok()?.split_once(' ')?;
+    let is_intact = u64::from_str_radix(checksum, 16) == Ok(xxh3_64(json.as_bytes()));
+    is_intact.then(|| serde_json::from_str(json).ok())?
+}
+
+fn delete_oldest(directory: &Path) -> io::Result<()> {
+    let paths = fs::read_dir(directory)?.filter_map(|item| Some(item.ok()?.path()));
+    let mut files: Vec<_> = (paths
+        .filter(|path| path.extension().is_some_and(|it| it == EXTENSION)))
+    .filter_map(|path| Some((path.metadata().ok()?.modified().ok()?, path)))
+    .collect();
+    files.sort();
+    files.iter().rev().skip(FILES_MAX).try_for_each(|(_, path)| fs::remove_file(path))
+}

@@ -1,0 +1,105 @@
+//! Chooses the source of each short run: the corpus, or the build's own mutations.
+//!
+//! Every choice depends on counts and never on a clock, so one core that starts from the same
+//! corpus and seed makes the same search every time.
+
+use super::corpus::{Corpus, Entry, EntryId};
+use fastrand::Rng;
+use reprise_plan::RunPoint;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+/// The share of steps that replay a plan which has not run on this build, while there is one.
+const FIRST_REPLAY_PERCENT: usize = 70;
+/// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
+const DIVERGED_PERCENT: usize = 60;
+/// That share halves once each changed plan has had this many mutations.
+const MUTATIONS_PER_DIVERGED: usize = 200;
+/// A new process replays many of the corpus's plans, to learn what earlier processes knew.
+const WARM_UP_PERCENT: usize = 50;
+const WARM_UP_REPLAYS: usize = 1_000;
+/// After that, it replays a few, to learn what other cores have found.
+const SHARING_PERCENT: usize = 8;
+/// So many entries are drawn, for the most valuable to be replayed.
+const TOURNAMENT: usize = 8;
+/// Until it has made so many runs, a process knows too little to choose what to mutate.
+const RUNS_OF_A_NEW_PROCESS: usize = 200;
+/// The names of replayed plans are forgotten beyond this, so that a long hunt's memory is bounded.
+const SEEN_MAX: usize = 100_000;
+
+/// The source of the next short run.
+pub(super) enum Source {
+    /// The build's process makes the plan.
+    Propose,
+    /// A plan of the corpus, as it is.
+    Replay(Arc<Entry>),
+    /// A mutation of a plan of the corpus, around this point or else around any of its faults.
+    Mutate(Arc<Entry>, Option<RunPoint>),
+}
+
+/// The choices for one search process.
+#[derive(Debug)]
+pub(super) struct Schedule {
+    /// The entries that the process has run.
+    seen: HashSet<EntryId>,
+    /// How many more replays belong to its warm-up.
+    warm_up: usize,
+    runs: usize,
+    diverged_mutations: usize,
+}
+
+impl Schedule {
+    pub fn new() -> Schedule {
+        Schedule { seen: HashSet::new(), warm_up: WARM_UP_REPLAYS, runs: 0, diverged_mutations: 0 }
+    }
+
+    pub fn note_seen(&mut self, id: EntryId) {
+        if self.seen.len() >= SEEN_MAX {
+            self.seen.clear();
+        }
+        self.seen.insert(id);
+    }
+
+    pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
+        self.runs += 1;
+        if rng.usize(..100) < self.diverged_percent(corpus)
+            && let Some((entry, point)) = corpus.sample_diverged(rng.usize(..))
+        {
+            self.diverged_mutations += 1;
+            return Source::Mutate(entry, Some(point));
+        }
+        let roll = rng.usize(..100);
+        // A corpus that has grown no faster than this process has run has nothing to warm up from.
+        let is_behind = self.warm_up > 0 && corpus.len() > self.runs + self.seen.len();
+        let replay_percent = if is_behind { WARM_UP_PERCENT } else { SHARING_PERCENT };
+        let replay = ((roll < FIRST_REPLAY_PERCENT).then(|| corpus.next_to_replay()).flatten())
+            .or_else(|| (roll < replay_percent).then(|| self.best_unseen(corpus, rng))?);
+        if let Some(entry) = replay {
+            self.warm_up = self.warm_up.saturating_sub(1);
+            self.note_seen(entry.id());
+            return Source::Replay(entry);
+        }
+        if self.runs < RUNS_OF_A_NEW_PROCESS
+            && corpus.len() > RUNS_OF_A_NEW_PROCESS
+            && rng.bool()
+            && let Some((_, entry)) = corpus.sample(rng.u64(..))
+        {
+            return Source::Mutate(entry.clone(), None);
+        }
+        Source::Propose
+    }
+
+    /// An edit that changes nearly every run says nothing about where to look.
+    fn diverged_percent(&self, corpus: &Corpus) -> usize {
+        let (diverged, compared) = corpus.divergence();
+        let allowance = diverged * MUTATIONS_PER_DIVERGED;
+        let percent = DIVERGED_PERCENT * compared.saturating_sub(diverged) / compared.max(1);
+        percent * allowance / (allowance + self.diverged_mutations).max(1)
+    }
+
+    fn best_unseen(&self, corpus: &Corpus, rng: &mut Rng) -> Option<Arc<Entry>> {
+        let drawn = (0..TOURNAMENT).filter_map(|_| corpus.sample(rng.u64(..)));
+        let unseen = drawn.filter(|(id, _)| !self.seen.contains(id)).map(|(_, entry)| entry);
+        unseen.max_by_key(|entry| corpus.value(entry)).cloned()
+    }
+}

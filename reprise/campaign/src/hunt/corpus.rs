@@ -1,0 +1,65 @@
+//! A local hunt's corpus: loaded at the start, shared between cores, and saved as the hunt goes on.
+
+use super::Resources;
+use crate::guided::{CorpusFile, Shared};
+use crate::{Campaign, News};
+use reprise_plan::Seed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// See [`Shared::new`].
+const RECORDED_PER_CLASS: u64 = 256;
+/// The least time between saves, and so about the most learning that a kill can waste.
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+/// A save waits at least this many times as long as the last one took, over the number of cores.
+const REST: u32 = 100;
+
+pub(super) struct HuntCorpus {
+    /// One for each core. They are all the same one, unless the cores are isolated.
+    shared: Vec<Arc<Mutex<Shared>>>,
+    /// Where to save it, if anywhere.
+    file: Option<CorpusFile>,
+    next_save: Instant,
+}
+
+impl HuntCorpus {
+    /// `failed` are the campaign's failures so far, which must not be recorded again.
+    pub fn load(campaign: &Campaign, resources: Resources<'_>, failed: &[Seed]) -> HuntCorpus {
+        let name = campaign.goal.corpus_name(&campaign.catalog.system);
+        let file = name.map(|name| CorpusFile::new(resources.corpus, &name));
+        let new = || {
+            let mut shared = Shared::new(&campaign.build_id, RECORDED_PER_CLASS);
+            shared.recorded.extend(failed);
+            file.iter().for_each(|file| file.load(&mut shared.corpus));
+            Arc::new(Mutex::new(shared))
+        };
+        let shared = match campaign.goal.isolated {
+            true => std::iter::repeat_with(new).take(resources.jobs).collect(),
+            false => vec![new(); resources.jobs],
+        };
+        let file = file.filter(|_| resources.saves_corpus);
+        HuntCorpus { shared, file, next_save: Instant::now() + SAVE_EVERY }
+    }
+
+    pub fn for_each_core(&self) -> Vec<Arc<Mutex<Shared>>> {
+        self.shared.clone()
+    }
+
+    pub fn save_if_due(&mut self) -> Option<News> {
+        (Instant::now() >= self.next_save).then(|| self.save())?
+    }
+
+    /// A corpus can be recomputed, so trouble in saving it is told once and stops nothing.
+    pub fn save(&mut self) -> Option<News> {
+        let (file, start) = (self.file.as_ref()?, Instant::now());
+        let saved = file.update(|others| {
+            let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
+            corpus.merge(others);
+            (corpus.shares.clone(), corpus.best())
+        });
+        let rest = start.elapsed() * REST / self.shared.len() as u32;
+        self.next_save = Instant::now() + rest.max(SAVE_EVERY);
+        let error = saved.err()?;
+        Some(News::CorpusNotSaved(format!("{}: {error}", self.file.take()?.path().display())))
+    }
+}

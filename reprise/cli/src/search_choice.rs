@@ -1,0 +1,33 @@
+//! The options that choose how a hunt searches.
+
+use reprise_campaign::Mode;
+use std::path::PathBuf;
+
+/// Which kinds of run to make, and where the guided search keeps what it learns.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SearchChoice {
+    /// Check only reference seeds: long runs under production-like load
+    #[arg(long, conflicts_with_all = ["guided", "corpus", "isolated"])]
+    pub blind: bool,
+    /// Make only the guided search's short runs, which are dense with faults
+    #[arg(long)]
+    pub guided: bool,
+    /// Where the guided search keeps its plans between hunts [default: `corpus` in the state
+    /// directory]
+    #[arg(long, value_name = "DIR")]
+    pub corpus: Option<PathBuf>,
+    /// Let each core search by itself from nothing, to measure what the corpus adds
+    #[arg(long, conflicts_with = "corpus")]
+    pub isolated: bool,
+}
+
+impl SearchChoice {
+    /// A hunt mixes both kinds of run, unless one is chosen or particular seeds are asked for.
+    pub fn mode(&self, has_seeds: bool) -> Mode {
+        match self {
+            SearchChoice { guided: true, .. } => Mode::Guided,
+            SearchChoice { blind: false, .. } if !has_seeds => Mode::Mixed,
+            _ => Mode::Blind,
+        }
+    }
+}

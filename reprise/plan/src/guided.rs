@@ -1,0 +1,62 @@
+//! One step of a guided search, as the driver asks for it and the build reports it.
+//! See `docs/guided-search.md`.
+
+use crate::{NodeId, Plan, Span, TraceHash, Violation};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What each way of making plans has earned so far, by its name.
+pub type Shares = BTreeMap<String, u32>;
+
+/// Where the next short run comes from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SearchStep {
+    /// The build makes a plan from what its process has learnt.
+    Propose,
+    /// Run a plan from the corpus, and compare the run with the fingerprint of an earlier one.
+    Replay(Box<Plan>, Fingerprint),
+    /// Mutate a plan from the corpus around a point of its run.
+    Mutate(Box<Plan>, RunPoint),
+}
+
+/// A time in a run, and a node that was active then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPoint {
+    /// The time.
+    pub at: Span,
+    /// The node.
+    pub node: NodeId,
+}
+
+/// A few bits of a run's trace hash, sampled at regular intervals. Where the fingerprints of one
+/// plan on two builds first differ is where the edit between those builds first made a difference.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub String);
+
+/// What a short run showed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuidedRun {
+    /// The hash of its trace.
+    pub trace_hash: TraceHash,
+    /// The number of its events.
+    pub events: u64,
+    /// How it failed, although it was given the profile's whole time to recover.
+    pub violation: Option<Violation>,
+    /// Whether it met a violation that its plan says to ignore.
+    pub ignored: bool,
+    /// The features that were new to the build's process. The top 8 bits tell their kind.
+    pub features: Vec<u64>,
+    /// The run's fingerprint.
+    pub fingerprint: Fingerprint,
+    /// Whether a replayed plan had to be altered to fit this build and profile.
+    pub repaired: bool,
+    /// Where a replayed run first differed from its earlier fingerprint.
+    pub diverged: Option<RunPoint>,
+    /// The hits of each probe, in the catalog's order.
+    pub probe_hits: Vec<u32>,
+    /// Each kind of fault that made a difference, and how often it did.
+    pub faults: Vec<(String, u32)>,
+    /// The search's shares, which are sent only now and then.
+    pub shares: Option<Shares>,
+}

@@ -1,0 +1,116 @@
+//! Steps of a guided search, which the build makes in a process that remembers earlier steps.
+
+use super::process::{Process, misunderstood};
+use super::runner::FRESH;
+use super::{RunError, Runner, death};
+use reprise_plan::protocol::{Reply, Request};
+use reprise_plan::{Failure, FailureKind, GuidedRun, SearchStep, Seed, Shares};
+use std::borrow::Cow;
+use std::time::Duration;
+
+/// A search process that has grown beyond this is replaced. The corpus restores what it knew.
+const RESIDENT_BYTES_MAX: u64 = 400 << 20;
+const STEPS_PER_MEMORY_CHECK: u64 = 256;
+
+/// The process in which a guided search runs. Dropping it ends the process.
+#[derive(Debug)]
+pub struct SearchProcess {
+    process: Process,
+    seed: Seed,
+    profile: Option<String>,
+    /// Sent with the first step.
+    shares: Shares,
+    steps: u64,
+}
+
+/// What came of one step.
+#[derive(Debug)]
+pub struct StepResult {
+    /// The JSON of the plan that ran. It is empty if none began.
+    pub plan: Vec<u8>,
+    /// How the run ended.
+    pub end: StepEnd,
+    /// The step's CPU time.
+    pub cpu: Duration,
+}
+
+/// How a step ended.
+#[derive(Debug)]
+pub enum StepEnd {
+    /// The run reached its end or a violation.
+    Finished(Box<GuidedRun>),
+    /// The run ended the process, which said why.
+    Died(Box<Failure>),
+    /// The process ended without a word. It may have been killed from outside.
+    Vanished,
+    /// The build is from an older version of reprise, which searched in another way.
+    Unsupported,
+}
+
+impl Runner {
+    /// Starts a process for a guided search under a profile's text, or the reference profile.
+    pub fn start_search(
+        &self,
+        seed: Seed,
+        profile: Option<&str>,
+        shares: Shares,
+    ) -> Result<SearchProcess, RunError> {
+        // A place of its own gives it surroundings unlike those of any second run.
+        let process = self.start(FRESH + 1)?;
+        Ok(SearchProcess { process, seed, profile: profile.map(String::from), shares, steps: 0 })
+    }
+
+    /// Makes one short run. A step that the build refuses is a [`RunError::Invalid`].
+    pub fn search_step(
+        &self,
+        search: &mut SearchProcess,
+        step: SearchStep,
+    ) -> Result<StepResult, RunError> {
+        let SearchProcess { process, seed, profile, shares, steps } = search;
+        let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
+        let request = Request::Search { seed: *seed, profile, shares, step, limits: self.limits };
+        let mut plan = Vec::new();
+        let reply = process.ask(&request, &mut |line| {
+            line.clone_into(&mut plan);
+            Ok(())
+        })?;
+        let (end, cpu_micros) = match reply {
+            Some(Reply::Searched { run, cpu_micros }) => (StepEnd::Finished(run), Some(cpu_micros)),
+            Some(Reply::Died(death)) => {
+                let failure = death::explained(&death, &process.recording, &self.build.symbols);
+                (StepEnd::Died(Box::new(failure)), Some(death.cpu_micros))
+            }
+            None => (StepEnd::Vanished, None),
+            // The error is about the request as a whole, and not about a field of a plan.
+            Some(Reply::Refused(error)) if error.field == "." => (StepEnd::Unsupported, None),
+            Some(Reply::Refused(error)) => return Err(error.into()),
+            Some(_) => return Err(misunderstood("it did not answer with a guided run")),
+        };
+        *steps += 1;
+        if steps.is_multiple_of(STEPS_PER_MEMORY_CHECK) {
+            process.spent |= process.peak_memory() > RESIDENT_BYTES_MAX;
+        }
+        let cpu = cpu_micros.map_or(Duration::ZERO, |micros| process.charge(micros));
+        Ok(StepResult { plan, end, cpu })
+    }
+}
+
+impl SearchProcess {
+    /// Whether it has ended or grown too large, and must be replaced.
+    pub fn is_spent(&self) -> bool {
+        self.process.spent
+    }
+}
+
+/// The failure of a short run that other processes did not repeat. `seen` is how it had failed in
+/// the search's process, if it had.
+pub fn unrepeated_in_search(seen: Option<&Failure>) -> Failure {
+    let symptom = "a run went differently within the guided search than by itself".into();
+    let summary = "A short run did not repeat in other processes, so some state outlives a run. \
+                   A hunt with --blind compares every run, and may be able to say where."
+        .into();
+    let mut failure =
+        death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, None);
+    failure.evidence.extend(seen.map(|it| format!("Within the search: {}", it.summary)));
+    failure
+}
