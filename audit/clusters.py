@@ -101,7 +101,7 @@ class Machines:
         self.recover()
 
     def operate(self, *words):
-        credentials = {"CHAINKV_CREDENTIALS": self.folder / "client"}
+        credentials = {"CHAINKV_CREDENTIALS": self.folder / "operator"}
         process = self.t.start(CHAINKV, *words, *self.addresses(), env=credentials)
         return process.wait(), process.stdout()
 

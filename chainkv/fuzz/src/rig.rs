@@ -50,7 +50,10 @@ struct Client {
 
 pub(crate) fn config(node: usize, settings: Settings) -> Config {
     let [password, metrics_token] = [PASSWORD, TOKEN].map(|text| Some(text.as_bytes().into()));
-    let (node, secrets) = (NodeId(node as u8), Secrets { password, metrics_token });
+    let (node, secrets) = (
+        NodeId(node as u8),
+        Secrets { operator_password: password.clone(), password, metrics_token },
+    );
     Config { node, cluster: 1, settings, secrets, open_engine: chainkv_engine::open }
 }
 

@@ -1,7 +1,7 @@
 //! Asking nodes, over their client ports.
 
 use crate::config::{self, DEFAULT_PORT, FIRST_PORT_MAX};
-use crate::credentials::{self, AUTHORITY, PASSWORD};
+use crate::credentials::{self, AUTHORITY, OPERATOR_PASSWORD, PASSWORD};
 use anyhow::{Context, Result, bail, ensure};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ pub struct Nodes {
     /// Instead of addresses: the first port of five nodes on this machine
     #[arg(long, default_value_t = DEFAULT_PORT, conflicts_with = "addresses", value_parser = first_port())]
     port: u16,
-    /// A folder with the cluster's `authority.crt` and `password`, as `chainkv init` writes
+    /// The `operator` folder that `chainkv init` wrote. For `status`, the `client` folder will do
     #[arg(long, value_name = "DIR", env = "CHAINKV_CREDENTIALS")]
     credentials: Option<PathBuf>,
 }
@@ -34,19 +34,22 @@ fn parse_address(address: &str) -> Result<String> {
 
 impl Nodes {
     pub fn addresses(&self) -> Result<Vec<Address>> {
-        let (mut tls, mut password) = (None, None);
+        let (mut tls, mut login) = (None, None);
         if let Some(folder) = &self.credentials {
             let present = |name| Some(folder.join(name)).filter(|path| path.exists());
             tls = present(AUTHORITY).map(|path| reprise_real::trusting(&path)).transpose()?;
-            password = present(PASSWORD).map(|path| credentials::read_secret(&path)).transpose()?;
-            let found = tls.is_some() || password.is_some();
+            let users = [("operator", OPERATOR_PASSWORD), ("default", PASSWORD)];
+            if let Some((user, path)) = users.iter().find_map(|it| Some((it.0, present(it.1)?))) {
+                login = Some((user, credentials::read_secret(&path)?));
+            }
+            let found = tls.is_some() || login.is_some();
             ensure!(found, "{} has neither `{AUTHORITY}` nor `{PASSWORD}`", folder.display());
         }
         let mut names = self.addresses.clone();
         if names.is_empty() {
             names.extend(Address::local(self.port).into_iter().map(|address| address.name));
         }
-        let secure = |name| Address { name, tls: tls.clone(), password: password.clone() };
+        let secure = |name| Address { name, tls: tls.clone(), login: login.clone() };
         Ok(names.into_iter().map(secure).collect())
     }
 }
@@ -56,14 +59,15 @@ impl Nodes {
 pub struct Address {
     name: String,
     tls: Option<Arc<ClientConfig>>,
-    password: Option<String>,
+    /// A user and its password.
+    login: Option<(&'static str, String)>,
 }
 
 impl Address {
     /// The nodes of a cluster on this machine.
     pub fn local(first_port: u16) -> Vec<Address> {
         let names = config::local_clients(first_port).into_iter().map(|at| at.to_string());
-        names.map(|name| Address { name, tls: None, password: None }).collect()
+        names.map(|name| Address { name, tls: None, login: None }).collect()
     }
 }
 
@@ -127,7 +131,7 @@ fn call(address: &Address, command: &str) -> Result<String> {
     let at = config::resolve(&address.name)?;
     let stream = reprise_real::connect(at, TIMEOUT)?;
     let Some(tls) = address.tls.clone() else {
-        let is_exposed = address.password.is_some() && !at.ip().is_loopback();
+        let is_exposed = address.login.is_some() && !at.ip().is_loopback();
         ensure!(!is_exposed, "the password stays here, since there is no `{AUTHORITY}` for TLS");
         return log_in_and_call(stream, address, command);
     };
@@ -137,9 +141,9 @@ fn call(address: &Address, command: &str) -> Result<String> {
 
 fn log_in_and_call(stream: impl Read + Write, address: &Address, command: &str) -> Result<String> {
     let mut stream = BufReader::new(stream);
-    if let Some(password) = &address.password {
-        let size = password.len();
-        exchange(&mut stream, &format!("*2\r\n$4\r\nAUTH\r\n${size}\r\n{password}"))?;
+    if let Some((user, password)) = &address.login {
+        let words = ["AUTH", user, password].map(|word| format!("${}\r\n{word}", word.len()));
+        exchange(&mut stream, &format!("*3\r\n{}", words.join("\r\n")))?;
     }
     exchange(&mut stream, command)
 }

@@ -88,6 +88,7 @@ pub struct NodeFile {
     pub peer_listen: Option<String>,
     pub peers: Option<Vec<String>>,
     pub password_file: Option<PathBuf>,
+    pub operator_password_file: Option<PathBuf>,
     pub metrics_token_file: Option<PathBuf>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
@@ -117,8 +118,11 @@ impl NodeFile {
                 let secret = name.as_ref().map(|name| credentials::read_secret(&folder.join(name)));
                 anyhow::Ok(secret.transpose()?.map(|secret| secret.as_bytes().into()))
             };
-            let password = secret(&file.password_file)?;
-            let secrets = Secrets { password, metrics_token: secret(&file.metrics_token_file)? };
+            let secrets = Secrets {
+                password: secret(&file.password_file)?,
+                operator_password: secret(&file.operator_password_file)?,
+                metrics_token: secret(&file.metrics_token_file)?,
+            };
             anyhow::Ok((file.setup(folder)?, settings(&file.settings)?, secrets))
         };
         load().with_context(|| format!("cannot use {}", path.display()))

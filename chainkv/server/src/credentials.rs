@@ -16,6 +16,7 @@ pub const AUTHORITY_KEY: &str = "authority.key";
 pub const CERTIFICATE: &str = "node.crt";
 pub const KEY: &str = "node.key";
 pub const PASSWORD: &str = "password";
+pub const OPERATOR_PASSWORD: &str = "operator-password";
 pub const METRICS_TOKEN: &str = "metrics-token";
 
 /// Guesses are limited only by the cost of connecting, so a secret must be long.

@@ -4,7 +4,7 @@ use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
 use crate::stats::Stats;
-use crate::workload::{Manners, OPERATIONS, SWEEP, Workload};
+use crate::workload::{Manners, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
 use crate::{describe, guard};
 use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise_host::{Host, NodeId, Span, TimerId};
@@ -97,8 +97,11 @@ impl System for ChainKv {
         let is_on = |switch: &str| setup.settings[switch] == 1;
         let password = is_on("password").then_some(PASSWORD);
         let manners = Manners { password, transactions: is_on("transactions") };
-        let secrets =
-            Secrets { password: password.map(|it| it.as_bytes().into()), metrics_token: None };
+        let secrets = Secrets {
+            password: password.map(|it| it.as_bytes().into()),
+            operator_password: password.map(|_| OPERATOR_PASSWORD.as_bytes().into()),
+            metrics_token: None,
+        };
         let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
         Ok(ChainKv {
             workload: Workload::new(setup, &settings, manners)?,

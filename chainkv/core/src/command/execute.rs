@@ -138,6 +138,7 @@ pub(crate) fn write(
                 Reply::TooMuchRead
             }
             Command::Get(_) | Command::GetMany(_) | Command::Exists(_) => Reply::TooMuchRead,
+            Command::Scan { .. } | Command::Count { .. } => unreachable!("scans are never logged"),
         };
         codec::encode(&reply, replies);
     }

@@ -13,6 +13,9 @@ use alloc::vec::Vec;
 /// Keys that begin with this are the store's own. No UTF-8 text does.
 pub(crate) const RESERVED_PREFIX: &[u8] = b"\xffchainkv:";
 
+/// The most keys in one command, and in a request of several.
+pub(crate) const KEYS_MAX: usize = 512;
+
 /// One atomic operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
@@ -38,6 +41,10 @@ pub enum Command<'a> {
     /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
     /// of a transaction: execution stops at the first read that follows so many bytes of replies.
     ReplyLimit(u32),
+    /// One page of `SCAN`: those of the next `count` keys, starting at `from`, that match.
+    Scan { from: &'a [u8], count: u32, pattern: &'a [u8] },
+    /// One page of `DBSIZE`, which has counted `so_far` keys before `from`.
+    Count { from: &'a [u8], count: u32, so_far: u64 },
 }
 
 layout!(enum Command<'a> {
@@ -51,6 +58,8 @@ layout!(enum Command<'a> {
     7: Transfer { from, to, amount },
     8: TransferOnce { from, to, amount, id },
     9: ReplyLimit(bytes),
+    10: Scan { from, count, pattern },
+    11: Count { from, count, so_far },
 });
 
 /// When a `SET` takes effect.
@@ -91,6 +100,15 @@ pub enum Reply<'a> {
     Partial(u32),
     /// The ID belongs to a transfer with other accounts or another amount. Nothing changed.
     IdReused,
+    /// The key at which a `SCAN` goes on, unless it is complete.
+    Cursor(Option<&'a [u8]>),
+    /// Not for the client: `DBSIZE` has counted so many keys before `next`.
+    Counted {
+        /// Where the next page begins.
+        next: &'a [u8],
+        /// The count so far.
+        so_far: u64,
+    },
 }
 
 layout!(enum Reply<'a> {
@@ -104,6 +122,8 @@ layout!(enum Reply<'a> {
     7: TooMuchRead,
     8: Partial(commands),
     9: IdReused,
+    10: Cursor(next),
+    11: Counted { next, so_far },
 });
 
 impl<'a> Command<'a> {
@@ -113,7 +133,12 @@ impl<'a> Command<'a> {
     }
 
     pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Command::Get(_) | Command::GetMany(_) | Command::Exists(_))
+        matches!(self, Command::Get(_) | Command::GetMany(_) | Command::Exists(_)) || self.is_scan()
+    }
+
+    /// Whether it reads a range of keys. Such a command is alone in its request, and is never logged.
+    pub(crate) fn is_scan(&self) -> bool {
+        matches!(self, Command::Scan { .. } | Command::Count { .. })
     }
 
     /// Whether `test` holds of any key whose value the command may have to know.
@@ -122,6 +147,7 @@ impl<'a> Command<'a> {
             Command::Set { only_if: Condition::Always, .. }
             | Command::SetMany(_)
             | Command::ReplyLimit(_) => false,
+            Command::Scan { .. } | Command::Count { .. } => false,
             Command::Get(key) | Command::Set { key, .. } | Command::Increment { key, .. } => {
                 test(key)
             }
@@ -156,6 +182,8 @@ impl<'a> Command<'a> {
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
             Command::ReplyLimit(_) => 0,
+            // As many as a request may have, so that it shares its request with no other command.
+            Command::Scan { .. } | Command::Count { .. } => KEYS_MAX,
         }
     }
 }

@@ -4,11 +4,13 @@ use alloc::sync::Arc;
 use core::fmt;
 use subtle::ConstantTimeEq;
 
-/// What clients must know. Without a password, everyone may do everything.
+/// What clients must know. Without any password, everyone may do everything.
 #[derive(Clone, Default)]
 pub struct Secrets {
-    /// Opens every command, and the metrics.
+    /// Opens the clients' commands, and the metrics.
     pub password: Option<Arc<[u8]>>,
+    /// Opens those and the operators' commands, for the user `operator`.
+    pub operator_password: Option<Arc<[u8]>>,
     /// Opens the metrics alone.
     pub metrics_token: Option<Arc<[u8]>>,
 }
@@ -20,8 +22,18 @@ pub(super) struct Login<'a> {
     pub(super) password: &'a [u8],
 }
 
-/// The only user, and the one that Redis clients assume.
+/// The user that Redis clients assume.
 pub(super) const USER: &[u8] = b"default";
+const OPERATOR: &[u8] = b"operator";
+
+/// What a connection may do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rights {
+    /// Only log in.
+    None,
+    Client,
+    Operator,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Denied {
@@ -31,14 +43,32 @@ pub(super) enum Denied {
     Wrong,
     #[error("ERR AUTH called without any password configured; is this the right cluster?")]
     NoPassword,
+    #[error(
+        "NOPERM this is an operator's command; log in as `operator`, with the password in the \
+         node's `operator_password_file`"
+    )]
+    NotOperator,
 }
 
 impl Secrets {
-    pub(super) fn check(&self, login: Login<'_>) -> Result<(), Denied> {
-        match &self.password {
-            None => Err(Denied::NoPassword),
-            Some(password) if same(password, login.password) && login.user == USER => Ok(()),
-            Some(_) => Err(Denied::Wrong),
+    /// The rights of a connection that has not logged in.
+    pub(super) fn initial_rights(&self) -> Rights {
+        match (&self.password, &self.operator_password) {
+            (Some(_), _) => Rights::None,
+            (None, Some(_)) => Rights::Client,
+            (None, None) => Rights::Operator,
+        }
+    }
+
+    pub(super) fn check(&self, login: Login<'_>) -> Result<Rights, Denied> {
+        let is_given = |secret: &Option<Arc<[u8]>>| {
+            secret.as_ref().is_some_and(|secret| same(secret, login.password))
+        };
+        match login.user {
+            USER if is_given(&self.password) => Ok(Rights::Client),
+            OPERATOR if is_given(&self.operator_password) => Ok(Rights::Operator),
+            _ if self.initial_rights() == Rights::Operator => Err(Denied::NoPassword),
+            _ => Err(Denied::Wrong),
         }
     }
 

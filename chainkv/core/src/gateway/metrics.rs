@@ -57,7 +57,7 @@ const EVICTIONS: [&str; 3] = ["full", "slow", "overload"];
 pub(crate) struct Metrics {
     /// By [`Outcome`].
     pub(super) commands: [u64; OUTCOMES.len()],
-    /// By [`Eviction`](super::crowd::Eviction).
+    /// By [`Eviction`](super::admission::Eviction).
     pub(super) evictions: [u64; EVICTIONS.len()],
     pub(super) connections: u64,
     /// Clients' commands that have yet to be answered.

@@ -5,13 +5,14 @@
 //! replica remembers the last request on each of the session's lanes.
 
 mod access;
+mod admission;
 mod connection;
-mod crowd;
 mod lanes;
 mod long_reads;
 mod metrics;
 mod request;
 mod resp;
+mod scans;
 mod scrape;
 mod transaction;
 
@@ -24,15 +25,16 @@ use crate::{
     BootId, Command, Config, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId,
     Route, Settings, codec,
 };
+use admission::Eviction;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use connection::{Connection, Context};
-use crowd::Eviction;
 use lanes::{Flight, Lanes, Origin, Path};
 use long_reads::Pace;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
+use scans::Cursors;
 
 /// A logged request's pipelined reads stop once its replies are this long, and the rest is sent again.
 const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
@@ -66,6 +68,7 @@ pub(crate) struct Gateway {
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
     pace: Pace,
+    cursors: Cursors,
     route: Option<Route>,
     session: Option<u64>,
     /// Numbers requests, so that they rise on every lane.
@@ -84,6 +87,7 @@ impl Gateway {
             connections: BTreeMap::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             pace: Pace::default(),
+            cursors: Cursors::default(),
             route: None,
             session: None,
             requests: 0,
@@ -142,12 +146,12 @@ impl Gateway {
         update: impl FnOnce(&mut Connection, &mut Vec<u8>),
     ) {
         let is_pressed = self.is_pressed();
-        let Gateway { connections, settings, secrets, metrics, output, .. } = self;
+        let Gateway { connections, settings, secrets, metrics, cursors, output, .. } = self;
         let Some(connection) = connections.get_mut(&conn) else { return };
         let held_before = connection.held_bytes();
         output.clear();
         update(connection, output);
-        let context = &mut Context { protocol, settings, secrets, metrics };
+        let context = &mut Context { protocol, settings, secrets, metrics, cursors };
         if connection.waiting.is_none()
             && !connection.check_clogged(io)
             && let Some(run) = connection.next_run(io, context, output)
@@ -316,6 +320,9 @@ impl Gateway {
     ) {
         let Some((path, mut flight)) = self.land_read(read) else { return };
         self.pace.answered(replies.len());
+        if self.count_on(io, path, &flight, replies) {
+            return;
+        }
         if let Some(answered) = Reply::take_partial(&mut replies) {
             sometimes!(io.host, "read.answered_in_part");
             self.requeue_after(answered, path, &mut flight);
@@ -355,6 +362,11 @@ impl Gateway {
         origins: &[Origin],
         replies: &[u8],
     ) {
+        // Only a scan's reply has a cursor, as its second part, and a scan is alone in its request.
+        let cursor = match Reply::decode_all(replies).nth(1) {
+            Some(Reply::Cursor(Some(from))) => self.cursors.issue(io, from),
+            _ => 0,
+        };
         let mut replies = Reply::decode_all(replies);
         for origin in origins {
             let mut parts_left = origin.count;
@@ -370,7 +382,10 @@ impl Gateway {
                 if is_transaction {
                     writer.reply(Reply::Array(origin.count));
                 }
-                own.by_ref().for_each(|part| writer.reply(part))
+                own.by_ref().for_each(|part| match part {
+                    Reply::Cursor(_) => writer.bulk(itoa::Buffer::new().format(cursor).as_bytes()),
+                    part => writer.reply(part),
+                })
             });
             // If the client has left, its replies still have to be passed over.
             own.for_each(drop);

@@ -2,18 +2,30 @@
 
 use super::access::{Login, USER};
 use super::resp::{NOT_AN_INTEGER, OVERFLOW};
-use crate::command::integer;
+use crate::command::{KEYS_MAX, integer};
 use crate::{BootId, Command, Condition, ReadMode};
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 
 const VALUE_BYTES_MAX: usize = 64 << 10;
-const KEYS_MAX: usize = 512;
 const ID_BYTES_MAX: usize = 128;
+/// Matching takes time in proportion to a pattern's length times a key's.
+const PATTERN_BYTES_MAX: usize = 256;
+/// The keys that one `SCAN` looks at, without a `COUNT` and at most. Each page costs the tail a pass
+/// over its unsaved changes, so Redis's default of 10 would be wasteful.
+const SCAN_KEYS: u32 = 1_000;
+const SCAN_KEYS_MAX: i64 = 10_000;
 
 pub(super) enum Request<'a> {
     /// For the chain.
     Data(Command<'a>),
+    /// For the chain too, once the gateway has worked out where the page begins.
+    Scan {
+        cursor: u64,
+        count: u32,
+        pattern: &'a [u8],
+    },
+    Count,
     /// For this node alone.
     Local(Local<'a>),
 }
@@ -38,7 +50,7 @@ pub(super) enum Local<'a> {
     Recover(Vec<BootId>),
     Quit,
     /// Something that clients send as they connect, and that only needs agreeing to.
-    Pleasantry,
+    NoOp,
     /// A question about Redis's own configuration or commands.
     Introspection,
     /// One such question that `redis-benchmark` needs answered: a setting's name and value.
@@ -73,6 +85,8 @@ pub(super) enum BadRequest {
     IdLength,
     #[error("ERR keys that begin with \\xffchainkv: are reserved")]
     ReservedKey,
+    #[error("ERR invalid cursor; it works only on the process that gave it, so start again from 0")]
+    Cursor,
 }
 
 pub(super) fn interpret<'a>(
@@ -92,8 +106,11 @@ pub(super) fn interpret<'a>(
         }
         return Ok(Request::Data(command));
     }
-    if name.eq_ignore_ascii_case(b"LPUSH") {
-        return Err(BadRequest::List);
+    match (keyword, arguments) {
+        (b"SCAN", [cursor, options @ ..]) => return scan(cursor, options),
+        (b"DBSIZE", []) => return Ok(Request::Count),
+        (b"LPUSH", _) => return Err(BadRequest::List),
+        _ => {}
     }
     let unknown = || BadRequest::Unknown(name[..name.len().min(32)].escape_ascii().to_string());
     local_command(keyword, arguments)?.map(Request::Local).ok_or_else(unknown)
@@ -137,6 +154,23 @@ fn data_command<'a>(
     }))
 }
 
+fn scan<'a>(cursor: &[u8], mut options: &[&'a [u8]]) -> Result<Request<'a>, BadRequest> {
+    let cursor = integer(cursor).and_then(|it| it.try_into().ok()).ok_or(BadRequest::Cursor)?;
+    let (mut count, mut pattern) = (SCAN_KEYS, &b"*"[..]);
+    let usage = "SCAN cursor [MATCH pattern of up to 256 bytes] [COUNT positive number]";
+    while !options.is_empty() {
+        let (&[option, value], rest) =
+            options.split_first_chunk().ok_or(BadRequest::Syntax(usage))?;
+        match (uppercase(option, &mut [0; 16]), integer(value)) {
+            (b"MATCH", _) if value.len() <= PATTERN_BYTES_MAX => pattern = value,
+            (b"COUNT", Some(wanted @ 1..)) => count = wanted.min(SCAN_KEYS_MAX) as u32,
+            _ => return Err(BadRequest::Syntax(usage)),
+        }
+        options = rest;
+    }
+    Ok(Request::Scan { cursor, count, pattern })
+}
+
 fn condition<'a>(options: &[&'a [u8]]) -> Result<Condition<'a>, BadRequest> {
     let Some((option, rest)) = options.split_first() else { return Ok(Condition::Always) };
     match (uppercase(option, &mut [0; 16]), rest) {
@@ -167,7 +201,7 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         }
         // A web page can make a browser post commands to a local port.
         (b"QUIT", _, []) | (b"POST" | b"HOST:", ..) => Local::Quit,
-        (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::Pleasantry,
+        (b"CLIENT", b"SETINFO" | b"SETNAME", _) | (b"SELECT", b"0", [_]) => Local::NoOp,
         (b"CONFIG", b"GET", [_, b"save"]) => Local::RedisSetting(["save", ""]),
         (b"CONFIG", b"GET", [_, b"appendonly"]) => Local::RedisSetting(["appendonly", "yes"]),
         (b"MULTI", _, []) => Local::Multi,

@@ -122,7 +122,9 @@ impl Writer<'_> {
                 "ERR a command may read {VALUES_BYTES_MAX} bytes, and a transaction \
                  {REPLIES_BYTES}; only this read failed"
             )),
-            Reply::Partial(_) => unreachable!("the gateway has taken it off"),
+            Reply::Partial(_) | Reply::Cursor(_) | Reply::Counted { .. } => {
+                unreachable!("the gateway deals with these")
+            }
         }
     }
 

@@ -16,7 +16,7 @@ pub(super) enum BadTransaction {
          a pipeline without MULTI"
     )]
     TooLarge,
-    #[error("ERR only commands on keys may come between MULTI and EXEC")]
+    #[error("ERR only commands that name their keys may come between MULTI and EXEC")]
     NotAllowed,
     #[error("ERR EXEC or DISCARD without MULTI")]
     NotBegun,

@@ -31,9 +31,10 @@ use crate::storage::{
     Adopted, Checkpointed, Chunk, ChunkWritten, LookedUp, Removed, SegmentCreated, Staging, Store,
     Viewed, Writes,
 };
-use crate::{Epoch, Member, Message, Route, Settings, Status};
+use crate::{Epoch, Member, Message, ReadId, Route, Settings, Status};
 use acceptor::Duty;
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use copier::Copier;
 use core::any::Any;
 use lender::{Lender, LogRead};
@@ -41,7 +42,7 @@ use loan::ChunkRead;
 use pace::SyncTimer;
 use peers::Peers;
 use proposer::Proposal;
-use reads::{ColdRead, Read};
+use reads::{ColdRead, Read, Scanned};
 use replication::Membership;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 use trigger::Force;
@@ -73,6 +74,8 @@ pub(crate) struct Protocol {
     ticked_at: Instant,
     /// The size of the long answers to reads since the last tick.
     long_bytes: usize,
+    /// The scans whose pages are being read.
+    scans: Vec<ReadId>,
     sync_timer: SyncTimer,
 }
 
@@ -106,6 +109,7 @@ impl Protocol {
             ticks: 0,
             ticked_at: Instant(Span::ZERO),
             long_bytes: 0,
+            scans: Vec::new(),
             sync_timer: SyncTimer::default(),
         }
     }
@@ -194,6 +198,8 @@ impl Protocol {
             self.store.writes_looked_up(io.host, unbox(output))
         } else if output.is::<LookedUp<ColdRead>>() {
             self.read_looked_up(io, unbox(output))
+        } else if output.is::<Scanned>() {
+            self.scanned(io, unbox(output))
         } else if output.is::<SegmentCreated>() {
             self.store.log.segment_created(io.host, unbox(output))
         } else if output.is::<LogRead>() {

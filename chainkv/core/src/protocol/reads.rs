@@ -8,7 +8,7 @@ use crate::command::LONG_BYTES;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::storage::LookedUp;
-use crate::{Epoch, Fact, Message, ReadId, ReadMode, Refusal};
+use crate::{Command, Epoch, Fact, Message, ReadId, ReadMode, Refusal};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
@@ -21,6 +21,12 @@ const WAITING_MAX: usize = 1_024;
 /// The same goes for all reads once long answers have reached this size in one tick. Gateways pace
 /// themselves, but only after the first such answer.
 const LONG_BYTES_MAX: usize = 64 << 20;
+
+/// Beyond this many pages of `SCAN` or `DBSIZE` being read at once, more are left to be retried.
+const SCANS_MAX: usize = 8;
+
+/// The output of the job that reads such a page.
+pub(super) struct Scanned(NodeId, ReadId, Result<Message, StorageError>);
 
 pub(super) struct Read {
     pub(super) from: NodeId,
@@ -192,8 +198,27 @@ impl Protocol {
             self.long_bytes += replies.len();
         }
         announce!(io.host, Fact::ReadServed { read: read.id, leased });
-        let index = self.store.applied().index;
-        io.send(read.from, Message::ReadDone { read: read.id, index, leased, replies });
+        let (to, id, index) = (read.from, read.id, self.store.applied().index);
+        let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
+        if !Command::decode_all(&read.commands).next().is_some_and(|first| first.is_scan()) {
+            io.send(to, answer(replies));
+        } else if self.scans.len() < SCANS_MAX && !self.scans.contains(&id) {
+            sometimes!(io.host, "read.scans");
+            self.scans.push(id);
+            let scan = self.store.scan(&read.commands);
+            self.store.spawn_viewer(io.host, move || Scanned(to, id, scan.read().map(answer)));
+        }
+    }
+
+    /// The page shows the state at the instant when the read was served, so it may be sent however
+    /// late it is, and whatever has become of the chain.
+    pub(super) fn scanned(
+        &mut self,
+        io: &mut Io<'_>,
+        Scanned(to, id, answer): Scanned,
+    ) -> Result<(), StorageError> {
+        self.scans.retain(|&scan| scan != id);
+        answer.map(|answer| io.send(to, answer))
     }
 
     pub(super) fn renew_lease(&mut self, io: &mut Io<'_>) {

@@ -11,6 +11,7 @@ mod log;
 mod lookups;
 mod offline;
 mod outgoing;
+mod scan;
 mod segments;
 mod snapshot;
 mod summary;

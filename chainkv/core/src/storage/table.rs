@@ -99,6 +99,11 @@ impl Table {
         self.frozen.as_ref().expect("a checkpoint is under way")
     }
 
+    /// The changes since the latest checkpoint began, and those that it is still writing.
+    pub(super) fn unsaved(&self) -> (&Changes, Option<&Arc<Changes>>) {
+        (&self.recent, self.frozen.as_ref())
+    }
+
     /// The number of keys changed since the latest checkpoint began.
     pub(super) fn changed_keys(&self) -> u64 {
         self.recent.len() as u64

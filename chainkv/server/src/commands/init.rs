@@ -2,7 +2,9 @@
 
 use crate::config::{self, DEFAULT_PORT, NodeFile, TlsFiles};
 use crate::credentials::{self, Authority, write_private};
-use crate::credentials::{AUTHORITY, AUTHORITY_KEY, CERTIFICATE, KEY, METRICS_TOKEN, PASSWORD};
+use crate::credentials::{
+    AUTHORITY, AUTHORITY_KEY, CERTIFICATE, KEY, METRICS_TOKEN, OPERATOR_PASSWORD, PASSWORD,
+};
 use anyhow::{Context, Result, ensure};
 use chainkv_core::NODES;
 use rcgen::KeyPair;
@@ -16,8 +18,8 @@ pub const NODE_FILE: &str = "node.toml";
 
 /// Write the certificates, password and configuration for five machines
 ///
-/// Makes a folder for each node, to be copied to its machine, and one for clients. It starts
-/// nothing, and needs no network.
+/// Makes a folder for each node, to be copied to its machine, one for clients and one for operators.
+/// It starts nothing, and needs no network.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The five machines, in order. Clients use PORT, by default 6379, and peers the next one
@@ -97,16 +99,20 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let shared = [
         (AUTHORITY, authority.certificate()?),
         (PASSWORD, credentials::random_hex::<24>()? + "\n"),
+        (OPERATOR_PASSWORD, credentials::random_hex::<24>()? + "\n"),
         (METRICS_TOKEN, credentials::random_hex::<24>()? + "\n"),
     ];
     let make_folder = |name: &str| {
         let folder = dir.join(name);
         std::fs::create_dir_all(&folder)
             .with_context(|| format!("cannot make {}", folder.display()))?;
-        shared.iter().try_for_each(|(name, text)| write_private(&folder.join(name), text))?;
+        let mut files =
+            shared.iter().filter(|file| name != "client" || file.0 != OPERATOR_PASSWORD);
+        files.try_for_each(|(name, text)| write_private(&folder.join(name), text))?;
         anyhow::Ok(folder)
     };
     make_folder("client")?;
+    make_folder("operator")?;
     write_private(&dir.join(AUTHORITY_KEY), &authority.key.serialize_pem())?;
     for (node, machine) in machines.iter().enumerate() {
         let folder = make_folder(&format!("node{node}"))?;
@@ -127,6 +133,7 @@ fn node_file(arguments: &Arguments, node: usize, peers: &[String]) -> NodeFile {
         directory: arguments.data.clone(),
         peers: Some(peers.into()),
         password_file: Some(PASSWORD.into()),
+        operator_password_file: Some(OPERATOR_PASSWORD.into()),
         metrics_token_file: Some(METRICS_TOKEN.into()),
         tls: Some(TlsFiles { authority, certificate, key }),
         settings: arguments.settings.iter().cloned().collect(),
@@ -141,7 +148,7 @@ fn print_next_steps(dir: &Path, Machine { host, port }: &Machine, clients: &[Str
          1. Copy each of {dir}/node0 to node4 to its machine, and there run\n     \
               chainkv serve nodeN/{NODE_FILE}\n\
          2. Start the new cluster, once:\n     \
-              chainkv recover --credentials {dir}/client {clients}\n\
+              chainkv recover --credentials {dir}/operator {clients}\n\
          3. Try it:\n     \
               export REDISCLI_AUTH=$(cat {dir}/client/{PASSWORD})\n     \
               redis-cli --tls --cacert {dir}/client/{AUTHORITY} -h {host} -p {port} PING"

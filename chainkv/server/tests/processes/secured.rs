@@ -60,7 +60,7 @@ impl Secured {
 
     fn operate(&self, words: &[&str]) -> Output {
         let mut command = chainkv();
-        command.args(words).arg("--credentials").arg(self.path("client"));
+        command.args(words).arg("--credentials").arg(self.path("operator"));
         feed(command.args(self.ports.map(|port| format!("127.0.0.1:{port}"))), "")
     }
 
@@ -103,9 +103,12 @@ fn only_a_client_with_tls_and_the_password_is_served() {
     for command in ["GET secret", "DEL secret", "INFO", "PING", "HELLO 3", "CHAINKV RECOVER 1"] {
         assert!(say(&format!("{command}\n")).starts_with("NOAUTH"), "{command}");
     }
+    assert!(cluster.redis(1, "CHAINKV RECOVER 1 2 3").starts_with("NOPERM"));
+    assert!(!cluster.path("client/operator-password").exists());
     let token = cluster.file("client/metrics-token");
     for login in [
         format!("AUTH {token}"),
+        format!("AUTH operator {password}"),
         format!("AUTH root {password}"),
         format!("HELLO 3 AUTH default {password}x"),
     ] {

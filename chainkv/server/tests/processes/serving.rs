@@ -27,6 +27,12 @@ fn the_redis_tools_work_with_their_defaults() {
     assert!(redis(port, "TRANSFER alice bob 1 ID rent").contains("a different transfer"));
     assert_eq!(redis(port, "TRANSFER alice bob 7"), "0");
     assert_eq!(redis(port, "-3 MGET alice nobody bob"), "3\n\n7");
+    assert_eq!(redis(port, "DBSIZE"), "2");
+    assert_eq!(redis(port, "--scan --pattern *l*"), "alice");
+    let page = redis(port, "SCAN 0 COUNT 1");
+    let cursor = page.strip_suffix("\nalice").unwrap();
+    assert!(redis(port, &format!("SCAN {cursor} COUNT 1")).ends_with("\nbob"));
+    assert!(redis(port + 1, &format!("SCAN {cursor}")).starts_with("ERR invalid cursor"));
 
     let piped = text(&feed(redis_cli(port).arg("--pipe"), &"INCR piped\r\n".repeat(5_000)));
     assert!(piped.ends_with("errors: 0, replies: 5000"), "{piped}");

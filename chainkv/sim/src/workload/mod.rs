@@ -9,6 +9,7 @@ pub mod resp;
 mod visitor;
 
 pub use generator::{FUNDS, OPERATIONS};
+pub use operator::OPERATOR_PASSWORD;
 pub use prover::{Goal, Prover, RESTING_CLIENTS};
 
 use crate::checks::{Chains, has_low_latency};

@@ -16,6 +16,9 @@ use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::Violation;
 use reprise_sim::{Clients, Survival};
 
+/// Nodes ask operators for this whenever they ask clients for a password.
+pub const OPERATOR_PASSWORD: &str = "abracadabra";
+
 /// Polls after which connections are opened afresh, and recovery may be forced again.
 const POLLS_PER_ATTEMPT: u32 = 16;
 
@@ -81,7 +84,9 @@ impl Operator {
         for (node, watched) in (0..).map(NodeId).zip(&mut self.nodes) {
             let conn = *watched.conn.get_or_insert_with(|| {
                 let conn = clients.connect(FIRST_OWN_CLIENT, node);
-                password.into_iter().for_each(|it| say(clients, conn, &format!("AUTH {it}")));
+                if password.is_some() {
+                    say(clients, conn, &format!("AUTH operator {OPERATOR_PASSWORD}"));
+                }
                 conn
             });
             say(clients, conn, "CHAINKV STATUS");

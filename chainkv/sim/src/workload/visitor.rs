@@ -1,6 +1,7 @@
 //! An operator's visits to a store at rest: to one node a second, for its status, and with orders to
 //! recover that it must refuse.
 
+use super::OPERATOR_PASSWORD;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{Chains, replies};
 use crate::record::FIRST_OWN_CLIENT;
@@ -52,9 +53,11 @@ impl Visitor {
         let ids: Vec<_> = chain.members.iter().map(|it| format!("{:016x}", it.boot.0)).collect();
         let mut bytes = Vec::new();
         if let Some(password) = self.password {
-            for text in ["CHAINKV STATUS", "AUTH guess", "GET k0", &format!("AUTH {password}")] {
-                resp::encode_text(text, &mut bytes);
-            }
+            let logins = format!(
+                "CHAINKV STATUS;AUTH guess;GET k0;AUTH {password};CHAINKV RECOVER;\
+                 AUTH operator {password};AUTH operator {OPERATOR_PASSWORD}"
+            );
+            logins.split(';').for_each(|text| resp::encode_text(text, &mut bytes));
         }
         resp::encode_text("CHAINKV STATUS", &mut bytes);
         resp::encode_text(&format!("CHAINKV RECOVER {}", ids.join(" ")), &mut bytes);
@@ -70,7 +73,7 @@ impl Visitor {
         let at = self.nodes.iter().position(|node| node.conn == Some(conn)).expect("it is ours");
         let (node, visited) = (NodeId(at as u8), &mut self.nodes[at]);
         let login: &[&[u8]] = match self.password {
-            Some(_) => &[b"NOAUTH", b"WRONGPASS", b"NOAUTH", b"OK"],
+            Some(_) => &[b"NOAUTH", b"WRONGPASS", b"NOAUTH", b"OK", b"NOPERM", b"WRONGPASS", b"OK"],
             None => &[],
         };
         visited.unread.extend_from_slice(bytes);

@@ -2,7 +2,7 @@
 
 use super::{Connection, Context};
 use crate::Reply;
-use crate::gateway::access::{Denied, Login};
+use crate::gateway::access::{Denied, Login, Rights};
 use crate::gateway::request::Local;
 use crate::gateway::resp::{Dialect, Writer};
 use crate::gateway::transaction::{BadTransaction, Transaction};
@@ -35,6 +35,10 @@ impl Connection {
                 writer.reply(Reply::Ok);
             }
             Local::Status => writer.bulk(context.protocol.describe().as_bytes()),
+            Local::Recover(_) if self.rights < Rights::Operator => {
+                context.metrics.denials += 1;
+                writer.error(Denied::NotOperator)
+            }
             Local::Recover(boots) => match context.protocol.force(io, boots) {
                 Ok(()) => writer.reply(Reply::Ok),
                 Err(error) => writer.error(format_args!("ERR {error}")),
@@ -43,7 +47,7 @@ impl Connection {
                 self.finished = true;
                 writer.reply(Reply::Ok);
             }
-            Local::Pleasantry => writer.reply(Reply::Ok),
+            Local::NoOp => writer.reply(Reply::Ok),
             Local::Introspection => writer.map(0),
             Local::RedisSetting(pair) => {
                 writer.map(1);
@@ -64,10 +68,9 @@ impl Connection {
         login: Option<Login<'_>>,
     ) -> Result<(), Denied> {
         let Some(login) = login else {
-            return if self.is_stranger { Err(Denied::Anonymous) } else { Ok(()) };
+            return if self.is_anonymous() { Err(Denied::Anonymous) } else { Ok(()) };
         };
-        context.secrets.check(login).inspect_err(|_| context.metrics.denials += 1)?;
-        self.is_stranger = false;
+        self.rights = context.secrets.check(login).inspect_err(|_| context.metrics.denials += 1)?;
         Ok(())
     }
 

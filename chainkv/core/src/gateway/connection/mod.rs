@@ -2,12 +2,13 @@
 
 mod local;
 
-use super::access::{Denied, Secrets};
-use super::crowd::Eviction;
+use super::access::{Denied, Rights, Secrets};
+use super::admission::Eviction;
 use super::lanes::{Path, Run};
 use super::metrics::Metrics;
-use super::request::{Local, Request, interpret};
+use super::request::{BadRequest, Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
+use super::scans::{self, Cursors};
 use super::scrape;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
@@ -17,8 +18,8 @@ use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 
 /// Before it has logged in, a client may send so many commands, and leave so much unfinished.
-const STRANGER_COMMANDS_MAX: u64 = 16;
-const STRANGER_BYTES_MAX: usize = 4 << 10;
+const ANONYMOUS_COMMANDS_MAX: u64 = 16;
+const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 
 /// A few bytes can ask for a long value, so commands wait while this much output does. The limit
 /// is generous because some clients send a whole pipeline before they read any of it.
@@ -33,6 +34,7 @@ pub(super) struct Context<'a> {
     pub(super) settings: &'a Settings,
     pub(super) secrets: &'a Secrets,
     pub(super) metrics: &'a mut Metrics,
+    pub(super) cursors: &'a mut Cursors,
 }
 
 pub(super) struct Connection {
@@ -41,8 +43,7 @@ pub(super) struct Connection {
     /// How much of `input` has been dealt with.
     consumed: usize,
     commands_taken: u64,
-    /// It has yet to give the password.
-    pub(super) is_stranger: bool,
+    rights: Rights,
     read_mode: ReadMode,
     pub(super) dialect: Dialect,
     /// The run in flight.
@@ -54,7 +55,7 @@ pub(super) struct Connection {
     pub(super) heard_long_answer: bool,
     transaction: Option<Transaction>,
     /// The tick since which it has owed a login, or the rest of a request.
-    dawdling_since: Option<Instant>,
+    idle_since: Option<Instant>,
     /// It is to be sent away, once the run in flight is answered.
     eviction: Option<Eviction>,
     /// Set once the connection should be closed.
@@ -77,7 +78,7 @@ impl Connection {
             input: Vec::new(),
             consumed: 0,
             commands_taken: 0,
-            is_stranger: secrets.password.is_some(),
+            rights: secrets.initial_rights(),
             read_mode: ReadMode::Auto,
             dialect: Dialect::Resp2,
             waiting: None,
@@ -85,7 +86,7 @@ impl Connection {
             is_clogged: false,
             heard_long_answer: false,
             transaction: None,
-            dawdling_since: None,
+            idle_since: None,
             eviction: None,
             finished: false,
         }
@@ -99,6 +100,11 @@ impl Connection {
         if self.eviction.is_none() {
             self.input.extend_from_slice(bytes);
         }
+    }
+
+    /// Whether it has yet to give a password.
+    pub(super) fn is_anonymous(&self) -> bool {
+        self.rights == Rights::None
     }
 
     fn backlog(&self) -> usize {
@@ -125,10 +131,10 @@ impl Connection {
     }
 
     /// To be asked at each tick.
-    pub(super) fn has_dawdled_for(&mut self, now: Instant) -> Span {
-        let owes = self.is_stranger || (!self.is_held_up() && self.backlog() > 0);
-        self.dawdling_since = owes.then(|| self.dawdling_since.unwrap_or(now));
-        self.dawdling_since.map_or(Span::ZERO, |since| now.since(since))
+    pub(super) fn idle_for(&mut self, now: Instant) -> Span {
+        let owes = self.is_anonymous() || (!self.is_held_up() && self.backlog() > 0);
+        self.idle_since = owes.then(|| self.idle_since.unwrap_or(now));
+        self.idle_since.map_or(Span::ZERO, |since| now.since(since))
     }
 
     pub(super) fn evict(&mut self, why: Eviction) {
@@ -173,7 +179,7 @@ impl Connection {
                     self.finished = true;
                     break;
                 }
-                Ok(None) if self.is_stranger && rest.len() > STRANGER_BYTES_MAX => {
+                Ok(None) if self.is_anonymous() && rest.len() > ANONYMOUS_BYTES_MAX => {
                     writer.error(Denied::Anonymous);
                     self.finished = true;
                     break;
@@ -192,9 +198,11 @@ impl Connection {
                 self.consumed += size;
                 continue;
             };
+            let reads = Path::Read(self.read_mode);
             match interpret(name, arguments) {
                 request
-                    if self.is_stranger && !request.as_ref().is_ok_and(Request::is_open_to_all) =>
+                    if self.is_anonymous()
+                        && !request.as_ref().is_ok_and(Request::is_open_to_all) =>
                 {
                     writer.error(Denied::Anonymous)
                 }
@@ -218,6 +226,19 @@ impl Connection {
                 }
                 // Its answer has to wait for those of the run.
                 _ if run.is_some() => break,
+                Ok(Request::Scan { cursor, count, pattern }) => {
+                    match context.cursors.resume(cursor) {
+                        Some(from) => {
+                            let scan = Command::Scan { from: &from, count, pattern };
+                            run.insert(self.begin_run(io, settings, reads)).add(&scan);
+                        }
+                        None => writer.error(BadRequest::Cursor),
+                    }
+                }
+                Ok(Request::Count) => {
+                    let count = scans::count_page(io, b"", 0);
+                    run.insert(self.begin_run(io, settings, reads)).add(&count);
+                }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
                 Err(error) => {
                     self.transaction.iter_mut().for_each(Transaction::spoil);
@@ -226,8 +247,8 @@ impl Connection {
             }
             self.consumed += size;
             self.commands_taken += 1;
-            self.finished |= self.is_stranger && self.commands_taken >= STRANGER_COMMANDS_MAX;
-            self.dawdling_since.take_if(|_| !self.is_stranger);
+            self.finished |= self.is_anonymous() && self.commands_taken >= ANONYMOUS_COMMANDS_MAX;
+            self.idle_since.take_if(|_| self.rights != Rights::None);
         }
         drop(words);
         if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
@@ -273,7 +294,7 @@ impl Connection {
                 (self.transaction, self.finished) = (None, matches!(local, Local::Quit));
                 writer.reply(Reply::Ok);
             }
-            Request::Local(_) => {
+            Request::Local(_) | Request::Scan { .. } | Request::Count => {
                 transaction.spoil();
                 writer.error(BadTransaction::NotAllowed);
             }

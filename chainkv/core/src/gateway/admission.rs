@@ -1,4 +1,4 @@
-//! Bounds on what clients can cost together: places, memory and time.
+//! Admission control: bounds on what clients can cost together: places, memory and time.
 
 use super::Gateway;
 use super::connection::Connection;
@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span};
 
 /// How long a client may take to log in, or to finish sending a request.
-const PATIENCE: Span = Span::secs(30);
+const REQUEST_ARRIVAL_TIMEOUT: Span = Span::secs(30);
 
 /// Why a client is sent away. This is the answer to its next command.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -23,14 +23,14 @@ pub(super) enum Eviction {
 
 impl Gateway {
     /// Whether another connection fits. One that has not logged in gives way, the oldest first, so
-    /// that strangers cannot keep clients out by sitting still.
+    /// that such connections cannot keep clients out by sitting still.
     pub(super) fn make_place(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
         if (self.connections.len() as u64) < self.settings.connections_max {
             return true;
         }
-        let stranger = self.connections.iter().find(|(_, connection)| connection.is_stranger);
-        let stranger = stranger.map(|(&conn, _)| conn);
-        stranger.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+        let anonymous = self.connections.iter().find(|(_, connection)| connection.is_anonymous());
+        let anonymous = anonymous.map(|(&conn, _)| conn);
+        anonymous.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
     }
 
     /// Whether clients that are ahead of their replies should wait. That is enough for any but a
@@ -56,7 +56,7 @@ impl Gateway {
             self.serve(io, protocol, conn, |_, _| {});
         }
         let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {
-            (connection.has_dawdled_for(now) >= PATIENCE).then_some(conn)
+            (connection.idle_for(now) >= REQUEST_ARRIVAL_TIMEOUT).then_some(conn)
         };
         for conn in self.connections.iter_mut().filter_map(is_slow).collect::<Vec<_>>() {
             self.evict(io, protocol, conn, Eviction::Slow);
