@@ -35,4 +35,6 @@ pub use message::{Message, ReadId, ReadMode, Refusal, Status};
 pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
-pub use storage::{Batch, Entry, Recovered, RequestId, recover, segment_number};
+pub use storage::{
+    BackupError, Batch, Entry, Recovered, RequestId, back_up, recover, restore, segment_number,
+};

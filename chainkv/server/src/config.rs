@@ -2,7 +2,7 @@
 
 use crate::credentials;
 use anyhow::{Context, Result, anyhow, ensure};
-use chainkv_core::{NODES, Secrets, SettingError, Settings};
+use chainkv_core::{Config, NODES, Secrets, SettingError, Settings};
 use reprise_host::NodeId;
 use reprise_real::{Addresses, Setup, Tls};
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,7 @@ impl NodeFile {
     }
 
     /// Reads and checks a file, and those that it names.
-    pub fn load(path: &Path) -> Result<(Setup, Settings, Secrets)> {
+    pub fn load(path: &Path) -> Result<(Setup, Config)> {
         let load = || {
             let (file, folder) = (NodeFile::read(path)?, path.parent().unwrap_or(Path::new("")));
             let secret = |name: &Option<PathBuf>| {
@@ -123,7 +123,9 @@ impl NodeFile {
                 operator_password: secret(&file.operator_password_file)?,
                 metrics_token: secret(&file.metrics_token_file)?,
             };
-            anyhow::Ok((file.setup(folder)?, settings(&file.settings)?, secrets))
+            let (setup, settings) = (file.setup(folder)?, settings(&file.settings)?);
+            let (node, cluster, open_engine) = (setup.node, setup.cluster, chainkv_engine::open);
+            anyhow::Ok((setup, Config { node, cluster, settings, secrets, open_engine }))
         };
         load().with_context(|| format!("cannot use {}", path.display()))
     }

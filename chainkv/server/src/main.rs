@@ -8,7 +8,7 @@ mod report;
 mod supervisor;
 
 use clap::Parser;
-use commands::{cluster, init, recover, relocate, serve, status};
+use commands::{backup, cluster, init, recover, relocate, serve, status};
 use std::process::ExitCode;
 
 /// The engine's cache is filled by many threads. glibc's allocator keeps an arena for each, and so
@@ -29,10 +29,16 @@ enum Command {
     Status(status::Arguments),
     Recover(recover::Arguments),
     Relocate(relocate::Arguments),
+    /// Copy a stopped node's data into a new folder, and check the copy
+    Backup(backup::Arguments),
+    /// Fill a stopped node's empty directory from its backup, unless that is damaged
+    Restore(backup::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Backup(arguments) => backup::back_up(&arguments),
+        Command::Restore(arguments) => backup::restore(&arguments),
         Command::Cluster(arguments) => cluster::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Relocate(arguments) => relocate::run(&arguments),

@@ -80,8 +80,9 @@ impl System for ChainKv {
             properties: checks::PROPERTIES,
             settings: settings
                 // `patrol` does nothing, but old plans name it.
-                .chain(["password", "transactions", "patrol"].map(switch))
+                .chain(["password", "transactions", "backup", "patrol"].map(switch))
                 .chain([long_values, Setting { max: 100, ..switch("transfer_ids") }])
+                .chain([Setting { max: 600_000, ..switch("scan_every_ms") }])
                 .collect(),
             reference_profile: include_str!("../reference.toml"),
         }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use chainkv_audit::record::Clock;
-use chainkv_audit::traffic::{Access, Figures, Mix, Pool, Tape, registers};
+use chainkv_audit::traffic::{Access, Figures, Mix, Nodes, Pool, Tape, registers, transfers};
 use clap::Parser;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::PathBuf;
@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 /// Offer a running cluster traffic at a fixed rate, and check every reply
 ///
-/// It overwrites the keys `load:00000000000` and up, and nobody else may write those meanwhile.
+/// It overwrites the keys `load:00000000000` and up and `money:0` and up, and nobody else may write
+/// those meanwhile.
 /// The exit status is 0 if the record is linearizable, 1 if not, and 2 if the job could not be done.
 #[derive(Parser)]
 #[command(name = "chainkv-load")]
@@ -22,6 +23,8 @@ enum Command {
     Preload(Pool),
     /// Offer traffic, read back what was written, and judge it all. SIGINT or SIGTERM ends it early
     Run(Run),
+    /// Check that the accounts of `run --transfers` still add up, as after restoring a backup
+    Money(Nodes),
     /// Judge a tape again
     Judge {
         /// What `run --tape` saved
@@ -38,6 +41,9 @@ struct Run {
     /// For how long. Each operation takes up to 120 bytes of memory
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Also make about so many transfers a second, retried by ID, and check every balance at the end
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
+    transfers: Option<u32>,
     /// Read back every key, and not only those that were written
     #[arg(long)]
     read_all: bool,
@@ -50,6 +56,9 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Preload(pool) => preload(&pool),
         Command::Run(arguments) => run(&arguments),
+        Command::Money(nodes) => {
+            Ok(report(transfers::balances(&nodes).map(|_| "The accounts add up.".into())))
+        }
         Command::Judge { tape } => Tape::load(&tape).and_then(|mut tape| {
             println!("{}", Figures(&tape));
             judge(&mut tape)
@@ -69,7 +78,7 @@ fn preload(pool: &Pool) -> Result<bool> {
     Ok(true)
 }
 
-fn run(Run { pool, mix, seconds, read_all, tape: path }: &Run) -> Result<bool> {
+fn run(Run { pool, mix, seconds, transfers, read_all, tape: path }: &Run) -> Result<bool> {
     pool.knock()?;
     // A path that cannot be written should fail now, and not after the run.
     path.iter().try_for_each(|path| Tape::default().save(path))?;
@@ -80,6 +89,10 @@ fn run(Run { pool, mix, seconds, read_all, tape: path }: &Run) -> Result<bool> {
     }
     let (clock, began) = (Clock::start(), Instant::now());
     let running = pool.start(mix, clock)?;
+    let transfers = transfers.map(|rate| {
+        let (nodes, stopping) = (pool.nodes.clone(), stopping.clone());
+        std::thread::spawn(move || transfers::run(&nodes, rate, &stopping))
+    });
     while began.elapsed().as_secs() < *seconds && !stopping.load(Relaxed) {
         std::thread::sleep(Duration::from_millis(10));
     }
@@ -87,11 +100,17 @@ fn run(Run { pool, mix, seconds, read_all, tape: path }: &Run) -> Result<bool> {
     let mut tape = running.stop();
     println!("{}", Figures(&tape));
 
+    let is_exact = transfers.is_none_or(|thread| report(thread.join().expect("no client panics")));
+
     // A cluster that is stuck may also have answered wrongly, so its tape is judged too.
     let read_back = pool.read_back(&mut tape, clock, *read_all);
     let saved = path.iter().try_for_each(|path| tape.save(path));
-    let passed = judge(&mut tape)?;
+    let passed = judge(&mut tape)? && is_exact;
     if passed { read_back.and(saved).map(|()| true) } else { Ok(false) }
+}
+
+fn report(money: Result<String>) -> bool {
+    money.inspect(|text| println!("{text}")).inspect_err(|it| println!("FAILED {it:#}")).is_ok()
 }
 
 fn judge(tape: &mut Tape) -> Result<bool> {

@@ -29,6 +29,17 @@ impl Figures<'_> {
         format!("{offered} offered: {refused} refused, {unknown} unknown, {unsent} never sent")
     }
 
+    /// How many operations were completed in each whole second.
+    fn throughput(&self) -> Vec<u64> {
+        let (began, ended) = self.0.span;
+        let mut seconds = vec![0; (ended - began) as usize / 1_000_000];
+        for access in self.offered().filter(|it| it.outcome == Outcome::Done) {
+            let second = seconds.get_mut((access.ended - began) as usize / 1_000_000);
+            second.into_iter().for_each(|count| *count += 1);
+        }
+        seconds
+    }
+
     /// When each time without an acknowledged write began, and how long it was.
     fn outages(&self) -> Vec<(i64, i64)> {
         let acknowledged = self.offered().filter(|it| it.is_write && it.outcome == Outcome::Done);
@@ -92,7 +103,7 @@ impl fmt::Display for Figures<'_> {
 
         let heading = ["done/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
         writeln!(f, "{:14}{}", "", heading.map(|it| format!("{it:>10}")).concat())?;
-        // Less two, because neither reads nor writes need divide evenly among the rows.
+        // Less two, because operations need not divide evenly among the rows.
         let share = ((offered as f64 * step as f64 / length as f64) as u64).saturating_sub(2);
         for (nth, row) in (0..).zip(timeline) {
             row.row(f, &format!("from {} s", nth * step / 1_000_000), step, share)?;
@@ -101,7 +112,24 @@ impl fmt::Display for Figures<'_> {
         writes.row(f, "writes sent", length, 0)?;
         all.row(f, "all", length, offered)?;
 
+        let (seconds, mut from) = (self.throughput(), 0);
+        writeln!(
+            f,
+            "\nThousands done in each second, from Unix time {}:",
+            (unix_zero + began) / 1_000_000
+        )?;
+        for (row, counts) in seconds.chunks(20).enumerate() {
+            let cells = counts.iter().map(|&count| format!("{:>5.0}", count as f64 / 1e3));
+            writeln!(f, "{:>6} s{}", row * 20, cells.collect::<String>())?;
+        }
         write!(f, "\n{}", self.totals())?;
+        let is_low = |&count: &u64| count as f64 * (length as f64 / 1e6) < 0.8 * offered as f64;
+        for stretch in seconds.chunk_by(|a, b| is_low(a) == is_low(b)) {
+            if is_low(&stretch[0]) {
+                write!(f, "\nbelow 80% of the offered rate for {} s from {from} s", stretch.len())?;
+            }
+            from += stretch.len();
+        }
         for (from, length) in self.outages() {
             let [at, unix, length] =
                 [from - began, unix_zero + from, length].map(|it| it as f64 / 1e6);

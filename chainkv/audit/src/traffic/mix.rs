@@ -31,30 +31,32 @@ pub struct Mix {
 pub struct Keys {
     count: u32,
     ranks: Zipf<f64>,
-    uniform_percent: u32,
+    mix: Mix,
     /// The hottest key. The others lie all over, so that they do not share pages.
     hottest: u64,
     rng: SmallRng,
 }
 
 impl Keys {
-    pub fn new(mix: &Mix, count: u32, run: u32, is_write: bool) -> Result<Keys> {
+    pub fn new(mix: &Mix, count: u32, run: u32) -> Result<Keys> {
         ensure!(mix.zipf >= 0.0, "the Zipf exponent must not be negative");
         Ok(Keys {
             count,
             ranks: Zipf::new(count.into(), mix.zipf)?,
-            uniform_percent: if is_write { 0 } else { mix.cold_reads },
+            mix: *mix,
             hottest: run.into(),
             rng: SmallRng::seed_from_u64(fastrand::u64(..)),
         })
     }
 
-    pub fn draw(&mut self) -> u32 {
-        if self.rng.random_ratio(self.uniform_percent, 100) {
-            return self.rng.random_range(0..self.count);
+    /// A key, and whether to write it.
+    pub fn draw(&mut self) -> (u32, bool) {
+        let is_write = self.rng.random_ratio(self.mix.writes, 100);
+        if !is_write && self.rng.random_ratio(self.mix.cold_reads, 100) {
+            return (self.rng.random_range(0..self.count), false);
         }
         let (rank, count) = (self.rng.sample(self.ranks) as u64 - 1, u64::from(self.count));
-        ((rank * (SCATTER % count) + self.hottest) % count) as u32
+        (((rank * (SCATTER % count) + self.hottest) % count) as u32, is_write)
     }
 }
 

@@ -11,6 +11,7 @@
 //! tape       all that was sent and received
 //! figures    rates, latencies and outages, from a tape
 //! registers  whether a tape is linearizable
+//! transfers  beside all that: transfers that are retried by ID, and a count of the money
 //! ```
 
 #[cfg(feature = "etcd")]
@@ -22,6 +23,7 @@ pub mod registers;
 mod session;
 mod tape;
 mod timetable;
+pub mod transfers;
 
 pub use figures::Figures;
 pub use mix::Mix;

@@ -1,5 +1,5 @@
 //! Connections to every node. Any that is free takes what is due, so the others stand in for a
-//! node that is dead or slow. Each either reads or writes, so that no read waits behind a write.
+//! node that is dead or slow. Each pipelines reads and writes together, as real clients do.
 
 use super::mix::{Keys, Mix};
 use super::session::{Nodes, Session};
@@ -13,15 +13,17 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
-/// Longer than a node may take, so that writers hear what it has to say.
-const WRITER_PATIENCE: Duration = Duration::from_secs(12);
-/// Short, so that a paused tail wakes to reads that were sent after it had been replaced.
-const READER_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than a node may take, so that clients hear what it has to say.
+pub(super) const LONG_TIMEOUT: Duration = Duration::from_secs(12);
+/// For every second connection, so that a paused tail wakes to reads that were sent after it had
+/// been replaced.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long preloading and reading back wait for a store that does not answer.
-const CHORE_PATIENCE: Duration = Duration::from_secs(180);
-const RECONNECT_GAP: Duration = Duration::from_millis(100);
+pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
+pub(super) const RECONNECT_GAP: Duration = Duration::from_millis(100);
 /// Keys that are preloaded or read back at once.
 const CHORE_BATCH: usize = 500;
+const BULK_CONNECTIONS: usize = 40;
 
 /// The clients of one store.
 #[derive(Clone, clap::Args)]
@@ -32,18 +34,18 @@ pub struct Pool {
     /// How many keys it holds, of 16 bytes with values of 100; 28000000 are just over 3 GiB
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub keys: u32,
-    /// Connections to each node for reading, and as many for writing
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=500))]
+    /// Connections to each node
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=500))]
     pub connections: u16,
-    /// The least time between two pipelines of reads, or of writes. It counts as latency
-    #[arg(long, default_value_t = 500, value_name = "MICROSECONDS")]
+    /// The least time between two pipelines, on any connections. It counts as latency
+    #[arg(long, default_value_t = 200, value_name = "MICROSECONDS")]
     pub gather: u32,
 }
 
 /// Traffic that is being offered.
 pub struct Running {
     clock: Clock,
-    paces: Vec<Pace>,
+    pace: Pace,
     /// The time after which nothing more is due.
     end: Arc<AtomicI64>,
     threads: Vec<JoinHandle<Vec<Access>>>,
@@ -71,7 +73,7 @@ impl Pool {
     /// Fails, with the reason, unless some node lets a client in.
     pub fn knock(&self) -> Result<()> {
         let tries = (0..self.nodes.addresses.len())
-            .map(|node| self.nodes.open(node, READER_PATIENCE).map(drop));
+            .map(|node| self.nodes.open(node, SHORT_TIMEOUT).map(drop));
         tries.reduce(Result::or).context("name a node")?.context("no node lets a client in")
     }
 
@@ -87,28 +89,22 @@ impl Pool {
         let unix_zero = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64 - began;
         let tape = Tape { run, unix_zero, span: (began, began), ..Tape::default() };
         let end = Arc::new(AtomicI64::new(i64::MAX));
-        let mut running = Running { clock, paces: vec![], end, threads: vec![], tape };
-        let writes = u64::from(mix.rate) * u64::from(mix.writes) / 100;
-        let kinds = [(true, writes), (false, u64::from(mix.rate) - writes)];
-        for (is_write, rate) in kinds.into_iter().filter(|&(_, rate)| rate > 0) {
-            let pace = Pace { began, rate };
-            running.paces.push(pace);
-            let timetable = Arc::new(Mutex::new(Timetable::new(clock, pace)));
-            for number in 0..self.size() {
-                let mut keys = Keys::new(mix, self.keys, run, is_write)?;
-                let access = move |number| match is_write {
-                    true => {
-                        Access::write(keys.draw(), u64::from(run) << 32 | number, pace.due(number))
-                    }
-                    false => Access::read(keys.draw(), pace.due(number)),
-                };
-                let (pool, timetable, end) = (self.clone(), timetable.clone(), running.end.clone());
-                running.threads.push(thread::spawn(move || {
-                    let patience = if is_write { WRITER_PATIENCE } else { READER_PATIENCE };
-                    let gather = Duration::from_micros(pool.gather.into());
-                    pool.client(number, patience).offer(clock, &timetable, gather, &end, access)
-                }));
-            }
+        let pace = Pace { began, rate: mix.rate.into() };
+        let mut running = Running { clock, pace, end, threads: vec![], tape };
+        let timetable = Arc::new(Mutex::new(Timetable::new(clock, pace)));
+        for number in 0..self.size() {
+            let mut keys = Keys::new(mix, self.keys, run)?;
+            let access = move |number| match keys.draw() {
+                (key, true) => Access::write(key, u64::from(run) << 32 | number, pace.due(number)),
+                (key, false) => Access::read(key, pace.due(number)),
+            };
+            let (pool, timetable, end) = (self.clone(), timetable.clone(), running.end.clone());
+            running.threads.push(thread::spawn(move || {
+                let timeout =
+                    [LONG_TIMEOUT, SHORT_TIMEOUT][number / pool.nodes.addresses.len() % 2];
+                let gather = Duration::from_micros(pool.gather.into());
+                pool.client(number, timeout).offer(clock, &timetable, gather, &end, access)
+            }));
         }
         Ok(running)
     }
@@ -136,21 +132,22 @@ impl Pool {
     ) -> Result<Vec<T>> {
         let next = AtomicUsize::new(0);
         let work = |mut number| {
-            let (mut client, mut results) = (self.client(number, WRITER_PATIENCE), Vec::new());
+            let (mut client, mut results) = (self.client(number, LONG_TIMEOUT), Vec::new());
             while let Some(keys) = keys.chunks(CHORE_BATCH).nth(next.fetch_add(1, Relaxed)) {
                 let began = Instant::now();
                 while let Err(error) = chore(&mut client, keys).map(|done| results.push(done)) {
-                    ensure!(began.elapsed() < CHORE_PATIENCE, "no node will serve: {error}");
+                    ensure!(began.elapsed() < GIVE_UP_AFTER, "no node will serve: {error}");
                     number += 1;
-                    client = self.client(number, WRITER_PATIENCE);
+                    client = self.client(number, LONG_TIMEOUT);
                     thread::sleep(RECONNECT_GAP);
                 }
             }
             Ok(results)
         };
         thread::scope(|scope| {
-            let threads: Vec<_> =
-                (0..self.size()).map(|nth| scope.spawn(move || work(nth))).collect();
+            let threads: Vec<_> = (0..self.size().min(BULK_CONNECTIONS))
+                .map(|nth| scope.spawn(move || work(nth)))
+                .collect();
             let parts =
                 threads.into_iter().map(|it| it.join().ok().context("a client panicked")?);
             Ok(parts.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
@@ -168,7 +165,7 @@ impl Running {
             tape.accesses.extend(thread.join().expect("no client panics"));
         }
         tape.span.1 = end;
-        tape.offered = self.paces.iter().map(|pace| pace.count_by(end)).sum();
+        tape.offered = self.pace.count_by(end);
         tape
     }
 }

@@ -54,16 +54,20 @@ pub trait Session {
 }
 
 impl Nodes {
-    pub(super) fn open(&self, node: usize, patience: Duration) -> io::Result<Box<dyn Session>> {
-        let (ref host, address) = self.addresses[node];
-        Ok(match (self.store, &self.credentials) {
-            (Store::Chainkv, None) => Box::new(Connection::open(address, patience)?),
-            (Store::Chainkv, Some(with)) => {
-                Box::new(Connection::secure(connect(address, patience)?, host, with)?)
-            }
+    pub(super) fn open(&self, node: usize, timeout: Duration) -> io::Result<Box<dyn Session>> {
+        Ok(match self.store {
+            Store::Chainkv => Box::new(self.connect(node, timeout)?),
             #[cfg(feature = "etcd")]
-            (Store::Etcd, _) => Box::new(super::etcd::Etcd::open(address, patience)?),
+            Store::Etcd => Box::new(super::etcd::Etcd::open(self.addresses[node].1, timeout)?),
         })
+    }
+
+    pub(super) fn connect(&self, node: usize, timeout: Duration) -> io::Result<Connection> {
+        let (ref host, address) = self.addresses[node];
+        match &self.credentials {
+            None => Connection::open(address, timeout),
+            Some(with) => Connection::secure(connect(address, timeout)?, host, with),
+        }
     }
 }
 

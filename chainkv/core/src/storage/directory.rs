@@ -102,3 +102,8 @@ pub(super) fn set_aside(
     disk.remove(DAMAGED)?;
     disk.sync()
 }
+
+/// Whether a boot would take this file into account.
+pub(super) fn is_data_file(name: &str) -> bool {
+    name == STATE || name == DAMAGED || segment_number(name).is_some()
+}

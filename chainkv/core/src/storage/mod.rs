@@ -3,6 +3,7 @@
 //! This layer knows nothing of peers or clients. It is told what to append and what is committed.
 //! After recovery its handlers make no disk calls, so that a stuck disk does not silence the node.
 
+mod backup;
 mod batch;
 mod directory;
 mod entry;
@@ -18,6 +19,7 @@ mod summary;
 mod table;
 mod warming;
 
+pub use backup::{BackupError, back_up, restore};
 pub use batch::{Batch, segment_number};
 pub(crate) use directory::mark_damaged;
 pub use entry::{Entry, RequestId};

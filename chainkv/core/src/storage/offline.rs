@@ -22,7 +22,7 @@ pub struct Recovered {
     pub promised: Epoch,
     /// Whether the disk is blank.
     pub blank: bool,
-    store: Store,
+    pub(super) store: Store,
 }
 
 /// Runs a boot's recovery, which may write, so give it a copy. Damage is an error here.

@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub mod backup;
 pub mod cluster;
 pub mod init;
 pub mod recover;

@@ -3,8 +3,8 @@
 use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
 use anyhow::{Result, ensure};
+use chainkv_core::Replica;
 use chainkv_core::engine::StorageError;
-use chainkv_core::{Config, Replica};
 use reprise_host::{Level, NodeId};
 use reprise_real::{Log, Setup};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -33,14 +33,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
-    let (setup, settings, secrets) = NodeFile::load(&arguments.file)?;
-    let config = Config {
-        node: setup.node,
-        cluster: setup.cluster,
-        settings,
-        secrets,
-        open_engine: chainkv_engine::open,
-    };
+    let (setup, config) = NodeFile::load(&arguments.file)?;
     let log = Log(setup.node);
     std::panic::set_hook(Box::new(move |panic| {
         let backtrace = std::backtrace::Backtrace::force_capture().to_string();

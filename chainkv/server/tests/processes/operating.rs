@@ -127,6 +127,38 @@ fn two_lost_disks_are_rebuilt_unasked_but_four_wait_for_an_operator() {
 }
 
 #[test]
+fn a_backup_restores_a_lost_cluster_unless_it_is_damaged() {
+    let mut cluster = Cluster::serving();
+    let dir = cluster.dir.path().to_owned();
+    let run = |subcommand, file| {
+        feed(chainkv().arg(subcommand).args([file, "copy"].map(|name| dir.join(name))), "")
+    };
+    assert_eq!(redis(cluster.port, "MSET alice 10 bob 0"), "OK");
+    assert_eq!(redis(cluster.port, "TRANSFER alice bob 4 ID rent"), "1");
+    assert_unable(&run("backup", "node2.toml"), "stop the node first");
+    cluster.stop();
+    assert!(run("backup", "node2.toml").status.success());
+    assert_unable(&run("restore", "node2.toml"), "not empty");
+    (0..5).for_each(|node| cluster.wipe(node));
+    assert_unable(&run("restore", "node1.toml"), "belongs to node n2");
+
+    // A boot would take a log that lacks its last byte for one that a crash had interrupted.
+    let files = std::fs::read_dir(dir.join("copy")).unwrap().map(|file| file.unwrap().path());
+    let log = files.filter(|path| path.to_string_lossy().contains("/log.")).max().unwrap();
+    let whole = std::fs::read(&log).unwrap();
+    std::fs::write(&log, &whole[..whole.len() - 1]).unwrap();
+    assert_unable(&run("restore", "node2.toml"), "has changed since the backup was made");
+    std::fs::write(&log, whole).unwrap();
+
+    assert!(run("restore", "node2.toml").status.success());
+    cluster.relaunch();
+    await_answers(cluster.ports());
+    assert!(on_ports("recover", cluster.port, "recover\n").status.success());
+    assert_eq!(read(cluster.port, "TRANSFER alice bob 4 ID rent"), "1");
+    assert_eq!(read(cluster.port + 4, "MGET alice bob"), "6\n4");
+}
+
+#[test]
 fn a_directory_or_port_in_use_is_refused_and_its_user_is_unharmed() {
     let cluster = Cluster::serving();
     let rival = |dir, port| feed(&mut Cluster::command(dir, port), "");

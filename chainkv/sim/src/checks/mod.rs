@@ -8,6 +8,7 @@
 
 mod agreement;
 mod availability;
+mod backup;
 mod chains;
 mod churn;
 mod durability;
@@ -85,6 +86,8 @@ pub struct Checks {
     has_low_latency: bool,
     /// Whether any write has succeeded, so that first boot is over.
     has_served: bool,
+    /// The nodes' configuration, if the run is to end with a backup and a restore.
+    backup: Option<Config>,
     /// The first violation of availability, efficiency or a resource limit. A wrong answer matters
     /// more and often comes with one of these, so it is reported only if nothing else fails.
     deferred: Option<Violation>,
@@ -166,6 +169,7 @@ impl Checks {
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
             has_served: false,
+            backup: (setup.settings["backup"] == 1).then(|| config.clone()),
             deferred: None,
             watched,
         }
@@ -384,7 +388,10 @@ impl Checks {
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
-        Ok(())
+        match self.backup.take().zip(self.chains.intact().last()) {
+            Some((config, node)) => backup::check(world, &Config { node, ..config }),
+            None => Ok(()),
+        }
     }
 
     /// How near the store came to the limits that leave room for bad luck.

@@ -169,9 +169,17 @@ impl Generator {
             (Command::Set(key, value, _), _) if key.space() == Space::Account => {
                 self.note(key, value);
             }
+            (Command::Add(key, _), Reply::Integer(new)) if key.space() == Space::Counter => {
+                self.note(key, Value::Integer(*new));
+            }
             (Command::Transfer(.., Some(_)), _) => self.unanswered.retain(|it| it != command),
             _ => {}
         }
+    }
+
+    /// Whether the key is known to exist, and is of a kind that clients never delete.
+    pub fn lasts(&self, key: Key) -> bool {
+        matches!(key.space(), Space::Counter | Space::Account) && self.latest(key) != Value::Nil
     }
 
     /// Every group of keys that any command has named.

@@ -6,6 +6,7 @@ mod generator;
 mod operator;
 mod prover;
 pub mod resp;
+mod scanner;
 mod visitor;
 
 pub use generator::{FUNDS, OPERATIONS};
@@ -23,12 +24,14 @@ use reprise_host::Span;
 use reprise_linearizability::OpId;
 use reprise_plan::{PlanError, Violation};
 use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
+use scanner::Scanner;
 use visitor::Visitor;
 
 /// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
 pub const SWEEP: u64 = 0;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
+const SCAN: u64 = 3;
 
 const SWEEP_EVERY: Span = Span::secs(1);
 const POLL_EVERY: Span = Span::millis(250);
@@ -53,6 +56,9 @@ pub struct Workload {
     visitor: Option<Visitor>,
     password: Option<&'static str>,
     pub prover: Prover,
+    scanner: Option<Scanner>,
+    /// The time between two scans, or zero for none.
+    scan_every: Span,
     calm_at: Span,
     /// Arrivals that wait for first boot.
     held: Vec<Arrival>,
@@ -79,6 +85,8 @@ impl Workload {
             visitor: has_low_latency(setup, settings).then(|| Visitor::new(manners.password)),
             password: manners.password,
             prover: Prover::new(),
+            scanner: None,
+            scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
             held: Vec::new(),
             answered: Vec::new(),
@@ -107,6 +115,9 @@ impl Workload {
             ClientEvent::Start => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 clients.set_timer(FIRST_BOOT, POLL_EVERY);
+                if self.scan_every > Span::ZERO {
+                    clients.set_timer(SCAN, self.scan_every);
+                }
             }
             // The load stops with the faults, so that reading back sees its last effects.
             ClientEvent::Arrival(_) if clients.now() >= self.calm_at => {}
@@ -124,6 +135,9 @@ impl Workload {
                 }
             }
             ClientEvent::Received { conn, bytes } => {
+                if let Some(scanner) = self.scanner.as_mut().filter(|it| it.conn == conn) {
+                    return scanner.received(clients, record, &self.generator, bytes);
+                }
                 if let Some(visitor) = self.visitor.as_mut().filter(|it| it.owns(conn)) {
                     return visitor.received(chains, conn, bytes);
                 }
@@ -139,6 +153,13 @@ impl Workload {
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 self.connections.sweep(clients, record)?;
+            }
+            ClientEvent::Timer(SCAN) => {
+                self.scanner.take().into_iter().for_each(|scanner| clients.close(scanner.conn));
+                if clients.now() < self.calm_at {
+                    clients.set_timer(SCAN, self.scan_every);
+                    self.scanner = Scanner::begin(clients, record, &self.generator, self.password);
+                }
             }
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}
             ClientEvent::Timer(FIRST_BOOT) => {

@@ -8,7 +8,7 @@
 //! many disks were wiped that none may be intact: a chain may have formed without its knowing, and
 //! forcing would then found a second cluster.
 
-use super::resp::{self, Frame, Frames, NoFrame};
+use super::resp::{Frame, Frames, NoFrame, say};
 use crate::checks::replies;
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
@@ -171,10 +171,4 @@ impl Watched {
         self.unread.drain(..self.unread.len() - frames.0.len());
         Ok(())
     }
-}
-
-fn say(clients: &mut dyn Clients, conn: ConnId, command: &str) {
-    let mut bytes = Vec::new();
-    resp::encode_text(command, &mut bytes);
-    clients.write(conn, &bytes);
 }

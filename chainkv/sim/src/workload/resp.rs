@@ -1,6 +1,8 @@
 //! The client's half of the Redis protocol, written apart from the store's.
 
 use crate::model::{Command, Value, Word, parse_integer, push_integer};
+use reprise_host::ConnId;
+use reprise_sim::Clients;
 
 /// Appends a command.
 pub fn encode(command: &Command, into: &mut Vec<u8>) {
@@ -23,6 +25,13 @@ pub fn encode_text(text: &str, into: &mut Vec<u8>) {
     for word in text.split(' ') {
         bulk(word.len(), into, |into| into.extend(word.as_bytes()));
     }
+}
+
+/// Sends such a command.
+pub fn say(clients: &mut dyn Clients, conn: ConnId, text: &str) {
+    let mut bytes = Vec::new();
+    encode_text(text, &mut bytes);
+    clients.write(conn, &bytes);
 }
 
 /// Appends a bulk string, whose `length` bytes `spell` supplies.
@@ -65,8 +74,7 @@ impl<'a> Frames<'a> {
             Some((b'*', count)) => {
                 let elements = rest.0;
                 for _ in 0..number(count)? {
-                    let line = rest.line()?;
-                    rest.scalar(line.split_first())?;
+                    rest.take()?;
                 }
                 Frame::Array(Frames(&elements[..elements.len() - rest.0.len()]))
             }

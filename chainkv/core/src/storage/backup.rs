@@ -1,0 +1,142 @@
+//! Backups: a copy of one stopped replica's files, and a manifest of their checksums.
+//!
+//! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
+//! cut short looks like a write that a crash interrupted. The manifest can.
+
+use super::directory::is_data_file;
+use super::offline::recover;
+use crate::engine::StorageError;
+use crate::{Config, Position, codec};
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use alloc::{format, vec};
+use reprise_host::{Disk, DiskError, File};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+/// Written last, so a backup that has one is complete.
+const MANIFEST: &str = "manifest";
+/// Files are copied under this prefix, and renamed once all are known to be sound.
+const UNFINISHED: &str = "unfinished.";
+const BUFFER_BYTES: u64 = 4 << 20;
+
+/// Each file's name and checksum.
+type Manifest = Vec<(Vec<u8>, u64)>;
+
+/// Why a backup was not made, or not restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// Nothing is ever overwritten.
+    #[error("the destination is not empty")]
+    NotEmpty,
+    /// Its data may be older than what was acknowledged, or only a part of it.
+    #[error("the replica has not been in a chain since its disk was new or damaged")]
+    Blank,
+    /// The data is damaged or another node's, or a disk failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl From<DiskError> for BackupError {
+    fn from(error: DiskError) -> BackupError {
+        BackupError::Storage(error.into())
+    }
+}
+
+/// Copies a stopped replica's directory into an empty one, reads every key of the copy, and gives
+/// the position at which its log ends.
+pub fn back_up(
+    data: &dyn Disk,
+    backup: Arc<dyn Disk>,
+    config: &Config,
+) -> Result<Position, BackupError> {
+    ensure_empty(&*backup)?;
+    for name in data.list()?.iter().filter(|name| is_data_file(name)) {
+        checksum(&*data.open(name)?, Some(&*backup.create(name)?))?;
+    }
+    // Recovery may write, so the checksums are taken after it.
+    let position = verify(backup.clone(), config)?;
+    let mut manifest = Manifest::new();
+    for name in backup.list()? {
+        let sum = checksum(&*backup.open(&name)?, None)?;
+        manifest.push((name.into(), sum));
+    }
+    let mut bytes = Vec::new();
+    codec::encode(&manifest, &mut bytes);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    let file = backup.create(MANIFEST)?;
+    file.write(0, &bytes)?;
+    file.sync()?;
+    backup.sync()?;
+    Ok(position)
+}
+
+/// Copies a backup into an empty data directory, and gives the position at which its log ends. If
+/// the backup is damaged or another node's, the directory is left empty.
+pub fn restore(
+    backup: &dyn Disk,
+    data: Arc<dyn Disk>,
+    config: &Config,
+) -> Result<Position, BackupError> {
+    ensure_empty(&*data)?;
+    let restored = copy_back(backup, &*data).and_then(|()| verify(data.clone(), config));
+    if restored.is_err() {
+        data.list()?.iter().try_for_each(|name| data.remove(name))?;
+    }
+    data.sync()?;
+    restored
+}
+
+fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
+    let open = |name: &str| match backup.open(name) {
+        Err(DiskError::NotFound) => Err(damaged(name, "is missing")),
+        opened => Ok(opened?),
+    };
+    let file = open(MANIFEST)?;
+    let mut bytes = vec![0; file.size()?.min(BUFFER_BYTES) as usize];
+    file.read(0, &mut bytes)?;
+    let body = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
+    let manifest: Option<Manifest> = body.and_then(|(body, _)| codec::decode(body));
+    let manifest = manifest.ok_or_else(|| damaged(MANIFEST, "is unreadable"))?;
+
+    let names = || manifest.iter().map(|(name, _)| String::from_utf8_lossy(name));
+    for (name, (_, expected)) in names().zip(&manifest) {
+        let (file, copy) = (open(&name)?, format!("{UNFINISHED}{name}"));
+        if !is_data_file(&name) || checksum(&*file, Some(&*data.create(&copy)?))? != *expected {
+            return Err(damaged(&name, "has changed since the backup was made"));
+        }
+    }
+    // `state` comes last, and a log without it counts as damage. So a crash here misleads no node.
+    for name in names() {
+        data.rename(&format!("{UNFINISHED}{name}"), &name)?;
+        data.sync()?;
+    }
+    Ok(())
+}
+
+/// Recovers as a boot would, and reads every key, since the engine finds damage only where it reads.
+fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<Position, BackupError> {
+    let recovered = recover(disk, config)?;
+    recovered.store.table.view().scan(&[], &mut |_, _| true)?;
+    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered.rank) }
+}
+
+/// The checksum of a file, which is meanwhile written to `copy` and synced.
+fn checksum(file: &dyn File, copy: Option<&dyn File>) -> Result<u64, DiskError> {
+    let (size, mut hasher, mut buffer) = (file.size()?, Xxh3::new(), Vec::new());
+    for offset in (0..size).step_by(BUFFER_BYTES as usize) {
+        buffer.resize((size - offset).min(BUFFER_BYTES) as usize, 0);
+        file.read(offset, &mut buffer)?;
+        hasher.update(&buffer);
+        copy.map_or(Ok(()), |copy| copy.write(offset, &buffer))?;
+    }
+    copy.map_or(Ok(()), File::sync).map(|()| hasher.digest())
+}
+
+fn ensure_empty(disk: &dyn Disk) -> Result<(), BackupError> {
+    if disk.list()?.is_empty() { Ok(()) } else { Err(BackupError::NotEmpty) }
+}
+
+fn damaged(name: &str, how: &str) -> BackupError {
+    StorageError::Damaged(format!("the backup's file `{name}` {how}")).into()
+}

@@ -1,0 +1,156 @@
+//! A client that lists all keys with `SCAN` under load and faults, and then asks for `DBSIZE`.
+//!
+//! A page shows its range of keys at one instant, so each goes into the history as an `EXISTS` of
+//! one key near the cursor. The whole scan must give keys in rising order, and miss no counter or
+//! account that was known to exist before it began, since clients never delete those.
+
+use super::generator::Generator;
+use super::resp::{self, Frame, Frames, NoFrame};
+use crate::checks::replies;
+use crate::model::{Command, Key, Keys, Reply, parse_integer};
+use crate::record::{Details, FIRST_OWN_CLIENT, Moment, Record};
+use chainkv_core::{NODES, ReadMode};
+use reprise_host::{ConnId, NodeId};
+use reprise_linearizability::{OpId, Outcome};
+use reprise_plan::Violation;
+use reprise_sim::Clients;
+
+const CLIENT: u32 = FIRST_OWN_CLIENT + 50;
+
+pub struct Scanner {
+    pub conn: ConnId,
+    node: NodeId,
+    unread: Vec<u8>,
+    /// The keys that clients had used when the scan began, and those that must exist, by name.
+    used: Vec<(String, Key)>,
+    lasting: Vec<String>,
+    listed: Vec<String>,
+    /// The page that is awaited, as an operation, and its key. Without one, `DBSIZE` is awaited.
+    page: Option<(OpId, String)>,
+}
+
+impl Scanner {
+    /// Begins a scan through a random node, if there is anything to list.
+    pub fn begin(
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        generator: &Generator,
+        password: Option<&str>,
+    ) -> Option<Scanner> {
+        let keys = generator.touched_groups().into_iter().flat_map(|group| group.to_vec());
+        let mut used: Vec<_> = keys.map(|key| (key.to_string(), key)).collect();
+        used.sort_unstable();
+        used.first()?;
+        let lasting = used.iter().filter(|(_, key)| generator.lasts(*key));
+        let lasting = lasting.map(|(name, _)| name.clone()).collect();
+        let node = NodeId(clients.dice(CLIENT).below(NODES as u64) as u8);
+        let conn = clients.connect(CLIENT, node);
+        if let Some(password) = password {
+            resp::say(clients, conn, &format!("AUTH {password}"));
+            record.count_command(conn, None);
+        }
+        let (unread, listed) = Default::default();
+        let mut scanner = Scanner { conn, node, unread, used, lasting, listed, page: None };
+        scanner.ask(clients, record, 0);
+        Some(scanner)
+    }
+
+    fn ask(&mut self, clients: &mut dyn Clients, record: &mut Record, cursor: i64) {
+        let mut dice = clients.dice(CLIENT);
+        let count = 1 + dice.below(2 + self.used.len() as u64 / 4);
+        let next = self.used.partition_point(|(name, _)| Some(name) <= self.listed.last());
+        let (name, key) = &self.used[(next + dice.below(count) as usize) % self.used.len()];
+        resp::say(clients, self.conn, &format!("SCAN {cursor} COUNT {count}"));
+        let details = Details {
+            client: CLIENT,
+            node: self.node,
+            mode: ReadMode::Auto,
+            is_transaction: false,
+            called: Moment::of(clients),
+            ended: None,
+            hint: None,
+        };
+        let op = record.call(self.conn, Command::Exists(Keys::from_iter([*key])), details);
+        self.page = Some((op, name.clone()));
+    }
+
+    pub fn received(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        generator: &Generator,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        self.unread.extend_from_slice(bytes);
+        let unread = std::mem::take(&mut self.unread);
+        let (mut frames, node) = (Frames(&unread), self.node);
+        loop {
+            match frames.take() {
+                // After an error, such as a timeout, the scan is given up.
+                Ok(Frame::Status(b"OK")) => {}
+                Ok(Frame::Error(text)) if text.starts_with(b"UNAVAILABLE") => {}
+                Ok(Frame::Array(parts)) if let Some((cursor, keys)) = parse_page(parts) => {
+                    self.page_arrived(clients, record, cursor, keys)?
+                }
+                Ok(Frame::Integer(size)) if self.page.is_none() => {
+                    let most = generator.touched_groups().iter().flat_map(|it| &it[..]).count();
+                    if !(self.lasting.len()..=most + NODES).contains(&(size as usize)) {
+                        return Err(self.broken("wrong DBSIZE", format!("counted {size} keys")));
+                    }
+                }
+                Err(NoFrame::Incomplete) => break,
+                _ => return Err(replies::unasked(node, &unread)),
+            }
+        }
+        self.unread = frames.0.into();
+        Ok(())
+    }
+
+    fn page_arrived(
+        &mut self,
+        clients: &mut dyn Clients,
+        record: &mut Record,
+        cursor: i64,
+        keys: Vec<String>,
+    ) -> Result<(), Violation> {
+        let Some((op, name)) = self.page.take() else { return Ok(()) };
+        let is_first = record.commands(self.conn).iter().flatten().next() == Some(&op);
+        let is_on_page = (is_first || keys.first().is_some_and(|first| *first <= name))
+            && (cursor == 0 || keys.last() >= Some(&name));
+        let reply = Outcome::Returned(Reply::Integer(keys.contains(&name).into()));
+        record.end(op, if is_on_page { reply } else { Outcome::Refused }, Moment::of(clients));
+        for key in keys {
+            if self.listed.last() >= Some(&key) || Key::parse(key.as_bytes()).is_none() {
+                return Err(self.broken("SCAN gives a wrong key", format!("listed {key:?}")));
+            }
+            self.listed.push(key);
+        }
+        if cursor != 0 {
+            self.ask(clients, record, cursor);
+            return Ok(());
+        }
+        resp::say(clients, self.conn, "DBSIZE");
+        match self.lasting.iter().find(|key| self.listed.binary_search(key).is_err()) {
+            Some(key) => Err(self.broken("SCAN misses a key", format!("left out {key}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn broken(&self, symptom: &str, what: String) -> Violation {
+        let (node, known) = (self.node, self.lasting.len());
+        let summary =
+            format!("{node} {what}, in a scan that began with {known} keys known to exist");
+        Violation { nodes: vec![node], ..Violation::new("linearizability", symptom, summary) }
+    }
+}
+
+fn parse_page(mut parts: Frames<'_>) -> Option<(i64, Vec<String>)> {
+    let (Ok(Frame::Bulk(cursor)), Ok(Frame::Array(keys))) = (parts.take(), parts.take()) else {
+        return None;
+    };
+    let name = |key| match key {
+        Frame::Bulk(name) => Some(String::from_utf8_lossy(name).into()),
+        _ => None,
+    };
+    Some((parse_integer(cursor)?, keys.all().map(name).collect::<Option<_>>()?))
+}
