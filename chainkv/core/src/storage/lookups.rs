@@ -21,14 +21,19 @@ const KEY_WEIGHT: usize = 96;
 const CACHE_DIVISOR: u64 = 32;
 /// Each errand is a thread, and a stuck disk must not gather them without end.
 const UNDER_WAY_MAX: usize = 32;
-/// One lookup serves as many entries as bring it to this many keys.
-const WRITE_KEYS: usize = 512;
+/// One round of lookups serves as many entries as bring it to this many keys.
+const WRITE_KEYS: usize = 1_024;
+/// A round's keys are shared among up to this many IO tasks, which wait for the disk side by side.
+const WRITE_TASKS: usize = 16;
+/// A task is not worth starting for fewer keys.
+const TASK_KEYS_MIN: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Lookups {
     under_way: usize,
-    /// Whether one of them is for the next entry to be applied.
-    pub(super) holds_up_writes: bool,
+    /// How many of them are for the next entry to be applied, and what those that ended have found.
+    pub(super) for_writes: usize,
+    found_for_writes: Option<Found>,
     /// Whether that entry has just had its lookup.
     pub(super) next_is_looked_up: bool,
     /// Ticks since one ended, or since there was none.
@@ -45,6 +50,18 @@ pub(crate) struct Found {
     /// The checkpoint that was read.
     of: Position,
     values: Result<(Values, usize), StorageError>,
+}
+
+impl Found {
+    /// Both parts of one round, which read the same checkpoint.
+    fn merge(self, other: Found) -> Found {
+        let values = self.values.and_then(|(mut values, weight)| {
+            let (more, more_weight) = other.values?;
+            values.extend(more);
+            Ok((values, weight + more_weight))
+        });
+        Found { of: self.of, values }
+    }
 }
 
 impl Store {
@@ -105,7 +122,7 @@ impl Store {
 
     /// Whether the next entry has its keys in memory. If not, a lookup for it is under way.
     pub(super) fn look_up_next(&mut self, host: &mut dyn Host) -> bool {
-        if self.lookups.holds_up_writes {
+        if self.lookups.for_writes > 0 {
             return false;
         }
         let applied = self.applied().index;
@@ -120,8 +137,12 @@ impl Store {
             self.list_keys(later.commands(), &mut keys);
         }
         drop(ready);
-        self.lookups.holds_up_writes = true;
-        self.look_up(host, keys, Writes);
+        let share = keys.len().div_ceil(WRITE_TASKS).max(TASK_KEYS_MIN);
+        while !keys.is_empty() {
+            sometimes!(host, self.lookups.for_writes > 0, "lookup.shared_out");
+            self.lookups.for_writes += 1;
+            self.look_up(host, keys.split_off(keys.len().saturating_sub(share)), Writes);
+        }
         false
     }
 
@@ -130,8 +151,18 @@ impl Store {
         host: &mut dyn Host,
         LookedUp(Writes, found): LookedUp<Writes>,
     ) -> Result<(), StorageError> {
-        self.lookups.next_is_looked_up = self.learn(host, found)?;
-        self.lookups.holds_up_writes = false;
+        self.lookups.for_writes -= 1;
+        // A round is learnt as a whole, so that one part cannot push another out of memory.
+        let found = match self.lookups.found_for_writes.take() {
+            Some(earlier) => earlier.merge(found),
+            None => found,
+        };
+        if self.lookups.for_writes > 0 {
+            self.lookups.under_way -= 1;
+            self.lookups.found_for_writes = Some(found);
+        } else {
+            self.lookups.next_is_looked_up = self.learn(host, found)?;
+        }
         Ok(())
     }
 

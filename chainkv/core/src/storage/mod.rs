@@ -147,7 +147,7 @@ impl Store {
     pub(crate) fn is_congested(&self) -> bool {
         let has_backlog =
             || self.ready() - self.applied().index > BACKLOG_MAX || !self.can_hold_unapplied();
-        self.is_full() || (self.lookups.holds_up_writes && has_backlog())
+        self.is_full() || (self.lookups.for_writes > 0 && has_backlog())
     }
 
     /// Whether memory is full until the checkpoint gets further.
