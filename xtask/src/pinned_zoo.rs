@@ -11,14 +11,46 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
 
-const COMMIT: &str = "355af21";
-/// Each zoo's directory, and the package that its patches are built into.
-const ZOOS: [(&str, &str); 2] = [("zoo", "chainkv-sim"), ("examples/raft/zoo", "raft-example")];
+const ZOOS: [Zoo; 2] = [
+    Zoo { folder: "zoo", package: "chainkv-sim", client_properties: "linearizability,liveness" },
+    Zoo { folder: "examples/raft/zoo", package: "raft-example", client_properties: "linearizability" },
+];
 const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
 const FAILURES_PER_BUG: usize = 4;
-const BLIND_SEEDS: &str = "7000000..7000150";
+/// Blind seeds are hunted in batches, until there are enough failures.
+const BLIND_BATCH: u64 = 150;
+const FIRST_BLIND_SEED: u64 = 7_000_000;
 /// A bug that blind seeds rarely reach gets a guided hunt from each of these ranges.
 const GUIDED_SEEDS: [&str; 3] = ["7100000..7190000", "7200000..7290000", "7300000..7390000"];
+
+#[derive(Clone, Copy, Debug)]
+struct Zoo {
+    folder: &'static str,
+    /// The package that its patches are built into.
+    package: &'static str,
+    /// The properties that a client could check.
+    client_properties: &'static str,
+}
+
+/// Which checks find the failures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Checks {
+    /// All those of the first version, many of which look inside the store and notice harm at once.
+    All,
+    /// Only those that a client could make, which notice corruption late.
+    Clients,
+}
+
+impl Checks {
+    /// The second commit is the first that can leave checks out. Its shrinker and its `verify` are
+    /// still those of the first.
+    fn commit(self) -> &'static str {
+        match self {
+            Checks::All => "355af21",
+            Checks::Clients => "66d7dc4",
+        }
+    }
+}
 
 /// Which bugs to measure, and where.
 #[derive(Clone, Debug, clap::Args)]
@@ -26,6 +58,9 @@ pub struct Choice {
     /// Where builds and failing plans are kept between runs
     #[arg(long, value_name = "DIR", default_value = "target/xtask/pinned-zoo")]
     directory: PathBuf,
+    /// Which checks find the failures
+    #[arg(long, default_value = "clients")]
+    checks: Checks,
     /// Only these bugs
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     only: Vec<String>,
@@ -53,7 +88,7 @@ pub struct Bug {
     pub half: Half,
     /// The plan that the bug's author wrote to show it.
     pub written_plan: PathBuf,
-    package: &'static str,
+    zoo: Zoo,
     patch: PathBuf,
 }
 
@@ -73,18 +108,20 @@ pub struct PinnedZoo {
     directory: PathBuf,
     /// That commit's own driver, which makes the builds and finds the failures.
     finder: Driver,
+    checks: Checks,
     jobs: usize,
 }
 
 impl Choice {
     pub fn open(&self) -> Result<PinnedZoo> {
-        fs::create_dir_all(&self.directory)?;
-        let directory = self.directory.canonicalize()?;
+        let commit = self.checks.commit();
+        fs::create_dir_all(self.directory.join(commit))?;
+        let directory = self.directory.join(commit).canonicalize()?;
         let (tree, finder) = (directory.join("tree"), directory.join("base"));
         if !finder.exists() {
             let archive = directory.join("tree.tar");
             fs::create_dir_all(&tree)?;
-            run(Command::new("git").args(["archive", COMMIT, "--output"]).arg(&archive))?;
+            run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive))?;
             run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&tree))?;
             let compile = ["build", "--release", "--quiet", "--package", "reprise"];
             run(Command::new("cargo").args(compile).current_dir(&tree))?;
@@ -99,18 +136,18 @@ impl Choice {
         bugs.retain(|bug| self.only.is_empty() || self.only.contains(&bug.name));
         bugs.retain(|bug| self.half.is_none_or(|half| half == bug.half));
         let finder = Driver { path: finder, directory: tree };
-        Ok(PinnedZoo { bugs, directory, finder, jobs: self.jobs.max(1) })
+        Ok(PinnedZoo { bugs, directory, finder, checks: self.checks, jobs: self.jobs.max(1) })
     }
 }
 
 fn list_bugs(tree: &Path) -> Result<Vec<Bug>> {
     let mut bugs = Vec::new();
-    for (zoo, package) in ZOOS {
-        for patch in files_in(&tree.join(zoo))? {
+    for zoo in ZOOS {
+        for patch in files_in(&tree.join(zoo.folder))? {
             if patch.extension().is_some_and(|extension| extension == "patch") {
                 let half = [Half::Development, Half::HeldOut][bugs.len() % 2];
                 let written_plan = patch.with_extension("plan.json");
-                bugs.push(Bug { name: stem(&patch), half, written_plan, package, patch });
+                bugs.push(Bug { name: stem(&patch), half, written_plan, zoo, patch });
             }
         }
     }
@@ -130,12 +167,12 @@ impl PinnedZoo {
         let (path, patches) = match version {
             Version::Buggy => (own.join("buggy"), vec![&bug.patch]),
             Version::BuggyShifted => (own.join("shifted"), vec![&bug.patch, &shift]),
-            Version::Fixed => (fixed.join(bug.package), vec![]),
-            Version::FixedShifted => (fixed.join(format!("{}-shifted", bug.package)), vec![&shift]),
+            Version::Fixed => (fixed.join(bug.zoo.package), vec![]),
+            Version::FixedShifted => (fixed.join(format!("{}-shifted", bug.zoo.package)), vec![&shift]),
         };
         if !path.exists() {
             let state = format!("--state={}", self.directory.join("state").display());
-            let mut arguments = vec!["build".into(), state, format!("--package={}", bug.package)];
+            let mut arguments = vec!["build".into(), state, format!("--package={}", bug.zoo.package)];
             arguments.extend(patches.iter().map(|patch| format!("--patch={}", patch.display())));
             let built = self.finder.json(&arguments)?;
             fs::create_dir_all(path.with_file_name(""))?;
@@ -152,12 +189,17 @@ impl PinnedZoo {
     pub fn failures(&self, bug: &Bug) -> Result<Vec<PathBuf>> {
         let folder = self.folder(bug).join("failures");
         if !folder.exists() {
-            let mut plans = self.hunt(bug, BLIND_SEEDS, false)?;
-            for seeds in GUIDED_SEEDS {
+            // Clients see a bug far less often than the store's own checks do.
+            let batches = if self.checks == Checks::Clients { 3 } else { 1 };
+            let starts = (0..batches).map(|batch| FIRST_BLIND_SEED + batch * BLIND_BATCH);
+            let blind = starts.map(|start| (format!("{start}..{}", start + BLIND_BATCH), false));
+            let mut plans = Vec::new();
+            for (seeds, guided) in blind.chain(GUIDED_SEEDS.map(|seeds| (seeds.into(), true))) {
                 if plans.len() < FAILURES_PER_BUG {
-                    plans.extend(self.hunt(bug, seeds, true)?);
+                    plans.extend(self.hunt(bug, &seeds, guided)?);
                 }
             }
+            plans.truncate(FAILURES_PER_BUG);
             fs::create_dir_all(&folder)?;
             for (name, plan) in plans {
                 fs::write(folder.join(name), format!("{plan:#}\n"))?;
@@ -171,14 +213,18 @@ impl PinnedZoo {
         let state = format!("--state={}", self.folder(bug).join("hunt").display());
         let build = format!("--build={}", self.build(bug, Version::Buggy)?);
         let (kind, wanted) = if guided { ("guided", 1) } else { ("seed", FAILURES_PER_BUG) };
-        let mut hunt = vec!["hunt", &state, &build, "--seeds", seeds, "--no-shrink", "--jobs=2"];
-        hunt.extend(["--guided", "--first", "--budget=60"].into_iter().filter(|_| guided));
+        let mut options = vec![&*state, &build];
+        options.extend(guided.then_some("--guided"));
+        if self.checks == Checks::Clients {
+            options.extend(["--properties", bug.zoo.client_properties]);
+        }
+        let mut hunt = [&["hunt", "--seeds", seeds, "--no-shrink", "--jobs=1"], &options[..]].concat();
+        hunt.extend(["--first", "--budget=60"].into_iter().filter(|_| guided));
         self.finder.json(&hunt)?;
         let failing = self.finder.json(&["seeds", &state])?;
         let failing = failing["failing"].as_array().context("no list of seeds")?;
         let expand = |seed: &str| {
-            let mut plan = vec!["plan", seed, &state, &build];
-            plan.extend(guided.then_some("--guided"));
+            let plan = [&["plan", seed], &options[..]].concat();
             Ok((format!("{kind}-{seed}.json"), self.finder.json(&plan)?))
         };
         failing.iter().filter_map(Value::as_str).take(wanted).map(expand).collect()
