@@ -13,7 +13,11 @@ use std::sync::Mutex;
 
 const ZOOS: [Zoo; 2] = [
     Zoo { folder: "zoo", package: "chainkv-sim", client_properties: "linearizability,liveness" },
-    Zoo { folder: "examples/raft/zoo", package: "raft-example", client_properties: "linearizability" },
+    Zoo {
+        folder: "examples/raft/zoo",
+        package: "raft-example",
+        client_properties: "linearizability",
+    },
 ];
 const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
 const FAILURES_PER_BUG: usize = 4;
@@ -168,11 +172,14 @@ impl PinnedZoo {
             Version::Buggy => (own.join("buggy"), vec![&bug.patch]),
             Version::BuggyShifted => (own.join("shifted"), vec![&bug.patch, &shift]),
             Version::Fixed => (fixed.join(bug.zoo.package), vec![]),
-            Version::FixedShifted => (fixed.join(format!("{}-shifted", bug.zoo.package)), vec![&shift]),
+            Version::FixedShifted => {
+                (fixed.join(format!("{}-shifted", bug.zoo.package)), vec![&shift])
+            }
         };
         if !path.exists() {
             let state = format!("--state={}", self.directory.join("state").display());
-            let mut arguments = vec!["build".into(), state, format!("--package={}", bug.zoo.package)];
+            let mut arguments =
+                vec!["build".into(), state, format!("--package={}", bug.zoo.package)];
             arguments.extend(patches.iter().map(|patch| format!("--patch={}", patch.display())));
             let built = self.finder.json(&arguments)?;
             fs::create_dir_all(path.with_file_name(""))?;
@@ -218,7 +225,8 @@ impl PinnedZoo {
         if self.checks == Checks::Clients {
             options.extend(["--properties", bug.zoo.client_properties]);
         }
-        let mut hunt = [&["hunt", "--seeds", seeds, "--no-shrink", "--jobs=1"], &options[..]].concat();
+        let mut hunt =
+            [&["hunt", "--seeds", seeds, "--no-shrink", "--jobs=1"], &options[..]].concat();
         hunt.extend(["--first", "--budget=60"].into_iter().filter(|_| guided));
         self.finder.json(&hunt)?;
         let failing = self.finder.json(&["seeds", &state])?;

@@ -12,6 +12,11 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// Whether `verify` could not tell, which makes the exit status 3.
+    pub fn is_inconclusive(&self) -> bool {
+        self.json["verdict"] == "inconclusive"
+    }
+
     /// Gives a service's answer now that it is ready, since it will run until it is stopped.
     /// Returns what the service's command should, which prints nothing more.
     pub fn give_early(self, cx: &crate::Context) -> Answer {

@@ -16,7 +16,7 @@ pub struct Context {
     /// Answer with one JSON object, as the last line of standard output
     #[arg(long, global = true)]
     pub json: bool,
-    /// Exit with 125 instead of 2, so that `git bisect run` skips what does not build
+    /// Exit with 125 instead of 2 or 3, so that `git bisect run` skips what cannot be judged
     #[arg(long, global = true)]
     pub bisect: bool,
 }

@@ -28,7 +28,8 @@ use std::process::ExitCode;
 #[command(
     name = "reprise",
     version,
-    after_help = "Exit status: 0 nothing found, 1 a failure found or reproduced, 2 could not do the job."
+    after_help = "Exit status: 0 nothing found, 1 a failure found or reproduced, 2 could not do the job, \
+                  3 `verify` could not tell."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -39,6 +40,7 @@ struct Arguments {
 
 const FOUND: u8 = 1;
 const COULD_NOT: u8 = 2;
+const INCONCLUSIVE: u8 = 3;
 /// What tells `git bisect run` that a commit cannot be judged.
 const BISECT_SKIP: u8 = 125;
 
@@ -53,6 +55,7 @@ fn main() -> ExitCode {
     match command.run(&context) {
         Ok(answer) if answer.json.is_null() => ExitCode::SUCCESS,
         Ok(answer) => {
+            let is_inconclusive = answer.is_inconclusive();
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
             match std::io::stdout().write_all(text.as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
@@ -61,6 +64,8 @@ fn main() -> ExitCode {
                     COULD_NOT.into()
                 }
                 _ if answer.found => FOUND.into(),
+                _ if is_inconclusive && context.bisect => BISECT_SKIP.into(),
+                _ if is_inconclusive => INCONCLUSIVE.into(),
                 _ => ExitCode::SUCCESS,
             }
         }

@@ -46,6 +46,7 @@ pub struct BuildOracle {
     build: Build,
     catalog: Catalog,
     jobs: usize,
+    runs_twice: bool,
     idle: Mutex<Vec<Runner>>,
 }
 
@@ -57,8 +58,14 @@ impl BuildOracle {
             build: build.clone(),
             catalog: runner.catalog()?,
             jobs: jobs.max(1),
+            runs_twice: false,
             idle: Mutex::new(vec![runner]),
         })
+    }
+
+    /// The same, but each plan is run twice and compared, so that nondeterminism is a failure.
+    pub fn running_twice(self) -> BuildOracle {
+        BuildOracle { runs_twice: true, ..self }
     }
 
     fn on_a_runner(
@@ -80,7 +87,8 @@ impl Oracle for BuildOracle {
     }
 
     fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_runner(|runner| runner.run(&Input::Plan(plan)))
+        let run = if self.runs_twice { Runner::check } else { Runner::run };
+        self.on_a_runner(|runner| run(runner, &Input::Plan(plan)))
     }
 
     fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {

@@ -49,6 +49,11 @@ pub(crate) fn insert(plan: &mut Plan, at: Span, length: Span) {
     remap(plan, |moment| if moment > at { moment + length } else { moment });
 }
 
+/// Makes everything take so many thousandths as long.
+pub(crate) fn scale(plan: &mut Plan, thousandths: u64) {
+    remap(plan, |moment| moment * thousandths / 1_000);
+}
+
 /// Begins the calm at `calm_at`, and forgets what would have come later. The run is unchanged up
 /// to then. The calm keeps its length, since a correct system may need all of it.
 pub(crate) fn calm_from(plan: &mut Plan, calm_at: Span) {

@@ -9,9 +9,12 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use reprise_campaign::{Profile, Sighting};
-use reprise_plan::{Plan, Seed};
-use reprise_runner::{Build, Runner};
-use reprise_triage::{Hardened, Oracle, Tally, TriageError, Verdict, Verification, harden, verify};
+use reprise_plan::{Failure, FailureKind, Plan, Seed};
+use reprise_runner::{Build, Input, Runner};
+use reprise_triage::{
+    BuildOracle, Class, Counterexample, Difference, Hardened, Oracle, OtherBug, Source, Tally,
+    TriageError, Verdict, Verification, harden, verify,
+};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 
@@ -22,11 +25,11 @@ pub struct Args {
     subject: String,
     #[command(flatten)]
     build: BuildChoice,
-    /// The build that had the failure [default: the finding's, or the one in the plan's note]
+    /// The build that had the failure [default: the finding's, or the one that the plan records]
     #[arg(long, value_name = "ID")]
     before: Option<String>,
     /// The most variations to run; fewer are run once the answer is plain
-    #[arg(long, value_name = "N", default_value_t = 1024)]
+    #[arg(long, value_name = "N", default_value_t = 8192)]
     variations: usize,
     /// The most seeds to try if the variations pass; fewer are run if they are long
     #[arg(long, value_name = "N", default_value_t = 2048)]
@@ -54,9 +57,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             (name, &**plan, sightings.into_iter().find(|it| it.finding.plan == **plan))
         }
     };
-    // `shrink` names the build in a plan's note.
+    // Older plans name their build only in their note.
     let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.to_owned());
-    let own_build = sighting.as_ref().map(|seen| seen.build_id.to_string()).or(noted);
+    let recorded = plan.recorded.as_ref().map(|run| run.build_id.clone());
+    let own_build = sighting.as_ref().map(|seen| seen.build_id.to_string()).or(recorded).or(noted);
     let before = match (&args.before, own_build) {
         (Some(id), _) => {
             let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
@@ -65,23 +69,36 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         (None, id) => id.and_then(|id| cx.builds().find(&id).ok()),
     };
     let after = args.build.get(cx)?;
-    let old = before.as_ref().map(|build| args.jobs.oracle(build)).transpose()?;
+    let former = sighting.as_ref().map(|seen| &seen.finding.failure);
+    let is_leak = former.is_some_and(is_nondeterminism)
+        || before.as_ref().is_some_and(|build| matches!(leak(build, plan, None), Ok(Some(_))));
+    let oracle = |build: &Build| -> Result<BuildOracle> {
+        let oracle = args.jobs.oracle(build)?;
+        Ok(if is_leak { oracle.running_twice() } else { oracle })
+    };
+    let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
     let seeds = seed_plans(cx, &after, plan, sighting.clone())?.take(args.seeds);
-    let new = args.jobs.oracle(&after)?;
-    let mut verification = verify(old, &new, plan, args.variations, seeds, progress)
+    let mut seen = verify(old, &new, plan, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
-    if verification.counterexample.is_none() {
-        look_for_leak(&after, plan, sighting.as_ref(), &mut verification)?;
+    if seen.verdict != Verdict::NotFixed {
+        // A leak may be too rare to show again, but the build that had it still has it.
+        let is_same_build = sighting.as_ref().is_some_and(|seen| seen.build_id == *after.id());
+        let unchanged = former.filter(|_| is_same_build).cloned();
+        if let Some(failure) = leak(&after, plan, former)?.or(unchanged) {
+            (seen.verdict, seen.after.plan_failed) = (Verdict::NotFixed, true);
+            let (plan, source) = (plan.clone(), Source::Variation);
+            seen.counterexample = Some(Counterexample { plan, failure, source });
+        }
     }
     spinner.finish_and_clear();
 
-    let mut answer = answer(&named, before.as_ref(), &after, &verification);
+    let mut answer = answer(&named, before.as_ref(), &after, &seen);
     let stem = format!("{name}-on-{}", after.id().short());
-    if let Some((plan, _)) = &verification.counterexample {
+    if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
     } else if let Some(path) = args.save {
         let is_file = path.extension().is_some_and(|extension| extension == "json");
@@ -90,14 +107,16 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         answer.json["saved"] = path.display().to_string().into();
     }
     let mut others = Vec::new();
-    for ((class, other), number) in verification.others.iter().zip(1..) {
-        answer.text += &show::paragraph(&format!(
-            "Not counted, since it looks like another bug: {class}, in {}.",
-            counted(other.runs as u64, "run")
-        ));
+    for ((class, other), number) in seen.others.iter().zip(1..) {
+        answer.text += &show::paragraph(&describe_other(class, other));
         let stem = format!("{stem}-other-{number}");
         let plan = keep(cx, &stem, &other.plan, &after, &mut answer.text)?;
-        others.push(json!({ "class": class, "runs": other.runs, "plan": plan }));
+        others.push(json!({
+            "class": class,
+            "runs": other.runs,
+            "plan": plan,
+            "difference": other.difference.as_ref().map(describe_difference),
+        }));
     }
     answer.json["other_failures"] = others.into();
     Ok(answer)
@@ -106,7 +125,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 /// Writes a failing plan to the state directory, and adds the command that explains it to `text`.
 fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String) -> Result<String> {
     let path = cx.state()?.directory().join("verify").join(format!("{stem}.json"));
-    write_plan(&path, plan)?;
+    let (mut plan, mut runner) = (Plan { note: String::new(), ..plan.clone() }, Runner::new(build));
+    let run = runner.check(&Input::Plan(&plan))?;
+    runner.record(&mut plan, &run);
+    write_plan(&path, &plan)?;
     let explain = format!("explain {} --build {}", quoted(&path), build.id().short());
     *text += &format!("  {}\n", style(cx.command(explain)).cyan());
     Ok(path.display().to_string())
@@ -134,24 +156,13 @@ fn seed_plans(
     }))
 }
 
-/// Variations are run once each, which cannot show that two runs differ.
-fn look_for_leak(
-    build: &Build,
-    plan: &Plan,
-    sighting: Option<&Sighting>,
-    verification: &mut Verification,
-) -> Result<()> {
-    let former = sighting.map(|seen| &seen.finding.failure);
-    // A leak may be too rare to show again, but the build that had it still has it.
-    let unchanged = former.filter(|_| sighting.is_some_and(|seen| seen.build_id == *build.id()));
-    if let Some(failure) =
-        Runner::new(build).check_again(plan, former)?.failure.or(unchanged.cloned())
-    {
-        verification.verdict = Verdict::NotFixed;
-        verification.after.plan_failed = true;
-        verification.counterexample = Some((plan.clone(), failure));
-    }
-    Ok(())
+/// Checks a plan for nondeterminism, which a single run cannot show.
+fn leak(build: &Build, plan: &Plan, former: Option<&Failure>) -> Result<Option<Failure>> {
+    Ok(Runner::new(build).check_again(plan, former)?.failure.filter(is_nondeterminism))
+}
+
+fn is_nondeterminism(failure: &Failure) -> bool {
+    failure.kind == FailureKind::Nondeterminism
 }
 
 fn save(path: &Path, plan: &Plan, old: Option<&dyn Oracle>) -> Result<String> {
@@ -175,11 +186,17 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
         [("before", before.zip(seen.before.as_ref())), ("after", Some((after, &seen.after)))];
     let mut json = json!({
         "build_id": after.id(),
-        "fixed": seen.verdict != Verdict::NotFixed,
-        "conclusive": seen.verdict != Verdict::Unproven,
-        "runs": seen.after.variations + 1 + seen.afield.stretched + seen.afield.seeds,
-        "afield": { "stretched": seen.afield.stretched, "seeds": seen.afield.seeds },
-        "violation": seen.counterexample.as_ref().map(|(_, failure)| failure),
+        "verdict": match seen.verdict {
+            Verdict::Fixed => "fixed",
+            Verdict::NotFixed => "not_fixed",
+            Verdict::Inconclusive => "inconclusive",
+        },
+        "fixed": seen.verdict == Verdict::Fixed,
+        "conclusive": seen.verdict != Verdict::Inconclusive,
+        "runs": seen.after.variations + 1 + seen.stretched + seen.seeds,
+        "stretched_variations": seen.stretched,
+        "seeds": seen.seeds,
+        "violation": seen.counterexample.as_ref().map(|it| &it.failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
     });
     for (side, result) in sides {
@@ -199,39 +216,67 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
 }
 
 fn conclusion(seen: &Verification) -> String {
-    let (verdict, reason) = match (&seen.counterexample, &seen.before) {
-        (Some((_, failure)), _) => {
-            let mut reason = format!("{}. {}", show::headline(failure), failure.summary);
-            if !seen.after.plan_failed && seen.after.failed == 0 {
-                reason += match seen.afield.seeds {
-                    0 => " The variations pass, but longer faults or a delay bring it back.",
-                    _ => " The variations pass, but a seed still fails in the same way.",
-                };
-            }
-            (style("Not fixed.").red(), reason)
+    let verdict = match seen.verdict {
+        Verdict::Fixed => style("Fixed.").green(),
+        Verdict::NotFixed => style("Not fixed.").red(),
+        Verdict::Inconclusive => style("Inconclusive.").yellow(),
+    };
+    let reason = match (&seen.counterexample, &seen.before) {
+        (Some(Counterexample { failure, source, .. }), _) => {
+            let remark = match (seen.verdict, source) {
+                (Verdict::Inconclusive, _) => {
+                    " The runs do not show whether this is the same bug or another. Explain this \
+                     failure, and compare it with the first."
+                }
+                (_, Source::Variation) => "",
+                (_, Source::Stretched) => {
+                    " The variations pass, but longer faults or a pause bring it back."
+                }
+                (_, Source::Seed) => {
+                    " The variations pass, but a seed still fails in the same way."
+                }
+            };
+            format!("{}. {}{remark}", show::headline(failure), failure.summary)
         }
-        (None, Some(_)) if seen.verdict == Verdict::Fixed => {
-            let reason = format!(
-                "The variations that caught the old build all pass. Nor does it show in {} or {}.",
-                counted(seen.afield.stretched as u64, "stretched variation"),
-                counted(seen.afield.seeds as u64, "seed")
-            );
-            (style("Fixed.").green(), reason)
-        }
-        (None, Some(_)) => (
-            style("Passed, but that proves little.").yellow(),
-            "The variations hardly ever caught the old build either. Ask for more with \
-             --variations, or hunt again."
-                .into(),
+        (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(
+            "The bug showed in {} on the old build, and in none on this one. Nor does it show in \
+             {} or {}.",
+            counted(before.failed as u64, "variation"),
+            counted(seen.stretched as u64, "stretched variation"),
+            counted(seen.seeds as u64, "seed")
         ),
-        (None, None) => (
-            style("Passed, with nothing to compare.").yellow(),
-            "To learn whether these variations can catch the bug at all, name the build that had \
-             it with --before."
-                .into(),
+        (None, Some(before)) => format!(
+            "The bug does not show on this build, but it showed in only {} on the old one, so a \
+             shifted schedule could hide it. Ask for more with --variations, or hunt again.",
+            counted(before.failed as u64, "variation")
         ),
+        (None, None) => "Nothing fails, but these variations may be unable to catch the bug. Name \
+                         the build that had it with --before."
+            .into(),
     };
     format!("{}\n{}", verdict.bold(), show::paragraph(&reason))
+}
+
+fn describe_other(class: &Class, other: &OtherBug) -> String {
+    let runs = counted(other.runs as u64, "run");
+    match &other.difference {
+        Some(Difference::Symptom) | None => format!("Another failure remains: {class}, in {runs}."),
+        Some(difference) => format!(
+            "Another bug with the same symptom remains: {class}, in {runs}. Unlike this bug, {}.",
+            describe_difference(difference)
+        ),
+    }
+}
+
+fn describe_difference(difference: &Difference) -> String {
+    match difference {
+        Difference::Symptom => "it has another symptom".into(),
+        Difference::Wording => "it is reported in other words".into(),
+        Difference::Probe(name) => format!("it fails without reaching the probe {name}"),
+        Difference::Unaffected => {
+            "it runs exactly as it did before the edit, and it needs other faults or probes".into()
+        }
+    }
 }
 
 fn tally_json(build: &Build, tally: &Tally) -> Value {

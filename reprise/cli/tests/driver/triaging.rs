@@ -48,22 +48,22 @@ fn a_fix_is_verified_against_the_old_build_and_saved_as_a_regression() {
     let finding = first_finding(&desk);
     let id = text(&finding["id"]);
     let unfixed = desk.json(1, &format!("verify {id} --build BUGGY --jobs 2"));
-    assert_eq!(unfixed["fixed"], false);
+    assert!(unfixed["verdict"] == "not_fixed" && unfixed["fixed"] == false, "{unfixed:#}");
     desk.json(1, &format!("replay {} --build BUGGY", text(&unfixed["failing_plan"])));
 
     let fixed = desk.json(0, &format!("verify {id} --build CLEAN --jobs 2 --save regressions"));
-    assert!(fixed["fixed"] == true && fixed["conclusive"] == true, "{fixed:#}");
-    assert!(number(&fixed["before"]["failed"]) >= 5 && number(&fixed["runs"]) > 100);
+    assert!(fixed["verdict"] == "fixed" && fixed["fixed"] == true, "{fixed:#}");
+    assert!(number(&fixed["before"]["failed"]) >= 20 && number(&fixed["runs"]) > 100);
     desk.json(1, &format!("replay regressions/{id}.json --build BUGGY"));
     desk.json(0, &format!("replay regressions/{id}.json --build CLEAN"));
 }
 
 #[test]
-fn without_the_old_build_a_pass_is_not_called_conclusive() {
+fn without_the_old_build_a_pass_is_inconclusive() {
     let (desk, elsewhere) = (Desk::new(), Desk::new());
     let plan = std::fs::read_to_string(desk.path(text(&first_finding(&desk)["plan"]))).unwrap();
     elsewhere.write("plan.json", &plan);
-    let passed = elsewhere.json(0, "verify plan.json --build CLEAN --variations 64 --jobs 2");
-    assert!(passed["fixed"] == true && passed["conclusive"] == false, "{passed:#}");
+    let passed = elsewhere.json(3, "verify plan.json --build CLEAN --variations 64 --jobs 2");
+    assert!(passed["verdict"] == "inconclusive" && passed["fixed"] == false, "{passed:#}");
     elsewhere.json(125, "verify plan.json --bisect");
 }

@@ -1,6 +1,6 @@
 use crate::toy::{Bug, Toy, fault, loss, plan};
 use reprise_plan::{Action, Fault, Plan, Span};
-use reprise_triage::{Oracle, Verdict, Verification, shrink, verify};
+use reprise_triage::{Difference, Oracle, Verdict, Verification, shrink, verify};
 
 fn one_lost_message(toy: &Toy) -> Plan {
     shrink(toy, &plan(2, [fault(300, 1, loss(200_000))])).unwrap().plan
@@ -27,7 +27,7 @@ fn a_longer_timeout_is_not_a_fix() {
     let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
     let verification = compare(Some(&before), &after, &plan);
     assert_eq!((verification.verdict, verification.after.failed), (Verdict::NotFixed, 0));
-    let (counterexample, _) = verification.counterexample.unwrap();
+    let counterexample = verification.counterexample.unwrap().plan;
     assert_eq!(after.culprit(&counterexample), Some(Bug::Impatient));
 }
 
@@ -43,7 +43,7 @@ fn a_seed_counts_against_a_fix_only_if_it_fails_in_the_old_way() {
 
     let fixed = Toy::with(&[Bug::Twin]);
     let verification = compare_with_seeds(Some(&before), &fixed, &plan, seeds.clone());
-    assert_eq!((verification.verdict, verification.afield.seeds), (Verdict::Fixed, 2));
+    assert_eq!((verification.verdict, verification.seeds), (Verdict::Fixed, 2));
     let (class, other) = verification.others.first_key_value().unwrap();
     assert_eq!(class.symptom, before.failure(&plan).unwrap().symptom);
     assert_eq!(fixed.culprit(&other.plan), Some(Bug::Twin));
@@ -51,7 +51,7 @@ fn a_seed_counts_against_a_fix_only_if_it_fails_in_the_old_way() {
     let mut patient = Toy::with(&[Bug::Impatient, Bug::Twin]);
     patient.timeout = Span::secs(300);
     let verification = compare_with_seeds(Some(&before), &patient, &plan, seeds);
-    assert_eq!((verification.verdict, verification.afield.seeds), (Verdict::NotFixed, 2));
+    assert_eq!((verification.verdict, verification.seeds), (Verdict::NotFixed, 2));
 }
 
 #[test]
@@ -63,8 +63,8 @@ fn an_edit_that_only_shifts_the_schedule_is_not_a_fix() {
         let verification = compare(before, &after, &plan);
         assert!(!verification.after.plan_failed, "a plain replay would have been fooled");
         assert_eq!(verification.verdict, Verdict::NotFixed);
-        let (counterexample, failure) = verification.counterexample.unwrap();
-        assert_eq!(after.failure(&counterexample), Some(failure));
+        let counterexample = verification.counterexample.unwrap();
+        assert_eq!(after.failure(&counterexample.plan), Some(counterexample.failure));
     }
 }
 
@@ -88,8 +88,8 @@ fn bred_variations_do_not_swamp_a_correct_system() {
 #[test]
 fn variations_that_never_caught_the_bug_prove_nothing() {
     let (correct, plan) = (Toy::with(&[]), one_lost_message(&Toy::with(&[Bug::LostAck])));
-    assert_eq!(compare(Some(&correct), &correct, &plan).verdict, Verdict::Unproven);
-    assert_eq!(compare(None, &correct, &plan).verdict, Verdict::Unproven);
+    assert_eq!(compare(Some(&correct), &correct, &plan).verdict, Verdict::Inconclusive);
+    assert_eq!(compare(None, &correct, &plan).verdict, Verdict::Inconclusive);
 }
 
 #[test]
@@ -106,4 +106,31 @@ fn another_old_bug_does_not_spoil_a_fix_but_a_new_one_does() {
     assert_eq!(other.culprit(kept), Some(Bug::OldLease));
     let without_other = Toy::with(&[Bug::Panic]);
     assert_eq!(compare(Some(&without_other), &other, &plan).verdict, Verdict::NotFixed);
+}
+
+/// A plan for `BadSnapshot`. Its crash also shows `OldLease`, with the same symptom, whenever a
+/// variation moves the wipe too far from it.
+fn snapshot_plan() -> Plan {
+    let mut plan = short_plan(vec![fault(5, 2, Action::Wipe), fault(14, 0, Action::Crash)]);
+    plan.faults[0].lasts = Span::secs(1);
+    plan
+}
+
+#[test]
+fn another_bug_with_the_same_symptom_is_reported_as_that() {
+    let before = Toy::with(&[Bug::BadSnapshot, Bug::OldLease]);
+    let after = Toy::with(&[Bug::OldLease]);
+    let verification = compare(Some(&before), &after, &snapshot_plan());
+    assert_eq!(verification.verdict, Verdict::Fixed);
+    let other = verification.others.values().next().unwrap();
+    assert_eq!(other.difference, Some(Difference::Probe("snapshot".into())));
+    assert_eq!(after.culprit(&other.plan), Some(Bug::OldLease));
+}
+
+#[test]
+fn fixing_only_the_other_bug_with_the_same_symptom_is_not_a_fix() {
+    let before = Toy::with(&[Bug::BadSnapshot, Bug::OldLease]);
+    let mut after = Toy::with(&[Bug::BadSnapshot]);
+    after.edit = 1;
+    assert_eq!(compare(Some(&before), &after, &snapshot_plan()).verdict, Verdict::NotFixed);
 }
