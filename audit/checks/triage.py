@@ -70,7 +70,7 @@ def verify_sees_through_half_a_fix(t):
     harmless = t.file("harmless.json", json.loads(Path(found["plan"]).read_text()) | {"faults": []})
     t.same(
         "conclusive",
-        t.reprise("verify", harmless, *clean, "--jobs=2", status=0)["conclusive"],
+        t.reprise("verify", harmless, *clean, "--jobs=2", status=3)["conclusive"],
         False,
     )
     for mistake in "static", "thread_local", "hasher", "panic":

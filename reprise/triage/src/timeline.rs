@@ -38,6 +38,11 @@ pub(crate) fn cut(plan: &mut Plan, gone: Window) {
     remap(plan, |moment| moment + (gone.until - moment.clamp(gone.from, gone.until)));
 }
 
+/// Takes a stretch of time out. All that follows moves back, so that what came before keeps its luck.
+pub(crate) fn cut_keeping_start(plan: &mut Plan, gone: Window) {
+    remap(plan, |moment| moment - (moment.clamp(gone.from, gone.until) - gone.from));
+}
+
 /// Moves the whole run back to time zero, where it has other luck.
 pub(crate) fn rewind(plan: &mut Plan) {
     let start = plan.starts_at;

@@ -1,7 +1,7 @@
 //! `reprise shrink`
 
 use crate::jobs::Jobs;
-use crate::show::{self, counted, note, quoted};
+use crate::show::{self, counted, quoted};
 use crate::subject::{Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
@@ -42,7 +42,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     let mut plan = hardened.as_ref().map_or(&shrunk.plan, |hardened| &hardened.plan).clone();
     let headline = show::headline(&shrunk.failure);
-    plan.note = format!("{headline}, on build {}", subject.build.id().short());
+    let early = if shrunk.minimal { "" } else { " (shrinking stopped early)" };
+    plan.note = format!("{headline}{early}, on build {}", subject.build.id().short());
     let mut runner = Runner::new(&subject.build);
     let run = runner.check(&Input::Plan(&plan))?;
     runner.record(&mut plan, &run);
@@ -51,9 +52,6 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         None => default_path(cx, &subject, &plan)?,
     };
     write_plan(&path, &plan)?;
-    if !shrunk.minimal {
-        note("note: without one of its faults, the plan may still fail in some way");
-    }
 
     let mut text = format!("{}\n", style(headline).red().bold());
     text += &show::paragraph(&shrunk.failure.summary);
@@ -65,6 +63,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         counted(shrunk.runs as u64, "run"),
         show::time(shrunk.cpu),
     );
+    if !shrunk.minimal {
+        text += "  shrinking stopped early, so the plan may have faults that it does not need\n";
+    }
     if let Some(Hardened { failures, .. }) = hardened {
         text += &format!("  hardened to fail under {failures} of {} lucks\n", Hardened::LUCKS);
     }

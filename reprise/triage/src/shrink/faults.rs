@@ -1,10 +1,11 @@
 //! Passes that remove whole faults.
 
 use super::likeness::Rigour;
+use super::random::change_luck;
 use super::search::{Luck, Search, retry};
 use crate::TriageError;
 use crate::vary::{Draws, reroll, vary};
-use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target};
+use reprise_plan::{Fault, Plan, Span, Target};
 use std::ops::Range;
 
 /// What may be spent, in whole runs, on finding a version of the plan that passes without any one
@@ -159,8 +160,7 @@ fn resettled(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
             let fault = &plan.faults[draws.below(count(plan) as u64) as usize];
             let at = fault.at + fault.lasts * draws.below(2);
             let mut plan = plan.clone();
-            plan.luck_changes.retain(|change| change.at < at);
-            plan.luck_changes.push(LuckChange { at, luck: Seed(draws.roll()) });
+            change_luck(&mut plan, at, draws);
             plan
         }
     }

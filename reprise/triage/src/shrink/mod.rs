@@ -6,9 +6,9 @@
 //! read and easy to upset, and therefore comes last.
 
 mod faults;
-mod improvise;
 mod likeness;
 mod load;
+mod random;
 mod runaway;
 mod search;
 mod time;
@@ -17,17 +17,22 @@ mod weaken;
 pub(crate) use runaway::is_runaway;
 
 use crate::{Oracle, TriageError};
-use improvise::improvise;
 use reprise_plan::{Failure, Plan};
 use search::Search;
 use std::time::Duration;
 
-/// More faults than this are worth a long search for a shorter run.
-const FEW_FAULTS: usize = 5;
+/// Most bugs need no more faults than this. More are worth a random search for fewer.
+const FEW_FAULTS: usize = 2;
 /// With more than this, that search comes before any are removed one by one.
 const MANY_FAULTS: usize = 10;
-/// What each such search may cost, in whole runs.
-const IMPROVISE_RUNS: u64 = 30;
+/// What that early search may cost between two successes, in whole runs.
+const EARLY_SEARCH_RUNS: u64 = 30;
+/// What the later one may, for each fault beyond the few. A plan is less likely to need all its
+/// faults, the more it has.
+const SEARCH_RUNS_PER_FAULT: u64 = 12;
+const SEARCH_RUNS_MAX: u64 = 100;
+/// How often the later search starts again from a sturdier plan, without any success between.
+const RESTARTS_MAX: usize = 2;
 
 /// What [`shrink`] made of a plan.
 #[derive(Clone, Debug)]
@@ -36,7 +41,8 @@ pub struct Shrunk {
     pub plan: Plan,
     /// How that fails.
     pub failure: Failure,
-    /// Whether the failure was seen to vanish without any one of the remaining faults.
+    /// Whether nothing more could be removed: the search came to its end, and the run passes
+    /// without any one of the remaining faults. If not, shrinking stopped early.
     pub minimal: bool,
     /// The number of runs that one job would have made.
     pub runs: usize,
@@ -49,17 +55,18 @@ pub struct Shrunk {
 /// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
 pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
     let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
-    let mut sturdy = None;
+    let (mut sturdy, mut was_cut_short) = (None, false);
     let finished = (|| {
         make_cheap(&mut search)?;
         find_faults(&mut search)?;
+        was_cut_short = search.is_out_of_budget();
         sturdy = Some(search.plan().clone());
         thin(&mut search)
     })();
     let finished = search.prove().and(finished).and_then(|()| faults::make_minimal(&mut search));
     let minimal = match finished {
         Err(TriageError::Stopped) => false,
-        other => other?,
+        other => other? && !was_cut_short,
     };
     Ok(Shrunk {
         plan: search.plan().clone(),
@@ -79,7 +86,9 @@ fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::skip_to_the_end(search)?;
     time::end_early(search)?;
     load::drop_late(search)?;
-    while search.plan().faults.len() > MANY_FAULTS && improvise(search, IMPROVISE_RUNS)? {
+    while search.plan().faults.len() > MANY_FAULTS
+        && random::fewer_faults(search, EARLY_SEARCH_RUNS)?
+    {
         time::end_early(search)?;
     }
     Ok(())
@@ -89,12 +98,9 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
     faults::aim_by_role(search)?;
     faults::remove(search)?;
     time::end_early(search)?;
-    while search.plan().faults.len() > FEW_FAULTS && improvise(search, IMPROVISE_RUNS)? {
-        faults::remove(search)?;
-        time::end_early(search)?;
-    }
     load::drop_early(search)?;
     time::close_gaps(search)?;
+    remove_stubborn_faults(search)?;
     loop {
         let before = search.plan().faults.len();
         faults::remove(search)?;
@@ -107,6 +113,29 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
             return time::start_at_zero(search);
         }
     }
+}
+
+/// Removes faults that seem necessary only because the run depends on their side effects.
+fn remove_stubborn_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let mut restarts = 0;
+    while search.plan().faults.len() > FEW_FAULTS {
+        let before = search.plan().faults.len();
+        let allowance = SEARCH_RUNS_MAX.min(SEARCH_RUNS_PER_FAULT * (before - FEW_FAULTS) as u64);
+        if !random::fewer_faults(search, allowance)? {
+            restarts += 1;
+            if restarts > RESTARTS_MAX || !random::sturdier(search, allowance / 2)? {
+                break;
+            }
+        }
+        time::end_early(search)?;
+        faults::remove(search)?;
+        time::skip_to_the_end(search)?;
+        time::close_gaps(search)?;
+        if search.plan().faults.len() < before {
+            restarts = 0;
+        }
+    }
+    Ok(())
 }
 
 fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The work that a shrink may do, in runs of the whole original plan. Work is counted in events,
 /// not in time, so that every machine stops at the same place.
-const BUDGET_RUNS: u64 = 150;
+const BUDGET_RUNS: u64 = 1_000;
 /// A plan that is short to begin with, as a guided search's are, still deserves a thorough shrink.
 const WHOLE_RUN_EVENTS_MIN: u64 = 100_000;
 /// What a run costs apart from its events, as a share of a whole run.
@@ -101,6 +101,20 @@ impl<'a> Search<'a> {
         self.work / self.whole_run
     }
 
+    /// The work done so far, in events.
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    /// What even the shortest run counts for.
+    pub fn least_work(&self) -> u64 {
+        self.whole_run / OVERHEAD_SHARE
+    }
+
+    pub fn is_out_of_budget(&self) -> bool {
+        self.spent() >= BUDGET_RUNS
+    }
+
     /// From now on, holds failures to the landmarks of the present one.
     pub fn take_bearings(&mut self) {
         self.likeness.take_bearings();
@@ -129,7 +143,7 @@ impl<'a> Search<'a> {
         luck: Luck,
         candidates: Vec<Plan>,
     ) -> Result<Option<usize>, TriageError> {
-        if self.work >= self.whole_run * BUDGET_RUNS {
+        if self.is_out_of_budget() {
             return Ok(None);
         }
         let mut attempts = Vec::new();
@@ -297,14 +311,14 @@ impl<'a> Search<'a> {
     fn cost(&self, run: &Run) -> u64 {
         // A hang must be waited out.
         let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
-        run.events + if hung { self.whole_run } else { self.whole_run / OVERHEAD_SHARE }
+        run.events + if hung { self.whole_run } else { self.least_work() }
     }
 
     /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
     fn retries(&self, plan: &Plan) -> u64 {
         let length = |plan: &Plan| u128::from((plan.calm_at - plan.starts_at).as_micros()) + 1;
         let events = u128::from(self.run.events) * length(plan) / length(&self.plan);
-        (self.whole_run / (events as u64 + self.whole_run / OVERHEAD_SHARE)).min(RETRIES_MAX)
+        (self.whole_run / (events as u64 + self.least_work())).min(RETRIES_MAX)
     }
 }
 
