@@ -84,6 +84,7 @@ impl Piece {
         match &self.end {
             Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
             Some(End::Repeated(repetition)) => within(1 << 20, "a repetition", repetition),
+            Some(End::Located(clue)) => within(256 << 10, "a part of a trace", clue),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
             Some(End::Done) | None => Ok(()),
         }

@@ -7,7 +7,7 @@
 use crate::{FarmId, Key, LeaseId};
 use reprise_campaign::{Batch, Finding, Goal, SeedRange};
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
-use reprise_runner::{BuildId, Limits};
+use reprise_runner::{BuildId, Clue, Limits};
 use reprise_triage::Class;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -95,6 +95,16 @@ pub enum Task {
         /// The plan to check.
         plan: Option<Box<Plan>>,
     },
+    /// Take a turn in finding where this plan's run differs between two machines. The answer is
+    /// [`End::Located`].
+    Locate {
+        /// The plan.
+        plan: Box<Plan>,
+        /// The hash that its run had on the machine whose turn it is.
+        trace_hash: TraceHash,
+        /// The other machine's latest answer.
+        clue: Option<Clue>,
+    },
     /// [`Finding::recheck`] another build's finding. The answer is in [`Batch::rechecks`].
     Recheck(Box<Finding>),
     /// Draw this finding's page. The answer is [`End::Drawn`].
@@ -152,6 +162,8 @@ pub enum End {
     Failed(String),
     /// The answer to [`Task::Repeat`].
     Repeated(Box<Repetition>),
+    /// The answer to [`Task::Locate`]. There is none if the run had another hash this time.
+    Located(Option<Clue>),
     /// The answer to [`Task::Diagram`]: a page of HTML that stands alone.
     Drawn(String),
 }

@@ -7,7 +7,7 @@ use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, Sighting};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{Build, Run, RunError, Runner};
+use reprise_runner::{Build, MACHINE_MISMATCH, Run, RunError, Runner};
 use std::path::{Path, PathBuf};
 
 /// The arguments of a command that is about one run.
@@ -142,7 +142,18 @@ impl Named {
 impl Subject {
     /// Makes the run, at least twice, since one could not show a mismatch.
     pub fn check(&self, runner: &mut Runner) -> Result<Run> {
-        runner.check_again(&self.plan, self.named.failure()).map_err(|error| self.blame(error))
+        let former = self.named.failure();
+        let run = runner.check_again(&self.plan, former).map_err(|error| self.blame(error))?;
+        // No one machine can repeat a difference between two, so the farm's account stands.
+        let is_own_build =
+            matches!(&self.named, Named::Finding(seen) if seen.build_id == *self.build.id());
+        let Some(mut failure) =
+            former.filter(|it| it.property == MACHINE_MISMATCH && is_own_build).cloned()
+        else {
+            return Ok(run);
+        };
+        failure.evidence.push(format!("on this machine, the trace's hash is {}", run.trace_hash));
+        Ok(Run { failure: Some(failure), outcome: None, ..run })
     }
 
     /// The arguments that name this very run, whatever becomes of the working tree.

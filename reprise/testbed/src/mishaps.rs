@@ -33,7 +33,7 @@ const ALL: &[(&str, Mishap)] = by_name! {
     leak_heap_address leak_address_order leak_stack_address leak_environment_list
     leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
     leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
-    leak_through_tracing
+    leak_through_tracing leak_processor_features
 };
 
 #[derive(Clone, Copy)]
@@ -262,4 +262,9 @@ fn leak_through_tracing(host: &mut dyn Host, _: u32) -> u64 {
     let count = std::fmt::from_fn(|f| write!(f, "{}", formatted.replace(formatted.get() + 1)));
     host.log(Level::Info, format_args!("formatted {count} times"));
     formatted.get()
+}
+
+/// Every run on one machine agrees, so only another processor shows this.
+fn leak_processor_features(_: &mut dyn Host, _: u32) -> u64 {
+    std::arch::is_x86_feature_detected!("sse4.2").into()
 }

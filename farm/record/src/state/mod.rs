@@ -8,7 +8,7 @@ mod work;
 pub(crate) use alphabet::Alphabet;
 pub(crate) use farm::{Census, Farm};
 pub(crate) use progress::{Claim, Progress};
-pub(crate) use work::{Chore, Job, Lease, Origin, Work, Worker};
+pub(crate) use work::{Chore, Job, Lease, Mismatch, Origin, Side, Work, Worker};
 
 use std::time::Duration;
 

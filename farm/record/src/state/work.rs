@@ -2,7 +2,8 @@
 
 use super::Census;
 use reprise_farm_api::{FarmId, Witness};
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed, TraceHash};
+use reprise_runner::Clue;
 use reprise_triage::FindingId;
 use serde::{Deserialize, Serialize};
 
@@ -68,10 +69,33 @@ pub enum Chore {
     Confirm(Witness, String),
     /// Repeat a seed, which passed with this trace on this machine.
     Compare(Witness, String),
+    /// Take one machine's turn in finding where its run differs from another machine's.
+    Locate(Box<Mismatch>),
     /// Run the plan that this campaign had for this finding.
     Recheck(FarmId, FindingId),
     /// Draw the finding that has this example.
     Diagram(Seed),
+}
+
+/// A seed that had different traces on two machines.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Mismatch {
+    pub seed: Seed,
+    pub plan: Plan,
+    /// The machine whose turn it is comes first.
+    pub sides: [Side; 2],
+    /// The latest answer of either machine.
+    pub clue: Option<Clue>,
+    pub turns: u32,
+}
+
+/// How a seed ran on one machine.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Side {
+    pub machine: String,
+    pub trace_hash: TraceHash,
+    /// Whether it passed, or how it failed, in words.
+    pub ending: String,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -101,8 +125,12 @@ impl Job {
         now - self.since >= CHOOSY_FOR
     }
 
-    /// Whether a worker is as far from what it avoids as this farm allows.
+    /// Whether a worker is on the machine that it needs, or as far from what it avoids as this
+    /// farm allows.
     pub fn suits(&self, worker: &Worker, census: Census) -> bool {
+        if let Chore::Locate(mismatch) = &self.chore {
+            return mismatch.sides[0].machine == worker.machine;
+        }
         self.avoid.as_ref().is_none_or(|avoid| match census {
             Census { machines: 2.., .. } => avoid.machine != worker.machine,
             Census { workers: 2.., .. } => avoid.worker != worker.id,

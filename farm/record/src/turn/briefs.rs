@@ -120,6 +120,11 @@ impl Briefs {
                 Chore::Shrink(seed) => Task::Shrink(seed),
                 Chore::Compare(witness, _) => Task::Repeat { witness, plan: None },
                 Chore::Confirm(witness, _) => Task::Repeat { witness, plan: self.subject(job)? },
+                Chore::Locate(ref mismatch) => Task::Locate {
+                    plan: Box::new(mismatch.plan.clone()),
+                    trace_hash: mismatch.sides[0].trace_hash,
+                    clue: mismatch.clue.clone(),
+                },
                 Chore::Recheck(..) => Task::Recheck(self.subject(job)?),
                 Chore::Diagram(_) => Task::Diagram(self.subject(job)?),
             },

@@ -103,6 +103,12 @@ impl Turn<'_> {
         for lease in self.load_leases(query, values![id])? {
             self.close(lease);
         }
+        let jobs = self.jobs.values().filter(|job| job.campaign == id);
+        for chore in jobs.map(|job| job.chore.clone()).collect::<Vec<_>>() {
+            if let Chore::Locate(mismatch) = chore {
+                self.record_mismatch(id, &mismatch);
+            }
+        }
         self.jobs.retain(|_, job| job.campaign != id);
         let progress = self.campaigns.row(id);
         if !progress.is_abandoned() {

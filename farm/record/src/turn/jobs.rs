@@ -2,11 +2,10 @@
 
 use super::Turn;
 use crate::sql::{Json, Packed, values};
-use crate::state::{Chore, Job, Origin, Worker};
-use reprise_campaign::{Examination, Example};
+use crate::state::{Chore, Job, Mismatch, Origin, Side, Worker};
+use reprise_campaign::Examination;
 use reprise_farm_api::{Confirmation, End, FarmId, Piece, Repetition, Witness};
-use reprise_plan::{Failure, FailureKind};
-use reprise_triage::Marks;
+use reprise_plan::Failure;
 use serde::Serialize;
 
 /// A job is given up after three failures, or nine lost workers.
@@ -51,12 +50,27 @@ impl Turn<'_> {
             }
             (Chore::Compare(witness, first), End::Repeated(repetition), _) => {
                 if repetition.trace_hash != witness.trace_hash || repetition.failure.is_some() {
-                    if repetition.plan.is_none() {
+                    let Some(plan) = repetition.plan.clone() else {
                         return self.job_failed(id, worker, "it sent a mismatch without its plan");
-                    }
-                    self.add_mismatch(campaign, witness, [&first, &worker.machine], repetition);
+                    };
+                    let side = |machine, trace_hash, failure: Option<&Failure>| {
+                        let ending = failure.map_or("it passed", |it| &it.summary).into();
+                        Side { machine, trace_hash, ending }
+                    };
+                    let Repetition { trace_hash, failure, .. } = &**repetition;
+                    let sides = [
+                        side(first, witness.trace_hash, None),
+                        side(worker.machine.clone(), *trace_hash, failure.as_ref()),
+                    ];
+                    let mismatch =
+                        Mismatch { seed: witness.seed, plan, sides, clue: None, turns: 0 };
+                    self.notice_mismatch(campaign, mismatch);
                 }
             }
+            (Chore::Locate(mismatch), End::Located(clue), _) => match clue {
+                Some(clue) => self.take_clue(campaign, *mismatch, clue),
+                None => self.record_mismatch(campaign, &mismatch),
+            },
             // A recheck may rightly show nothing, so only its cost tells that it was made.
             (Chore::Recheck(seen_in, finding), ..) if !batch.rechecks.is_empty() => {
                 self.sql.change(
@@ -89,8 +103,12 @@ impl Turn<'_> {
         if job.setbacks >= SETBACKS_MAX {
             let Job { campaign, chore, .. } = self.jobs.remove(&id).expect("it was there");
             tracing::warn!(%campaign, why, "job given up");
-            if let Chore::Shrink(seed) = chore {
-                self.add_examination(campaign, &Examination::given_up(seed, why));
+            match chore {
+                Chore::Shrink(seed) => {
+                    self.add_examination(campaign, &Examination::given_up(seed, why))
+                }
+                Chore::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
+                _ => {}
             }
         }
     }
@@ -100,34 +118,5 @@ impl Turn<'_> {
         let row = values![campaign, progress.examinations, Json(examination)];
         self.sql.change("INSERT INTO examinations VALUES ($1, $2, $3)", row);
         progress.examinations += 1;
-    }
-
-    /// Turns a pass into a failure, since two machines disagree about it.
-    fn add_mismatch(
-        &mut self,
-        campaign: FarmId,
-        Witness { seed, trace_hash }: Witness,
-        [first, second]: [&str; 2],
-        repetition: &Repetition,
-    ) {
-        let ending = repetition.failure.as_ref().map_or("it passed", |failure| &failure.summary);
-        let failure = Failure {
-            kind: FailureKind::Nondeterminism,
-            property: "machine".into(),
-            symptom: "the trace differs between workers".into(),
-            summary: format!("Seed {seed} had one trace on {first}, and another on {second}."),
-            evidence: vec![
-                format!("on {first}, the trace's hash was {trace_hash}: it passed"),
-                format!("on {second}, the trace's hash was {}: {ending}", repetition.trace_hash),
-            ],
-            nodes: Vec::new(),
-            events: Vec::new(),
-            at: None,
-            handler: None,
-        };
-        let example = Example { seed, failure, replayed: false };
-        let class = self.class_number(campaign, &example, repetition.plan.as_ref());
-        self.add_failure(campaign, seed, class, &Marks::default());
-        self.tallies.entry(campaign).or_default().totals.seeds_failed += 1;
     }
 }

@@ -14,6 +14,7 @@ mod guided;
 mod jobs;
 mod late;
 mod leases;
+mod mismatch;
 mod results;
 mod schedule;
 mod sweep;

@@ -67,6 +67,8 @@ fn machines_that_disagree_make_a_finding(database: Database) {
     let failure = &farm.record.results(id).unwrap().findings[0].finding.failure;
     assert_eq!(failure.kind, FailureKind::Nondeterminism);
     assert!(failure.summary.contains("machine-0") && failure.summary.contains("machine-1"));
+    assert_eq!(failure.events, [7], "each machine took its turn, and they found the event");
+    assert_eq!(failure.evidence.last().unwrap(), "other side: that");
 }
 
 fn another_coordinator_takes_over_the_grouping(database: Database) {

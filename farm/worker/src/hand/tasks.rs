@@ -32,6 +32,11 @@ pub fn perform(
         Task::Repeat { witness, plan } => {
             return repeat(runner, goal, *witness, plan.as_deref(), report);
         }
+        Task::Locate { plan, trace_hash, clue } => {
+            let (clue, run) = runner.next_clue(plan, clue.as_ref())?;
+            report.charge(run.cpu);
+            return Ok(End::Located(clue.filter(|_| run.trace_hash == *trace_hash)));
+        }
         Task::Recheck(finding) => {
             let (recheck, cpu) = finding.recheck(runner)?;
             report.charge(cpu);

@@ -15,12 +15,14 @@ mod runner;
 mod search;
 mod sides;
 mod trials;
+mod two_machines;
 mod wording;
 
 pub use keeper::{Keeper, Wait};
 pub use recorded::ReplayDiffers;
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
+pub use two_machines::{Clue, MACHINE_MISMATCH};
 
 use reprise_plan::protocol::Subject;
 use reprise_plan::{Failure, Outcome, Plan, PlanError, Seed, Span, TraceHash};

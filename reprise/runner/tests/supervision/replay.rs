@@ -1,6 +1,7 @@
 //! Runs repeat exactly, in any process and on any processor.
 
 use super::*;
+use reprise_runner::Clue;
 use reprise_runner::{FailureKind, RunError};
 
 const OLD_PROCESSOR: &str = "qemu-x86_64 -cpu qemu64";
@@ -77,4 +78,23 @@ fn a_plan_file_runs_by_hand_with_the_same_outcome() {
     let output = by_hand.arg("run").arg(file.path()).arg("20").output().unwrap();
     assert_eq!(serde_json::from_slice(&output.stdout).ok(), check_seed(&mut runner, 7).outcome);
     assert!(String::from_utf8_lossy(&output.stderr).contains("event 20"));
+}
+
+#[test]
+fn a_dependence_on_the_processor_fails_a_replay_elsewhere_and_the_two_machines_locate_it() {
+    let mut machines = [runner(&TESTBED), Runner::new(&TESTBED).under(OLD_PROCESSOR)];
+    let mut plan = plan_with(&mut machines[0], 7, "leak_processor_features");
+    let [here, there] = machines.each_mut().map(|it| it.check(&Input::Plan(&plan)).unwrap());
+    machines[0].record(&mut plan, &here);
+    assert!(machines[0].compare_with_recorded(&plan, &here).is_ok());
+    assert!(machines[1].compare_with_recorded(&plan, &there).is_err());
+
+    let mut clue = None;
+    for turn in 0..5 {
+        clue = machines[turn % 2].next_clue(&plan, clue.as_ref()).unwrap().0;
+    }
+    let Some(Clue::Found { handler, evidence }) = clue else { panic!("{clue:?}") };
+    assert_eq!(handler.label, "Copy");
+    let sides: Vec<_> = evidence.iter().filter(|line| line.contains(" side: ")).collect();
+    assert!(sides.len() == 2 && sides.iter().all(|it| it.contains("sent")), "{evidence:#?}");
 }
