@@ -1,0 +1,102 @@
+//! Adding a bundle to the runtime, and finding it again when the result runs.
+//!
+//! A build on a farm may open no file, not even its own. So the bundle is made one more segment of
+//! the executable, which Linux maps along with the code. It takes the program header of a note.
+
+use crate::description::{BlobId, Description};
+use std::ops::Range;
+
+const MAGIC: &[u8; 16] = b"reprise bundle 1";
+/// Blobs start on page boundaries, since an ELF file must be aligned to be read in place.
+const PAGE: usize = 4096;
+const HEADER_BYTES: usize = size_of::<libc::Elf64_Phdr>();
+
+/// A description, with the contents of the files that it names.
+pub struct Bundle<Bytes> {
+    pub description: Description,
+    pub blobs: Vec<Bytes>,
+}
+
+impl Bundle<&'static [u8]> {
+    pub fn blob(&self, id: BlobId) -> &'static [u8] {
+        self.blobs[id.0]
+    }
+}
+
+fn pad_to_page(bytes: &mut Vec<u8>) {
+    bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
+}
+
+/// A little-endian number of at most eight bytes.
+fn number(bytes: &[u8]) -> usize {
+    bytes.iter().rev().fold(0, |number, &byte| number << 8 | usize::from(byte))
+}
+
+impl Bundle<Vec<u8>> {
+    /// The magic, the blobs, a table of contents in JSON, and that table's length.
+    fn encode(&self) -> Vec<u8> {
+        let (mut bytes, mut places) = (MAGIC.to_vec(), Vec::new());
+        for blob in &self.blobs {
+            pad_to_page(&mut bytes);
+            places.push(bytes.len()..bytes.len() + blob.len());
+            bytes.extend(blob);
+        }
+        let contents = serde_json::to_vec(&(&self.description, places)).expect("it is plain data");
+        bytes.extend(&contents);
+        bytes.extend(contents.len().to_le_bytes());
+        bytes
+    }
+
+    /// A build: the runtime's executable with this bundle in it.
+    pub fn added_to(&self, runtime: &[u8]) -> Vec<u8> {
+        let (mut build, bundle) = (runtime.to_vec(), self.encode());
+        pad_to_page(&mut build);
+        let (first, count) = (number(&build[32..40]), number(&build[56..58]));
+        let table = first..first + count * HEADER_BYTES;
+        let mut headers: Vec<Vec<u8>> =
+            build[table.clone()].chunks(HEADER_BYTES).map(Vec::from).collect();
+        let is = |kind: u32| move |header: &Vec<u8>| number(&header[..4]) == kind as usize;
+
+        let note = headers.iter().rposition(is(libc::PT_NOTE));
+        headers.remove(note.expect("every Rust executable has a note"));
+        // Segments must be listed in order of address.
+        let last = headers.iter().rposition(is(libc::PT_LOAD)).expect("it has code");
+        let end = number(&headers[last][16..24]) + number(&headers[last][40..48]);
+        let address = end.next_multiple_of(PAGE) + PAGE;
+        let kind_and_access = libc::PT_LOAD as usize | (libc::PF_R as usize) << 32;
+        let words =
+            [kind_and_access, build.len(), address, address, bundle.len(), bundle.len(), PAGE];
+        headers.insert(last + 1, words.into_iter().flat_map(usize::to_le_bytes).collect());
+
+        build[table].copy_from_slice(&headers.concat());
+        build.extend(bundle);
+        build
+    }
+}
+
+/// The bundle in this executable, if it is a build.
+pub fn own() -> Option<Bundle<&'static [u8]>> {
+    let bytes = last_read_only_segment().filter(|bytes| bytes.starts_with(MAGIC))?;
+    let (rest, length) = bytes.split_at(bytes.len() - size_of::<usize>());
+    let (description, places): (Description, Vec<Range<usize>>) =
+        serde_json::from_slice(&rest[rest.len() - number(length)..]).expect("this runtime wrote it");
+    Some(Bundle { description, blobs: places.into_iter().map(|place| &bytes[place]).collect() })
+}
+
+#[allow(unsafe_code, reason = "only the loader knows where a segment lies")]
+fn last_read_only_segment() -> Option<&'static [u8]> {
+    // SAFETY: Linux passes every process the address and the count of its program headers, and
+    // leaves them mapped.
+    let headers = unsafe {
+        let first = libc::getauxval(libc::AT_PHDR) as *const libc::Elf64_Phdr;
+        std::slice::from_raw_parts(first, libc::getauxval(libc::AT_PHNUM) as usize)
+    };
+    let mut segments = headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
+    // The headers follow the file's own header, at the start of the first segment.
+    let start = (headers.as_ptr() as usize) / PAGE * PAGE;
+    let bias = start - segments.next()?.p_vaddr as usize;
+    let last = segments.next_back().filter(|header| header.p_flags == libc::PF_R)?;
+    let address = (bias + last.p_vaddr as usize) as *const u8;
+    // SAFETY: the segment is mapped, and never written, for as long as the process lives.
+    Some(unsafe { std::slice::from_raw_parts(address, last.p_filesz as usize) })
+}

@@ -1,0 +1,174 @@
+//! Crashes, panics, hangs and failures to restart.
+//!
+//! Stopping is a sound answer to a disk that fails, so a process may panic or abort once a disk
+//! error or damage has reached it. A process may also exit with an error at any time, since its
+//! supervisor starts it again, but it must stay up once the faults have stopped.
+
+use super::probes::shape;
+use super::violation_on;
+use reprise_kit::{Inspector, NodeId, Setup, Span, Violation};
+use reprise_linux::{Report, Stack};
+use reprise_plan::Action;
+use std::collections::VecDeque;
+
+/// A finding quotes this many of the last lines that the process printed.
+const QUOTED_LINES: usize = 8;
+/// A panic's message and backtrace follow its first line. This many of them are quoted.
+const PANIC_LINES: usize = 24;
+/// A node has failed to restart when this many processes that began in the calm have failed.
+const FAILED_STARTS_MAX: u32 = 3;
+
+pub struct Exits {
+    calm_at: Span,
+    machines: Vec<Watched>,
+    /// A panic whose further lines may still be on their way.
+    panic: Option<Violation>,
+}
+
+#[derive(Clone, Default)]
+struct Watched {
+    booted_at: Span,
+    last_lines: VecDeque<String>,
+    failed_starts: u32,
+}
+
+/// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
+fn panic_symptom(line: &str) -> Option<String> {
+    if let Some((_, place)) = line.strip_prefix("thread '").and_then(|it| it.split_once(" panicked at ")) {
+        // The folder in which a dependency was unpacked differs from machine to machine.
+        let place = place.split_once("/registry/src/").and_then(|(_, it)| it.split_once('/')).map_or(place, |(_, it)| it);
+        let file_and_line: Vec<&str> = place.split(':').take(2).collect();
+        return Some(format!("at {}", file_and_line.join(":")));
+    }
+    line.strip_prefix("panic: ").or_else(|| line.strip_prefix("fatal error: ")).map(shape)
+}
+
+impl Exits {
+    pub fn new(setup: &Setup<'_>, machines: usize) -> Exits {
+        Exits { calm_at: setup.calm_at, machines: vec![Watched::default(); machines], panic: None }
+    }
+
+    pub fn booting(&mut self, world: &dyn Inspector, node: NodeId) {
+        let machine = &mut self.machines[node.index()];
+        machine.booted_at = world.now();
+        machine.last_lines.clear();
+    }
+
+    pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
+        if self.panic.is_none()
+            && let Some(symptom) = panic_symptom(line)
+            && !self.met_disk_error(world, node)
+        {
+            let summary = format!("{node} panicked: {line}");
+            let violation = Violation::new(Violation::PROGRAM_PANIC, &symptom, summary);
+            self.panic = Some(violation_on(world, node, violation));
+        } else if let Some(panic) = self.panic.as_mut().filter(|panic| panic.nodes == [node])
+            && panic.evidence.len() < PANIC_LINES
+        {
+            panic.evidence.push(line.into());
+        }
+        let lines = &mut self.machines[node.index()].last_lines;
+        if !line.trim().is_empty() {
+            lines.drain(..lines.len().saturating_sub(QUOTED_LINES - 1));
+            lines.push_back(line.into());
+        }
+    }
+
+    /// Reports a panic, unless it is so recent that its message may not be complete.
+    pub fn report_panic(&mut self, now: Option<Span>) -> Result<(), Violation> {
+        let is_over = |panic: &mut Violation| now.is_none_or(|now| panic.at.is_some_and(|at| at + Span::millis(1) < now));
+        self.panic.take_if(is_over).map_or(Ok(()), Err)
+    }
+
+    pub fn judge(&mut self, world: &dyn Inspector, node: NodeId, report: &Report) -> Result<(), Violation> {
+        self.report_panic(None)?;
+        let (violation, stacks) = match report {
+            Report::Exited { code: code @ 1.., terminated: false } => {
+                return self.count_failure(world, node, format!("exited with status {code}"));
+            }
+            Report::Killed { signal: "SIGABRT", .. } if self.met_disk_error(world, node) => {
+                return self.count_failure(world, node, "aborted".into());
+            }
+            Report::Killed { signal, terminated: false, stack } => {
+                let symptom = format!("{signal} in {}", stack.culprit());
+                let summary = format!("{node} died of {symptom}.");
+                (Violation::new(Violation::PROGRAM_CRASH, &symptom, summary), std::slice::from_ref(stack))
+            }
+            Report::Deadlock { stacks } => {
+                let mut places: Vec<&str> = stacks.iter().map(Stack::culprit).collect();
+                places.sort_unstable();
+                places.dedup();
+                let symptom = format!("in {}", places.join(" and "));
+                let summary = format!("Threads of {node} wait for each other, {symptom}.");
+                (Violation::new(Violation::DEADLOCK, &symptom, summary), &stacks[..])
+            }
+            Report::Hung { stack } => {
+                let symptom = format!("in {}", stack.culprit());
+                let summary = format!("A thread of {node} never leaves a loop {symptom}.");
+                (Violation::new(Violation::PROGRAM_HANG, &symptom, summary), std::slice::from_ref(stack))
+            }
+            Report::Unsupported { call, stack } => {
+                let summary = format!(
+                    "{node} needs {call}, in {}, which the simulator does not emulate. This is not \
+                     a bug in the program.",
+                    stack.culprit()
+                );
+                (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
+            }
+            Report::Line { .. } | Report::Exited { .. } | Report::Killed { .. } => return Ok(()),
+        };
+        let stacks: Vec<String> = stacks.iter().map(Stack::to_string).collect();
+        let frames = stacks.iter().flat_map(|stack| stack.lines().map(String::from));
+        let evidence = frames.chain(self.quote(node)).collect();
+        Err(violation_on(world, node, Violation { evidence, ..violation }))
+    }
+
+    fn count_failure(&mut self, world: &dyn Inspector, node: NodeId, how: String) -> Result<(), Violation> {
+        let machine = &mut self.machines[node.index()];
+        machine.failed_starts += u32::from(machine.booted_at >= self.calm_at);
+        // Refusing to start on a damaged disk is right, and it takes an operator to replace one.
+        if machine.failed_starts < FAILED_STARTS_MAX || is_damaged(world, node) {
+            return Ok(());
+        }
+        let last_words = machine.last_lines.back().map(|line| shape(line));
+        let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
+        let summary = format!("{node} {how} at each of {FAILED_STARTS_MAX} starts with no fault in force.");
+        let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
+        Err(violation_on(world, node, Violation { evidence: self.quote(node).collect(), ..violation }))
+    }
+
+    fn quote(&self, node: NodeId) -> impl Iterator<Item = String> {
+        let lines = self.machines[node.index()].last_lines.iter();
+        lines.map(move |line| format!("{node} printed: {line}"))
+    }
+
+    /// Whether a disk call of the node's present process has failed, or could have read damage.
+    fn met_disk_error(&self, world: &dyn Inspector, node: NodeId) -> bool {
+        let booted_at = self.machines[node.index()].booted_at;
+        is_damaged(world, node)
+            || world.strikes().iter().any(|strike| {
+                matches!(strike.action, Action::SyncFailure | Action::DiskFull)
+                    && strike.nodes.contains(&node)
+                    && strike.last_effect.is_some_and(|at| at >= booted_at)
+            })
+    }
+}
+
+/// An empty or older disk is one that the program itself once left, so only corruption counts.
+fn is_damaged(world: &dyn Inspector, node: NodeId) -> bool {
+    let mut damage = world.damage().iter();
+    damage.any(|damage| damage.node == node && damage.kind == reprise_kit::DamageKind::Corruption)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::panic_symptom;
+
+    #[test]
+    fn a_panic_is_known_by_its_place_in_rust_and_by_its_message_in_go() {
+        let rust = "thread 'main' (7) panicked at /x/registry/src/index-1f/log-0.4/src/lib.rs:12:5:";
+        assert_eq!(panic_symptom(rust).unwrap(), "at log-0.4/src/lib.rs:12");
+        assert_eq!(panic_symptom("panic: index 7 out of range").unwrap(), "index out of range");
+        assert_eq!(panic_symptom("nothing panicked at all"), None);
+    }
+}

@@ -1,0 +1,231 @@
+//! The history of calls and returns that programs print. `docs/executables.md` gives the format.
+//!
+//! The simulator keeps the history, so it outlives the process that printed it. That lets a storage
+//! engine be its own client: what it reads after a crash is checked against what it wrote before.
+
+use super::transactions::{NIL, Operation, Transactions, Value};
+use super::violation_on;
+use reprise_kit::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Verdict, check};
+use reprise_kit::registers::LINEARIZABILITY;
+use reprise_kit::{Inspector, NodeId, Setup, Span, Violation};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Lines that start with this belong to the history.
+pub const PREFIX: &str = "history: ";
+pub const LIVENESS: (&str, &str) = ("liveness", "Once faults stop, reads and writes succeed again.");
+
+pub struct PrintedHistory {
+    /// Operations that succeed from this time on show that the system has recovered.
+    recovered_by: Span,
+    keys: BTreeMap<String, Key>,
+    values: BTreeMap<String, Value>,
+    calls: Vec<Call>,
+    /// A call's number for each line, in order: once for the call, and again for its end.
+    lines: Vec<usize>,
+    /// The calls that each machine's present process has open, by the IDs that it gave them.
+    open: BTreeMap<(NodeId, String), usize>,
+    finished: BTreeSet<NodeId>,
+}
+
+struct Call {
+    machine: NodeId,
+    text: String,
+    operation: Operation,
+    at: Span,
+    end: Option<End>,
+}
+
+struct End {
+    text: String,
+    /// `None` if the call failed without effect.
+    output: Option<Vec<Value>>,
+    at: Span,
+    event: u64,
+}
+
+impl Call {
+    fn output(&self) -> Option<&Vec<Value>> {
+        self.end.as_ref()?.output.as_ref()
+    }
+
+    fn is_write(&self) -> bool {
+        !matches!(self.operation, Operation::Read(_))
+    }
+
+    fn describe(&self) -> String {
+        let Call { machine, text, at, .. } = self;
+        match &self.end {
+            Some(end) => format!("{at}: {machine} called `{text}`; `{}` at {}", end.text, end.at),
+            None => format!("{at}: {machine} called `{text}`; it never returned"),
+        }
+    }
+}
+
+fn number_of(table: &mut BTreeMap<String, u32>, word: &str) -> u32 {
+    let next = table.len() as u32;
+    table.get(word).copied().unwrap_or_else(|| *table.entry(word.into()).or_insert(next))
+}
+
+impl PrintedHistory {
+    pub fn new(setup: &Setup<'_>) -> PrintedHistory {
+        PrintedHistory {
+            recovered_by: setup.calm_at + (setup.ends_at - setup.calm_at) / 2,
+            keys: BTreeMap::new(),
+            values: BTreeMap::from([("nil".into(), NIL)]),
+            calls: Vec::new(),
+            lines: Vec::new(),
+            open: BTreeMap::new(),
+            finished: BTreeSet::new(),
+        }
+    }
+
+    /// The last process's open calls stay unanswered, and the new one may use their IDs.
+    pub fn booting(&mut self, machine: NodeId) {
+        self.open.retain(|(owner, _), _| *owner != machine);
+    }
+
+    /// A client program has done all that it meant to.
+    pub fn finished(&mut self, machine: NodeId) {
+        self.finished.insert(machine);
+    }
+
+    pub fn read(&mut self, world: &dyn Inspector, machine: NodeId, line: &str) -> Result<(), Violation> {
+        self.parse(world, machine, line).map_err(|problem| {
+            let summary = format!("{machine} printed `{PREFIX}{line}`, but {problem}.");
+            let violation = Violation::new(Violation::UNSUPPORTED, "malformed history", summary);
+            violation_on(world, machine, violation)
+        })
+    }
+
+    fn parse(&mut self, world: &dyn Inspector, machine: NodeId, line: &str) -> Result<(), &'static str> {
+        let words: Vec<&str> = line.split_whitespace().collect();
+        let [id, verb, ref rest @ ..] = words[..] else { return Err("a line needs an ID and a verb") };
+        let (id, text, at) = ((machine, id.to_string()), words[1..].join(" "), world.now());
+        if !["ok", "fail"].contains(&verb) {
+            let operation = self.parse_operation(verb, rest)?;
+            // An ID that is used again gives up on the earlier call, whose outcome stays unknown.
+            self.open.insert(id, self.calls.len());
+            self.lines.push(self.calls.len());
+            self.calls.push(Call { machine, text, operation, at, end: None });
+            return Ok(());
+        }
+        let number = self.open.remove(&id).ok_or("no call with that ID is open")?;
+        let values = rest.iter().map(|word| number_of(&mut self.values, word));
+        let output: Option<Vec<Value>> = (verb == "ok").then(|| values.collect());
+        let call = &mut self.calls[number];
+        if output.as_ref().is_some_and(|values| values.len() != call.operation.output_count()) {
+            return Err("`ok` takes one value for each key read or swapped, and none for a write");
+        }
+        call.end = Some(End { text, output, at, event: world.event_number() });
+        self.lines.push(number);
+        Ok(())
+    }
+
+    fn parse_operation(&mut self, verb: &str, words: &[&str]) -> Result<Operation, &'static str> {
+        let mut key = |word: &str| number_of(&mut self.keys, word);
+        let mut value = |word: &str| number_of(&mut self.values, word);
+        let step = if verb == "write" { 2 } else { 1 };
+        let keys: BTreeSet<&&str> = words.iter().step_by(step).collect();
+        match (verb, words) {
+            ("swap", [name, expected, new]) => {
+                Ok(Operation::Swap { key: key(name), expected: value(expected), value: value(new) })
+            }
+            ("swap", _) => Err("`swap` takes a key, the expected value and the new value"),
+            ("read" | "write", _) if keys.is_empty() || keys.len() * step != words.len() => {
+                Err("`read` takes keys, and `write` keys with a value after each, and no key twice")
+            }
+            ("read", _) => Ok(Operation::Read(words.iter().map(|word| key(word)).collect())),
+            ("write", _) => {
+                let pairs = words.chunks(2).map(|pair| (key(pair[0]), value(pair[1])));
+                Ok(Operation::Write(pairs.collect()))
+            }
+            _ => Err("the verbs are `read`, `write`, `swap`, `ok` and `fail`"),
+        }
+    }
+
+    pub fn check_linearizability(&self) -> Result<(), Violation> {
+        let outputs = self.calls.iter().filter_map(|call| Some(call.operation.finds(call.output()?)));
+        let seen: BTreeSet<(Key, Value)> = outputs.flatten().collect();
+        // An unanswered call whose values nobody saw might as well never have been made, and leaving
+        // those out keeps the search short. Such a value could still have made a swap fail, but
+        // then that swap's output would have shown it.
+        let matters = |call: &Call| {
+            call.end.is_some() || call.operation.writes().iter().any(|write| seen.contains(write))
+        };
+
+        let mut history = History::new(Transactions);
+        let (mut ids, mut checked) = (BTreeMap::new(), Vec::new());
+        for &number in self.lines.iter().filter(|&&number| matters(&self.calls[number])) {
+            let call = &self.calls[number];
+            match (ids.get(&number), call.output()) {
+                (Some(&id), Some(output)) => history.finish(id, output.clone()),
+                (Some(&id), None) => history.refuse(id),
+                (None, _) => {
+                    ids.insert(number, history.call(call.operation.clone()));
+                    checked.push(call);
+                }
+            }
+        }
+
+        let found = match check(&history, DEFAULT_BUDGET) {
+            Verdict::Linearizable => return Ok(()),
+            Verdict::Violated(found) => found,
+            Verdict::Undecided(_) => {
+                let summary = "The history was too hard to check. Write each value only once, and \
+                               have fewer calls open on one key.";
+                return Err(Violation::new(Violation::UNSUPPORTED, "history too hard", summary));
+            }
+        };
+        let call = |id: &OpId| checked[id.0 as usize];
+        let (culprit, concerned) = (call(&found.culprit), found.operations.iter().map(call));
+        let summary = format!("No order of operations explains the result of `{}`.", culprit.text);
+        Err(Violation {
+            evidence: concerned.clone().map(Call::describe).collect(),
+            nodes: vec![culprit.machine],
+            events: concerned.filter_map(|call| Some(call.end.as_ref()?.event)).collect(),
+            at: culprit.end.as_ref().map(|end| end.at),
+            ..Violation::new(LINEARIZABILITY.0, &found.symptom.to_string(), summary)
+        })
+    }
+
+    /// Each program that prints a history must get somewhere in the second half of the calm, and so
+    /// must its writes, if it tries any.
+    pub fn check_liveness(&self) -> Result<(), Violation> {
+        let is_late = |call: &&Call| call.end.as_ref().map_or(call.at, |end| end.at) >= self.recovered_by;
+        let machines: BTreeSet<NodeId> = self.calls.iter().map(|call| call.machine).collect();
+        for &machine in machines.difference(&self.finished) {
+            let own = self.calls.iter().filter(|call| call.machine == machine);
+            let (late, succeeded) = (own.clone().filter(is_late), |call: &Call| call.output().is_some());
+            let writes: Vec<&Call> = late.clone().filter(|call| call.is_write()).collect();
+            let (symptom, what) = match () {
+                _ if late.clone().next().is_none() => ("no calls", "made or ended no call"),
+                _ if !late.clone().any(succeeded) => ("calls stuck", "had no call succeed"),
+                // The very last write may simply not have had the time.
+                _ if writes.len() > 2 && !writes.into_iter().any(succeeded) => {
+                    ("writes stuck", "had no write succeed")
+                }
+                _ => continue,
+            };
+            let since = self.recovered_by;
+            let summary = format!("{machine} {what} after {since}, long after the last fault.");
+            return Err(Violation {
+                evidence: own.rev().take(1).map(|last| format!("Its last call, {}", last.describe())).collect(),
+                nodes: vec![machine],
+                ..Violation::new(LIVENESS.0, symptom, summary)
+            });
+        }
+        Ok(())
+    }
+
+    pub fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        let succeeded = self.calls.iter().filter(|call| call.output().is_some());
+        let counts = [
+            ("ops_ok", succeeded.clone().count()),
+            ("writes_acked", succeeded.filter(|call| call.is_write()).count()),
+            ("ops_unanswered", self.calls.iter().filter(|call| call.end.is_none()).count()),
+        ];
+        for (name, count) in counts {
+            *stats.entry(name.into()).or_default() += count as u64;
+        }
+    }
+}

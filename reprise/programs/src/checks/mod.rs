@@ -1,0 +1,20 @@
+//! Judging programs by what they print and how they end.
+
+pub mod assertions;
+pub mod disk_model;
+pub mod exits;
+pub mod history;
+pub mod probes;
+mod transactions;
+
+use reprise_kit::{Inspector, NodeId, Violation};
+
+/// A violation that one machine shows in the present event.
+fn violation_on(world: &dyn Inspector, node: NodeId, violation: Violation) -> Violation {
+    Violation {
+        nodes: vec![node],
+        events: vec![world.event_number()],
+        at: Some(world.now()),
+        ..violation
+    }
+}

@@ -1,0 +1,77 @@
+//! A system as a build stores it: the user's TOML file with every path, default and library
+//! resolved, so that nothing in it refers to the machine on which it was made.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A file's contents, by their place in the bundle's list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobId(pub usize);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    pub name: String,
+    /// The nodes, and after them the machines of client programs.
+    pub machines: Vec<Machine>,
+    pub nodes: u8,
+    /// Programs, libraries and other read-only files that every machine sees, by absolute path.
+    pub read_only: BTreeMap<String, BlobId>,
+    pub redis: Option<RedisClients>,
+    /// On how many nodes faults may destroy synced data.
+    pub damaged_disks: usize,
+    /// The reference profile, as TOML.
+    pub profile: String,
+    /// The probes that trial runs saw, each with its place in the program's source if that is known.
+    pub probes: BTreeMap<String, (String, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Machine {
+    /// The program's path, for each version from the oldest to the newest.
+    pub programs: Vec<String>,
+    pub arguments: Vec<String>,
+    pub environment: BTreeMap<String, String>,
+    pub directory: String,
+    /// What its disk holds at first, by absolute path. A directory has no contents.
+    pub files: BTreeMap<String, Option<BlobId>>,
+}
+
+/// The `[redis]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RedisClients {
+    pub port: u16,
+    /// The clients use only this many nodes, from the first. By default they use all.
+    pub nodes: Option<u8>,
+    pub password: Option<String>,
+    /// Values are padded to this length, so that logs and tables fill up sooner.
+    pub value_bytes: usize,
+    pub swap: Option<SwapCommand>,
+    /// The first words of the errors that mean that a command had no effect.
+    pub refusals: Vec<String>,
+}
+
+/// How the clients write a key only if it holds the value that they expect.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SwapCommand {
+    /// A Lua script.
+    Eval,
+    /// `GET` and `SET ... IFEQ` in one transaction.
+    Ifeq,
+}
+
+impl Default for RedisClients {
+    fn default() -> RedisClients {
+        let refusals = "CLUSTERDOWN EXECABORT LOADING MASTERDOWN MISCONF MOVED NOAUTH NOLEASE NOREPLICAS \
+                        READONLY TRYAGAIN UNAVAILABLE";
+        RedisClients {
+            port: 6379,
+            nodes: None,
+            password: None,
+            value_bytes: 0,
+            swap: None,
+            refusals: refusals.split_whitespace().map(String::from).collect(),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The bundle, made ready once before any run, so that no run changes a static.
+
+use crate::bundle::Bundle;
+use crate::checks::probes::Probes;
+use crate::description::{Description, Machine};
+use crate::pack::PackError;
+use reprise_linux::Image;
+use reprise_sim::InitialEntry;
+use std::sync::OnceLock;
+
+/// Nothing listens here, so a client that is sent to a node which it must not use is refused.
+const CLOSED_PORT: u16 = 1;
+
+static LOADED: OnceLock<Loaded> = OnceLock::new();
+
+pub struct Loaded {
+    pub description: Description,
+    pub image: Image,
+    pub initial_files: Vec<Vec<InitialEntry>>,
+    pub client_ports: Vec<u16>,
+    pub probes: Probes,
+}
+
+pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
+    let description = bundle.description.clone();
+    let read_only = description.read_only.iter().map(|(path, &id)| (path.clone(), bundle.blob(id)));
+    let image = Image::new(read_only.collect()).map_err(PackError::invalid)?;
+
+    let initial_files = |machine: &Machine| {
+        let entries = machine.files.iter().map(|(path, id)| InitialEntry {
+            path: path.clone(),
+            contents: id.map(|id| bundle.blob(id)),
+        });
+        entries.collect()
+    };
+    let client_port = |node| match &description.redis {
+        Some(redis) if redis.nodes.is_none_or(|count| node < count) => redis.port,
+        _ => CLOSED_PORT,
+    };
+    let loaded = Loaded {
+        image,
+        initial_files: description.machines.iter().map(initial_files).collect(),
+        client_ports: (0..description.nodes).map(client_port).collect(),
+        probes: Probes::new(&description.probes),
+        description,
+    };
+    assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");
+    Ok(())
+}
+
+pub fn loaded() -> &'static Loaded {
+    LOADED.get().expect("`main` loads the bundle first")
+}

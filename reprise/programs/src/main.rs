@@ -1,0 +1,44 @@
+//! The simulation of a system of unmodified executables, which a TOML file describes.
+//!
+//! This one program has two uses. On its own it is the *runtime*, and its `pack` command makes a
+//! build: a copy of itself with a *bundle* added, which holds the system's description and every
+//! program, library and file. With a bundle it is that build, and behaves like any other.
+//!
+//! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
+//! - `system` runs the description, with a `node` for each process.
+//! - `checks` judge what the programs print and how they end, and `redis` has ready-made clients.
+
+mod bundle;
+mod checks;
+mod description;
+mod loaded;
+mod node;
+mod pack;
+mod redis;
+mod system;
+
+use std::path::Path;
+use std::process::exit;
+
+const USAGE: &str = "\
+This is reprise's runtime for unmodified executables. `reprise --system FILE` runs it as:
+
+    reprise-programs pack FILE BUILD CACHE_DIRECTORY";
+
+fn main() {
+    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    let result = match (bundle::own(), &arguments[..]) {
+        (None, [command, file, build, cache]) if command == "pack" => {
+            pack::pack(Path::new(file), Path::new(build), Path::new(cache))
+        }
+        (None, _) => Err(pack::PackError::Invalid(USAGE.into())),
+        (Some(bundle), [command]) if command == pack::trial::COMMAND => {
+            loaded::load(bundle).and_then(|()| pack::trial::run_and_print())
+        }
+        (Some(bundle), _) => loaded::load(bundle).map(|()| reprise_kit::main::<system::Programs>()),
+    };
+    if let Err(error) = result {
+        eprintln!("{error}");
+        exit(2);
+    }
+}

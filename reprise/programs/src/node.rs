@@ -1,0 +1,69 @@
+//! A machine's process, as a node of the simulator.
+
+use crate::loaded::loaded;
+use reprise_host::{Event, Host, Node, NodeId, Site, SocketId};
+use reprise_linux::{Command, Process};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+/// What the checks leave for the nodes to act on, since only a node has a host.
+#[derive(Default)]
+pub struct Pending {
+    /// Probes that the running process has hit, by printing something.
+    pub probes: Vec<&'static Site>,
+    /// Client programs that have exited with success, and are not started again.
+    pub finished: BTreeSet<NodeId>,
+}
+
+pub struct ProgramNode {
+    /// `None` once a client program has finished.
+    process: Option<Process>,
+    pending: Rc<RefCell<Pending>>,
+}
+
+impl ProgramNode {
+    pub fn boot(node: NodeId, host: &mut dyn Host, pending: Rc<RefCell<Pending>>) -> ProgramNode {
+        if pending.borrow().finished.contains(&node) {
+            return ProgramNode { process: None, pending };
+        }
+        let machine = &loaded().description.machines[node.index()];
+        let version = host.machine().expect("the simulator offers machines").version();
+        let command = Command {
+            program: machine.programs[usize::from(version)].clone(),
+            arguments: machine.arguments.clone(),
+            environment: machine.environment.clone(),
+            directory: machine.directory.clone(),
+            hostname: node.to_string(),
+        };
+        let process = Some(Process::boot(&loaded().image, node, &command, host));
+        let mut booted = ProgramNode { process, pending };
+        booted.hit_probes(host);
+        booted
+    }
+
+    pub fn describe(&self) -> String {
+        self.process.as_ref().map(Process::describe).unwrap_or_default()
+    }
+
+    fn hit_probes(&mut self, host: &mut dyn Host) {
+        let probes = std::mem::take(&mut self.pending.borrow_mut().probes);
+        probes.into_iter().for_each(|site| host.probe(site));
+    }
+}
+
+impl Node for ProgramNode {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        if let Some(process) = &mut self.process {
+            process.handle(host, event);
+            self.hit_probes(host);
+        }
+    }
+
+    fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
+        if let Some(process) = &mut self.process {
+            process.socket_ready(host, socket);
+            self.hit_probes(host);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! From the user's file to a bundle: defaults, placeholders, and the files that Linux programs
+//! expect to find.
+
+use super::PackError;
+use super::file::{Group, SystemFile};
+use super::gather::{Gatherer, LIBRARY_DIRECTORY};
+use crate::bundle::Bundle;
+use crate::checks::assertions;
+use crate::description::{BlobId, Description, Machine};
+use reprise_host::{NodeId, address_of};
+use std::collections::BTreeMap;
+use std::path::Path;
+use toml::{Table, Value};
+
+const MACHINES_MAX: usize = 16;
+const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
+
+pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackError> {
+    let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
+    let (nodes, clients) = (count(&file.node), count(&file.client));
+    if nodes == 0 || nodes + clients > MACHINES_MAX {
+        return Err(PackError::Invalid(format!(
+            "a system needs at least one [[node]], and can have {MACHINES_MAX} nodes and clients \
+             in all; this has {nodes} nodes and {clients} clients"
+        )));
+    }
+    let redis_nodes = file.redis.as_ref().and_then(|redis| redis.nodes);
+    if redis_nodes.is_some_and(|count| !(1..=nodes).contains(&count.into())) {
+        return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
+    }
+
+    let mut gatherer = Gatherer::new(base, &file.library_path);
+    let mut machines = Vec::new();
+    let groups = file.node.iter().chain(&file.client);
+    let versions = 1 + groups.clone().map(|group| group.upgrades.len()).max().unwrap_or_default();
+    for group in groups.flat_map(|group| std::iter::repeat_n(group, group.count.into())) {
+        let id = NodeId(machines.len() as u8);
+        let machine = machine(group, id, versions, &mut gatherer);
+        machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
+    }
+    for (path, text) in system_files(machines.len()) {
+        let id = gatherer.add_blob(text.into());
+        gatherer.read_only.insert(path.into(), id);
+    }
+    for (place, source) in &file.read_only {
+        let copied = gatherer.copy(Path::new(source), &absolute("/", place)?)?;
+        gatherer.read_only.extend(copied.into_iter().filter_map(|(path, id)| Some((path, id?))));
+    }
+
+    let first_program = Path::new(&machines[0].programs[0]).file_name().unwrap_or_default();
+    let description = Description {
+        name: file.name.clone().unwrap_or_else(|| first_program.display().to_string()),
+        machines,
+        nodes: nodes as u8,
+        read_only: gatherer.read_only,
+        profile: profile(&file, versions > 1),
+        redis: file.redis,
+        damaged_disks: file.damaged_disks,
+        probes: BTreeMap::new(),
+    };
+    Ok(Bundle { description, blobs: gatherer.blobs })
+}
+
+fn machine(group: &Group, id: NodeId, versions: usize, gatherer: &mut Gatherer) -> Result<Machine, PackError> {
+    let fill = |text: &String| {
+        (text.replace("{index}", &id.0.to_string()))
+            .replace("{name}", &id.to_string())
+            .replace("{address}", &address_of(id).to_string())
+    };
+    let names = std::iter::once(&group.program).chain(&group.upgrades);
+    let mut programs = names.map(|name| gatherer.add_program(&fill(name))).collect::<Result<Vec<_>, _>>()?;
+    // A machine with fewer upgrades than another stays on its last version.
+    programs.resize(versions, programs[programs.len() - 1].clone());
+    for library in &group.libraries {
+        gatherer.add_library(library, Path::new(&group.program), &[])?;
+    }
+
+    let directory = absolute("/", &fill(&group.directory))?;
+    let mut files = BTreeMap::from([(directory.clone(), None), ("/tmp".into(), None)]);
+    for (place, source) in &group.files {
+        files.extend(gatherer.copy(Path::new(&fill(source)), &absolute(&directory, &fill(place))?)?);
+    }
+    for (place, text) in &group.text_files {
+        files.insert(absolute(&directory, &fill(place))?, Some(gatherer.add_blob(fill(text).into())));
+    }
+    check_nothing_is_inside_a_file(&files)?;
+
+    let usual = [
+        assertions::VARIABLE,
+        ("HOME", &directory),
+        ("HOSTNAME", &id.to_string()),
+        ("LD_LIBRARY_PATH", LIBRARY_DIRECTORY),
+        ("PATH", "/usr/bin"),
+    ]
+    .map(|(name, value)| (name.to_string(), value.to_string()));
+    let own = group.env.iter().map(|(name, value)| (name.clone(), fill(value)));
+    let environment = usual.into_iter().chain(own).collect();
+    Ok(Machine { programs, arguments: group.args.iter().map(fill).collect(), environment, directory, files })
+}
+
+/// A path in the simulation, which is taken from `directory` unless it starts with a slash.
+fn absolute(directory: &str, path: &str) -> Result<String, PackError> {
+    let start = if path.starts_with('/') { "" } else { directory };
+    let parts = start.split('/').chain(path.split('/'));
+    let parts: Vec<&str> = parts.filter(|part| !["", "."].contains(part)).collect();
+    if parts.contains(&"..") || path.contains('\0') {
+        return Err(PackError::Invalid(format!("write the simulated path `{path}` without `..`")));
+    }
+    Ok(format!("/{}", parts.join("/")))
+}
+
+fn check_nothing_is_inside_a_file(files: &BTreeMap<String, Option<BlobId>>) -> Result<(), PackError> {
+    for (file, _) in files.iter().filter(|(_, contents)| contents.is_some()) {
+        let inside = format!("{}/", file.trim_end_matches('/'));
+        if let Some(other) = files.keys().find(|other| other.starts_with(&inside)) {
+            return Err(PackError::Invalid(format!("{file} is a file, so it cannot hold {other}")));
+        }
+    }
+    Ok(())
+}
+
+/// Name lookup needs no name server, since every machine is in the hosts file.
+fn system_files(machines: usize) -> [(&'static str, String); 5] {
+    let names = (0..machines as u8).map(NodeId).map(|id| format!("{} {id}\n", address_of(id)));
+    [
+        ("/etc/hosts", format!("127.0.0.1 localhost\n{}", names.collect::<String>())),
+        ("/etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n".into()),
+        ("/etc/resolv.conf", String::new()),
+        ("/etc/passwd", "root:x:0:0::/:\nuser:x:1000:1000::/:\n".into()),
+        ("/etc/group", "root:x:0:\nuser:x:1000:\n".into()),
+    ]
+}
+
+fn profile(file: &SystemFile, has_upgrades: bool) -> String {
+    let table = |text: &str| text.parse::<Table>().expect("our own profiles are TOML");
+    let mut profile = table(DEFAULT_PROFILE);
+    if file.redis.is_none() {
+        // Client programs make their own load.
+        overlay(&mut profile, table("workload.rate = 0\nbursts.count = 0\nspells.percent = 0"));
+    }
+    if has_upgrades {
+        overlay(&mut profile, table("faults.upgrade.percent = 90"));
+    }
+    overlay(&mut profile, file.profile.clone());
+    profile.to_string()
+}
+
+fn overlay(below: &mut Table, above: Table) {
+    for (key, value) in above {
+        match (below.get_mut(&key), value) {
+            (Some(Value::Table(below)), Value::Table(above)) => overlay(below, above),
+            (_, value) => drop(below.insert(key, value)),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The user's TOML file, as `docs/executables.md` describes it.
+
+use crate::description::RedisClients;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SystemFile {
+    pub name: Option<String>,
+    /// A shell command that makes the programs, run first in the file's directory.
+    pub build: Option<String>,
+    #[serde(default)]
+    pub node: Vec<Group>,
+    #[serde(default)]
+    pub client: Vec<Group>,
+    pub redis: Option<RedisClients>,
+    /// Directories in which to look for libraries before the system's own.
+    #[serde(default)]
+    pub library_path: Vec<String>,
+    /// Files and directories that every machine sees and none can change, by where they appear.
+    #[serde(default)]
+    pub read_only: BTreeMap<String, String>,
+    #[serde(default)]
+    pub damaged_disks: usize,
+    #[serde(default)]
+    pub profile: toml::Table,
+}
+
+/// Machines that differ only through placeholders.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    #[serde(default = "one")]
+    pub count: u8,
+    pub program: String,
+    /// Later versions of the program, oldest first.
+    #[serde(default)]
+    pub upgrades: Vec<String>,
+    #[serde(default)]
+    pub args: Vec<String>,
+    #[serde(default)]
+    pub env: BTreeMap<String, String>,
+    /// The working directory.
+    #[serde(default = "data")]
+    pub directory: String,
+    /// Files and directories to copy to the machine's disk, by where they go.
+    #[serde(default)]
+    pub files: BTreeMap<String, String>,
+    /// Files to create there, with their text.
+    #[serde(default)]
+    pub text_files: BTreeMap<String, String>,
+    /// Libraries that the program loads with `dlopen`, which its headers do not name.
+    #[serde(default)]
+    pub libraries: Vec<String>,
+}
+
+fn one() -> u8 {
+    1
+}
+
+fn data() -> String {
+    "/data".into()
+}

@@ -1,0 +1,183 @@
+//! The [`System`] behind every TOML file.
+
+use crate::checks::exits::Exits;
+use crate::checks::history::{self, PrintedHistory};
+use crate::checks::{assertions, disk_model, probes};
+use crate::loaded::loaded;
+use crate::node::{Pending, ProgramNode};
+use crate::redis;
+use reprise_kit::registers::{LINEARIZABILITY, RegisterClients};
+use reprise_kit::{
+    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, PlanError, Setting, Setup,
+    Spec, Survival, System, Violation,
+};
+use reprise_linux::{Report, Stream};
+use reprise_sim::Machines;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+const SYNC_KEEPS_NAME: &str = "sync_keeps_name";
+/// A trace shows this much of what is sent at once on a connection.
+const DESCRIBED_BYTES: usize = 160;
+
+pub struct Programs {
+    pending: Rc<RefCell<Pending>>,
+    exits: Exits,
+    history: PrintedHistory,
+    redis: Option<RegisterClients>,
+    sync_keeps_name: bool,
+    log_lines: u64,
+}
+
+impl System for Programs {
+    type Node = ProgramNode;
+
+    fn spec() -> Spec {
+        let description = &loaded().description;
+        let setting = |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
+        Spec {
+            name: &description.name,
+            nodes: description.nodes,
+            operations: redis::operations(description.redis.as_ref()),
+            properties: &[LINEARIZABILITY, history::LIVENESS],
+            settings: vec![
+                setting(SYNC_KEEPS_NAME, 1, 0, 1),
+                setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
+            ],
+            reference_profile: &description.profile,
+            ..Spec::default()
+        }
+    }
+
+    fn machines() -> Machines {
+        let loaded = loaded();
+        let description = &loaded.description;
+        let upgrades = description.machines.iter().map(|machine| machine.programs.len() - 1);
+        Machines {
+            client_machines: description.machines.len() as u8 - description.nodes,
+            client_ports: &loaded.client_ports,
+            initial_files: &loaded.initial_files,
+            upgrades: upgrades.max().unwrap_or_default() as u8,
+            probes: &loaded.probes.sites,
+        }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Programs, PlanError> {
+        let description = &loaded().description;
+        let redis = description.redis.as_ref().map(|redis| {
+            let nodes = redis.nodes.unwrap_or(description.nodes);
+            RegisterClients::new(setup, nodes).speaking(redis::encode, redis::parse)
+        });
+        Ok(Programs {
+            pending: Rc::default(),
+            exits: Exits::new(setup, description.machines.len()),
+            history: PrintedHistory::new(setup),
+            redis,
+            sync_keeps_name: setup.settings[SYNC_KEEPS_NAME] == 1,
+            log_lines: 0,
+        })
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<ProgramNode> + 'static {
+        let pending = self.pending.clone();
+        move |node, host| Some(ProgramNode::boot(node, host, pending.clone()))
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>) -> Result<(), Violation> {
+        if let Some(redis) = &mut self.redis {
+            redis.drive(clients, &event);
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        self.check(world, seen).map_err(|violation| self.with_disk_model(world, violation))
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.check_at_end(world).map_err(|violation| self.with_disk_model(world, violation))
+    }
+
+    fn survives(damage: &[Damage]) -> Survival {
+        let damaged: BTreeSet<NodeId> = damage.iter().map(|damage| damage.node).collect();
+        let is_allowed = damaged.len() <= loaded().description.damaged_disks;
+        if is_allowed { Survival::Everything } else { Survival::Nothing }
+    }
+
+    fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        if let Some(redis) = &self.redis {
+            redis.stats(stats);
+        }
+        self.history.stats(stats);
+        stats.insert("log_lines".into(), self.log_lines);
+    }
+
+    fn describe_stream(bytes: &[u8]) -> String {
+        let shown = &bytes[..bytes.len().min(DESCRIBED_BYTES)];
+        let text = redis::describe(shown).unwrap_or_else(|| shown.escape_ascii().to_string());
+        if shown.len() < bytes.len() { format!("{text}... ({} bytes)", bytes.len()) } else { text }
+    }
+
+    fn describe_node(node: &ProgramNode) -> String {
+        node.describe()
+    }
+}
+
+impl Programs {
+    fn check(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        self.exits.report_panic(Some(world.now()))?;
+        match seen {
+            Observation::Booting(node) => {
+                self.exits.booting(world, node);
+                self.history.booting(node);
+                Ok(())
+            }
+            Observation::Announced { node, fact } => match fact.downcast_ref() {
+                Some(Report::Line { stream, text }) => self.read_line(world, node, *stream, text),
+                Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
+                    self.pending.borrow_mut().finished.insert(node);
+                    self.history.finished(node);
+                    Ok(())
+                }
+                Some(report) => self.exits.judge(world, node, report),
+                None => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    fn read_line(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        stream: Stream,
+        text: &str,
+    ) -> Result<(), Violation> {
+        let probe = if stream == Stream::Sdk {
+            assertions::judge(world, node, text)?
+        } else if let Some(entry) = text.strip_prefix(history::PREFIX) {
+            return self.history.read(world, node, entry);
+        } else {
+            self.log_lines += 1;
+            self.exits.read_line(world, node, text);
+            // What a client program logs says little about the system.
+            (node.0 < loaded().description.nodes).then(|| probes::of_log_line(text)).flatten()
+        };
+        let site = probe.and_then(|name| loaded().probes.find(&name));
+        self.pending.borrow_mut().probes.extend(site);
+        Ok(())
+    }
+
+    fn check_at_end(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.exits.report_panic(None)?;
+        world.reported(self.history.check_linearizability())?;
+        self.redis.as_mut().map_or(Ok(()), |redis| redis.check(world))?;
+        world.reported(self.history.check_liveness())
+    }
+
+    fn with_disk_model(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
+        violation.evidence.extend(disk_model::assumptions(world, self.sync_keeps_name));
+        violation
+    }
+}
