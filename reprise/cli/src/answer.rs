@@ -17,6 +17,17 @@ impl Answer {
         self.json["verdict"] == "inconclusive"
     }
 
+    /// Whether all that it reports is runs that the simulator could not finish. Those are neither
+    /// passes nor bugs, so the exit status is that of a job that could not be done.
+    pub fn is_only_unsupported(&self) -> bool {
+        let failures = match self.json["findings"].as_array() {
+            Some(findings) => &findings[..],
+            None => std::slice::from_ref(&self.json["violation"]),
+        };
+        let unsupported = serde_json::json!(reprise_plan::FailureKind::Unsupported);
+        self.found && !failures.is_empty() && failures.iter().all(|it| it["kind"] == unsupported)
+    }
+
     /// Gives a service's answer now that it is ready, since it will run until it is stopped.
     /// Returns what the service's command should, which prints nothing more.
     pub fn give_early(self, cx: &crate::Context) -> Answer {

@@ -1,11 +1,11 @@
 //! Which build a command uses.
 
 use crate::Context;
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use reprise_runner::{Build, Mode, Source};
 use std::path::PathBuf;
 
-/// The working tree, a patched copy of it, or a build made earlier.
+/// The working tree, a patched copy of it, a system of executables, or a build made earlier.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct BuildChoice {
     /// Apply this patch to a copy of the working tree; may be repeated
@@ -14,6 +14,9 @@ pub struct BuildChoice {
     /// Use an earlier build, by its ID, the start of that, or its executable's path
     #[arg(long, value_name = "ID", conflicts_with_all = ["patches", "package"])]
     pub build: Option<String>,
+    /// Test the executables that this TOML file describes
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["patches", "package", "build"])]
+    pub system: Option<PathBuf>,
     /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
     #[arg(long, value_name = "NAME")]
     pub package: Option<String>,
@@ -25,19 +28,21 @@ pub struct BuildChoice {
 impl BuildChoice {
     /// Whether the user asked for anything but the default.
     pub fn is_explicit(&self) -> bool {
-        self.build.is_some() || !self.patches.is_empty()
+        self.build.is_some() || self.system.is_some() || !self.patches.is_empty()
     }
 
     /// Finds or compiles the build.
     pub fn get(&self, cx: &Context) -> Result<Build> {
-        match &self.build {
-            Some(id) => cx.builds().find(id).context("--build"),
-            None => Ok(cx.builds().make(&self.source()?)?),
+        match (&self.build, &self.system) {
+            (Some(id), _) => cx.builds().find(id).context("--build"),
+            (None, Some(file)) => crate::system_file::make(cx, file),
+            (None, None) => Ok(cx.builds().make(&self.source()?)?),
         }
     }
 
     /// What would be compiled.
     pub fn source(&self) -> Result<Source> {
+        ensure!(self.system.is_none(), "this needs a cargo package, and cannot use --system");
         for patch in &self.patches {
             std::fs::read(patch)
                 .with_context(|| format!("--patch: cannot read {}", patch.display()))?;

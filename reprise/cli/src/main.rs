@@ -14,6 +14,7 @@ mod profile;
 mod search_choice;
 mod show;
 mod subject;
+mod system_file;
 mod view;
 
 use answer::Answer;
@@ -56,6 +57,7 @@ fn main() -> ExitCode {
         Ok(answer) if answer.json.is_null() => ExitCode::SUCCESS,
         Ok(answer) => {
             let is_inconclusive = answer.is_inconclusive();
+            let is_unsupported = answer.is_only_unsupported();
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
             match std::io::stdout().write_all(text.as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
@@ -63,6 +65,7 @@ fn main() -> ExitCode {
                     complain(&format!("cannot write the answer: {error}"), false);
                     COULD_NOT.into()
                 }
+                _ if is_unsupported => COULD_NOT.into(),
                 _ if answer.found => FOUND.into(),
                 _ if is_inconclusive && context.bisect => BISECT_SKIP.into(),
                 _ if is_inconclusive => INCONCLUSIVE.into(),

@@ -15,9 +15,11 @@ pub const fn address_of(node: NodeId) -> Ipv4Addr {
 }
 
 /// The machine that would have this address. A system may have fewer machines than that.
+///
+/// Node 0 is also 127.0.10.1, and so on, for programs that trust only loopback addresses.
 pub const fn node_at(address: Ipv4Addr) -> Option<NodeId> {
     match address.octets() {
-        [10, 0, 0, number @ 1..=16] => Some(NodeId(number - 1)),
+        [10, 0, 0, number @ 1..=16] | [127, 0, 10, number @ 1..=16] => Some(NodeId(number - 1)),
         _ => None,
     }
 }

@@ -10,7 +10,7 @@ use std::fmt;
 /// together they are a first signature by which to group failures.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
-    /// Which of the four kinds it is.
+    /// Which kind it is.
     pub kind: FailureKind,
     /// The broken property; or the way of dying, such as `panic`; or what leaked, such as `clock`.
     pub property: String,
@@ -42,6 +42,8 @@ pub enum FailureKind {
     Crash,
     /// The run would never have ended.
     Hang,
+    /// The simulator could not carry out or judge the run. That is neither a pass nor a bug.
+    Unsupported,
 }
 
 impl fmt::Display for FailureKind {
@@ -51,14 +53,15 @@ impl fmt::Display for FailureKind {
             FailureKind::Nondeterminism => "nondeterminism",
             FailureKind::Crash => "crash",
             FailureKind::Hang => "hang",
+            FailureKind::Unsupported => "unsupported",
         })
     }
 }
 
 impl From<Violation> for Failure {
     fn from(violation: Violation) -> Failure {
+        let kind = violation.kind();
         let Violation { property, symptom, summary, evidence, nodes, events, at } = violation;
-        let kind = FailureKind::Violation;
         Failure { kind, property, symptom, summary, evidence, nodes, events, at, handler: None }
     }
 }

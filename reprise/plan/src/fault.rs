@@ -135,6 +135,12 @@ pub enum Action {
     /// As a pause, but the monotonic clock stops too. The wall clock runs on.
     Suspend,
 
+    /// The process is killed as by a crash, and restarts on the next version of its program, if
+    /// there is one.
+    Upgrade,
+    /// Likewise, but on the version before.
+    Downgrade,
+
     /// Messages between the target and `from` are lost.
     Partition {
         /// The other side. By default, every other node.
@@ -234,11 +240,13 @@ macro_rules! pick_in {
 
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 25] = [
+    pub const KINDS: [&str; 27] = [
         "crash",
         "power_loss",
         "pause",
         "suspend",
+        "upgrade",
+        "downgrade",
         "partition",
         "loss",
         "duplicate",
@@ -269,6 +277,8 @@ impl Action {
             Action::PowerLoss => "power_loss",
             Action::Pause => "pause",
             Action::Suspend => "suspend",
+            Action::Upgrade => "upgrade",
+            Action::Downgrade => "downgrade",
             Action::Partition { .. } => "partition",
             Action::Loss(_) => "loss",
             Action::Duplicate(_) => "duplicate",

@@ -1,6 +1,6 @@
 //! How a run ended.
 
-use crate::{NodeId, Span};
+use crate::{FailureKind, NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -74,6 +74,30 @@ pub struct Violation {
 impl Violation {
     /// The symptom of a failed `always!`, whose name stands in for the property.
     pub const FAILED_ASSERTION: &str = "invariant broken";
+
+    /// The property that an executable breaks by dying of a signal. Like the next five, it stands
+    /// for a failure that is not of the `violation` kind, although the run itself ended in order.
+    pub const PROGRAM_CRASH: &str = "program_crash";
+    /// An executable panicked.
+    pub const PROGRAM_PANIC: &str = "program_panic";
+    /// An executable kept exiting with an error, although no fault was in force.
+    pub const FAILED_START: &str = "failed_start";
+    /// An executable's threads wait for each other.
+    pub const DEADLOCK: &str = "deadlock";
+    /// A thread of an executable is in an endless loop.
+    pub const PROGRAM_HANG: &str = "program_hang";
+    /// The simulator could not carry out or judge the run.
+    pub const UNSUPPORTED: &str = "unsupported";
+
+    /// The kind of failure that it stands for.
+    pub fn kind(&self) -> FailureKind {
+        match &*self.property {
+            Self::PROGRAM_CRASH | Self::PROGRAM_PANIC | Self::FAILED_START => FailureKind::Crash,
+            Self::DEADLOCK | Self::PROGRAM_HANG => FailureKind::Hang,
+            Self::UNSUPPORTED => FailureKind::Unsupported,
+            _ => FailureKind::Violation,
+        }
+    }
 
     /// A violation with no evidence attached yet.
     pub fn new(property: &str, symptom: &str, summary: impl Into<String>) -> Violation {

@@ -27,9 +27,11 @@ pub struct IgnoredSymptom {
 }
 
 impl Reporting {
-    /// Whether a violation is of a property that was asked for. A failed assertion always is.
+    /// Whether a violation is of a property that was asked for. A failed assertion always is, and
+    /// so is an executable's crash or hang.
     pub fn selects(&self, violation: &Violation) -> bool {
         self.properties.is_empty()
+            || violation.kind() != crate::FailureKind::Violation
             || violation.symptom == Violation::FAILED_ASSERTION
             || self.properties.contains(&violation.property)
     }

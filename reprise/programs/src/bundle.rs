@@ -79,7 +79,8 @@ pub fn own() -> Option<Bundle<&'static [u8]>> {
     let bytes = last_read_only_segment().filter(|bytes| bytes.starts_with(MAGIC))?;
     let (rest, length) = bytes.split_at(bytes.len() - size_of::<usize>());
     let (description, places): (Description, Vec<Range<usize>>) =
-        serde_json::from_slice(&rest[rest.len() - number(length)..]).expect("this runtime wrote it");
+        serde_json::from_slice(&rest[rest.len() - number(length)..])
+            .expect("this runtime wrote it");
     Some(Bundle { description, blobs: places.into_iter().map(|place| &bytes[place]).collect() })
 }
 

@@ -38,7 +38,8 @@ fn main() {
         (Some(bundle), _) => loaded::load(bundle).map(|()| reprise_kit::main::<system::Programs>()),
     };
     if let Err(error) = result {
-        eprintln!("{error}");
+        // Standard error carries the progress of the file's `build` command.
+        println!("{error}");
         exit(2);
     }
 }

@@ -15,7 +15,11 @@ fn options() -> &'static RedisClients {
 }
 
 pub fn operations(clients: Option<&RedisClients>) -> &'static [&'static str] {
-    if clients.is_some_and(|clients| clients.swap.is_some()) { OPERATIONS } else { &OPERATIONS[..2] }
+    if clients.is_some_and(|clients| clients.swap.is_some()) {
+        OPERATIONS
+    } else {
+        &OPERATIONS[..2]
+    }
 }
 
 /// Zero, which a register holds at first, is a missing key.
@@ -27,7 +31,9 @@ pub fn encode(request: &Request) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut send = |words: &[&str]| {
         bytes.extend(format!("*{}\r\n", words.len()).bytes());
-        words.iter().for_each(|word| bytes.extend(format!("${}\r\n{word}\r\n", word.len()).bytes()));
+        words
+            .iter()
+            .for_each(|word| bytes.extend(format!("${}\r\n{word}\r\n", word.len()).bytes()));
     };
     if let Some(password) = &options().password {
         send(&["AUTH", password]);

@@ -5,6 +5,7 @@ use crate::checks::history::{self, PrintedHistory};
 use crate::checks::{assertions, disk_model, probes};
 use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
+use crate::pack::trial;
 use crate::redis;
 use reprise_kit::registers::{LINEARIZABILITY, RegisterClients};
 use reprise_kit::{
@@ -35,7 +36,8 @@ impl System for Programs {
 
     fn spec() -> Spec {
         let description = &loaded().description;
-        let setting = |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
+        let setting =
+            |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
         Spec {
             name: &description.name,
             nodes: description.nodes,
@@ -84,7 +86,11 @@ impl System for Programs {
         move |node, host| Some(ProgramNode::boot(node, host, pending.clone()))
     }
 
-    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>) -> Result<(), Violation> {
+    fn drive(
+        &mut self,
+        clients: &mut dyn Clients,
+        event: ClientEvent<'_>,
+    ) -> Result<(), Violation> {
         if let Some(redis) = &mut self.redis {
             redis.drive(clients, &event);
         }
@@ -154,6 +160,7 @@ impl Programs {
         stream: Stream,
         text: &str,
     ) -> Result<(), Violation> {
+        trial::note_line(node, stream, text);
         let probe = if stream == Stream::Sdk {
             assertions::judge(world, node, text)?
         } else if let Some(entry) = text.strip_prefix(history::PREFIX) {

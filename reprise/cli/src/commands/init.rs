@@ -113,7 +113,7 @@ fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
 }
 
 /// reprise's crates are in no registry, so a package depends on them by path.
-fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
+pub fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
     let own = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2);
     let path = given.or(own).unwrap_or(Path::new("."));
     let checkout = fs::canonicalize(path).ok();

@@ -17,6 +17,8 @@ mod tune;
 mod verify;
 mod zoo;
 
+pub use init::find_checkout;
+
 use crate::{Answer, Context};
 
 #[derive(clap::Subcommand)]

@@ -100,6 +100,8 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
     match action {
         Action::Crash => format!("crash of {who}, unsynced writes kept; {back}"),
         Action::PowerLoss => format!("power cut on {who}, unsynced writes at risk; {back}"),
+        Action::Upgrade => format!("upgrade of {who}; {back} on the next version"),
+        Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),
         Action::Pause => format!("pause of {who} {during}, clocks running on"),
         Action::Suspend => format!("suspension of {who} {during}, monotonic clock stopped"),
         Action::Partition { from, one_way, clients } => {

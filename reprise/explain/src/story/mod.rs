@@ -98,6 +98,7 @@ fn headline(case: &Case<'_>, end: Span) -> (String, String, String) {
         }
         FailureKind::Crash => "A process ends only on purpose, or because a fault ends it.",
         FailureKind::Hang => "Every handler returns, and simulated time moves on.",
+        FailureKind::Unsupported => "None was broken: the simulator could not finish this run.",
         FailureKind::Nondeterminism => "A run depends on nothing but its build and its plan.",
     };
     let mut title = failure.property.clone();

@@ -6,7 +6,8 @@ use reprise_plan::Action;
 /// One line for each assumption behind the disk faults that have made a difference in this run.
 pub fn assumptions(world: &dyn Inspector, sync_keeps_name: bool) -> Vec<String> {
     let strikes = world.strikes();
-    let took_effect = |action| strikes.iter().any(|it| *it.action == action && it.last_effect.is_some());
+    let took_effect =
+        |action| strikes.iter().any(|it| *it.action == action && it.last_effect.is_some());
     let mut lines = Vec::new();
     if took_effect(Action::PowerLoss) {
         lines.push(

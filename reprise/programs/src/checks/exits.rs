@@ -34,9 +34,14 @@ struct Watched {
 
 /// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
 fn panic_symptom(line: &str) -> Option<String> {
-    if let Some((_, place)) = line.strip_prefix("thread '").and_then(|it| it.split_once(" panicked at ")) {
+    if let Some((_, place)) =
+        line.strip_prefix("thread '").and_then(|it| it.split_once(" panicked at "))
+    {
         // The folder in which a dependency was unpacked differs from machine to machine.
-        let place = place.split_once("/registry/src/").and_then(|(_, it)| it.split_once('/')).map_or(place, |(_, it)| it);
+        let place = place
+            .split_once("/registry/src/")
+            .and_then(|(_, it)| it.split_once('/'))
+            .map_or(place, |(_, it)| it);
         let file_and_line: Vec<&str> = place.split(':').take(2).collect();
         return Some(format!("at {}", file_and_line.join(":")));
     }
@@ -76,11 +81,18 @@ impl Exits {
 
     /// Reports a panic, unless it is so recent that its message may not be complete.
     pub fn report_panic(&mut self, now: Option<Span>) -> Result<(), Violation> {
-        let is_over = |panic: &mut Violation| now.is_none_or(|now| panic.at.is_some_and(|at| at + Span::millis(1) < now));
+        let is_over = |panic: &mut Violation| {
+            now.is_none_or(|now| panic.at.is_some_and(|at| at + Span::millis(1) < now))
+        };
         self.panic.take_if(is_over).map_or(Ok(()), Err)
     }
 
-    pub fn judge(&mut self, world: &dyn Inspector, node: NodeId, report: &Report) -> Result<(), Violation> {
+    pub fn judge(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        report: &Report,
+    ) -> Result<(), Violation> {
         self.report_panic(None)?;
         let (violation, stacks) = match report {
             Report::Exited { code: code @ 1.., terminated: false } => {
@@ -92,7 +104,10 @@ impl Exits {
             Report::Killed { signal, terminated: false, stack } => {
                 let symptom = format!("{signal} in {}", stack.culprit());
                 let summary = format!("{node} died of {symptom}.");
-                (Violation::new(Violation::PROGRAM_CRASH, &symptom, summary), std::slice::from_ref(stack))
+                (
+                    Violation::new(Violation::PROGRAM_CRASH, &symptom, summary),
+                    std::slice::from_ref(stack),
+                )
             }
             Report::Deadlock { stacks } => {
                 let mut places: Vec<&str> = stacks.iter().map(Stack::culprit).collect();
@@ -105,7 +120,10 @@ impl Exits {
             Report::Hung { stack } => {
                 let symptom = format!("in {}", stack.culprit());
                 let summary = format!("A thread of {node} never leaves a loop {symptom}.");
-                (Violation::new(Violation::PROGRAM_HANG, &symptom, summary), std::slice::from_ref(stack))
+                (
+                    Violation::new(Violation::PROGRAM_HANG, &symptom, summary),
+                    std::slice::from_ref(stack),
+                )
             }
             Report::Unsupported { call, stack } => {
                 let summary = format!(
@@ -123,7 +141,12 @@ impl Exits {
         Err(violation_on(world, node, Violation { evidence, ..violation }))
     }
 
-    fn count_failure(&mut self, world: &dyn Inspector, node: NodeId, how: String) -> Result<(), Violation> {
+    fn count_failure(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        how: String,
+    ) -> Result<(), Violation> {
         let machine = &mut self.machines[node.index()];
         machine.failed_starts += u32::from(machine.booted_at >= self.calm_at);
         // Refusing to start on a damaged disk is right, and it takes an operator to replace one.
@@ -132,9 +155,14 @@ impl Exits {
         }
         let last_words = machine.last_lines.back().map(|line| shape(line));
         let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
-        let summary = format!("{node} {how} at each of {FAILED_STARTS_MAX} starts with no fault in force.");
+        let summary =
+            format!("{node} {how} at each of {FAILED_STARTS_MAX} starts with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
-        Err(violation_on(world, node, Violation { evidence: self.quote(node).collect(), ..violation }))
+        Err(violation_on(
+            world,
+            node,
+            Violation { evidence: self.quote(node).collect(), ..violation },
+        ))
     }
 
     fn quote(&self, node: NodeId) -> impl Iterator<Item = String> {
@@ -166,7 +194,8 @@ mod tests {
 
     #[test]
     fn a_panic_is_known_by_its_place_in_rust_and_by_its_message_in_go() {
-        let rust = "thread 'main' (7) panicked at /x/registry/src/index-1f/log-0.4/src/lib.rs:12:5:";
+        let rust =
+            "thread 'main' (7) panicked at /x/registry/src/index-1f/log-0.4/src/lib.rs:12:5:";
         assert_eq!(panic_symptom(rust).unwrap(), "at log-0.4/src/lib.rs:12");
         assert_eq!(panic_symptom("panic: index 7 out of range").unwrap(), "index out of range");
         assert_eq!(panic_symptom("nothing panicked at all"), None);

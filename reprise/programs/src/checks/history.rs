@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Lines that start with this belong to the history.
 pub const PREFIX: &str = "history: ";
-pub const LIVENESS: (&str, &str) = ("liveness", "Once faults stop, reads and writes succeed again.");
+pub const LIVENESS: (&str, &str) =
+    ("liveness", "Once faults stop, reads and writes succeed again.");
 
 pub struct PrintedHistory {
     /// Operations that succeed from this time on show that the system has recovered.
@@ -89,7 +90,12 @@ impl PrintedHistory {
         self.finished.insert(machine);
     }
 
-    pub fn read(&mut self, world: &dyn Inspector, machine: NodeId, line: &str) -> Result<(), Violation> {
+    pub fn read(
+        &mut self,
+        world: &dyn Inspector,
+        machine: NodeId,
+        line: &str,
+    ) -> Result<(), Violation> {
         self.parse(world, machine, line).map_err(|problem| {
             let summary = format!("{machine} printed `{PREFIX}{line}`, but {problem}.");
             let violation = Violation::new(Violation::UNSUPPORTED, "malformed history", summary);
@@ -97,9 +103,16 @@ impl PrintedHistory {
         })
     }
 
-    fn parse(&mut self, world: &dyn Inspector, machine: NodeId, line: &str) -> Result<(), &'static str> {
+    fn parse(
+        &mut self,
+        world: &dyn Inspector,
+        machine: NodeId,
+        line: &str,
+    ) -> Result<(), &'static str> {
         let words: Vec<&str> = line.split_whitespace().collect();
-        let [id, verb, ref rest @ ..] = words[..] else { return Err("a line needs an ID and a verb") };
+        let [id, verb, ref rest @ ..] = words[..] else {
+            return Err("a line needs an ID and a verb");
+        };
         let (id, text, at) = ((machine, id.to_string()), words[1..].join(" "), world.now());
         if !["ok", "fail"].contains(&verb) {
             let operation = self.parse_operation(verb, rest)?;
@@ -144,7 +157,8 @@ impl PrintedHistory {
     }
 
     pub fn check_linearizability(&self) -> Result<(), Violation> {
-        let outputs = self.calls.iter().filter_map(|call| Some(call.operation.finds(call.output()?)));
+        let outputs =
+            self.calls.iter().filter_map(|call| Some(call.operation.finds(call.output()?)));
         let seen: BTreeSet<(Key, Value)> = outputs.flatten().collect();
         // An unanswered call whose values nobody saw might as well never have been made, and leaving
         // those out keeps the search short. Such a value could still have made a swap fail, but
@@ -191,11 +205,13 @@ impl PrintedHistory {
     /// Each program that prints a history must get somewhere in the second half of the calm, and so
     /// must its writes, if it tries any.
     pub fn check_liveness(&self) -> Result<(), Violation> {
-        let is_late = |call: &&Call| call.end.as_ref().map_or(call.at, |end| end.at) >= self.recovered_by;
+        let is_late =
+            |call: &&Call| call.end.as_ref().map_or(call.at, |end| end.at) >= self.recovered_by;
         let machines: BTreeSet<NodeId> = self.calls.iter().map(|call| call.machine).collect();
         for &machine in machines.difference(&self.finished) {
             let own = self.calls.iter().filter(|call| call.machine == machine);
-            let (late, succeeded) = (own.clone().filter(is_late), |call: &Call| call.output().is_some());
+            let (late, succeeded) =
+                (own.clone().filter(is_late), |call: &Call| call.output().is_some());
             let writes: Vec<&Call> = late.clone().filter(|call| call.is_write()).collect();
             let (symptom, what) = match () {
                 _ if late.clone().next().is_none() => ("no calls", "made or ended no call"),
@@ -209,7 +225,11 @@ impl PrintedHistory {
             let since = self.recovered_by;
             let summary = format!("{machine} {what} after {since}, long after the last fault.");
             return Err(Violation {
-                evidence: own.rev().take(1).map(|last| format!("Its last call, {}", last.describe())).collect(),
+                evidence: own
+                    .rev()
+                    .take(1)
+                    .map(|last| format!("Its last call, {}", last.describe()))
+                    .collect(),
                 nodes: vec![machine],
                 ..Violation::new(LIVENESS.0, symptom, summary)
             });

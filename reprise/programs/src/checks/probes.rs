@@ -38,7 +38,8 @@ impl Probes {
     pub fn find(&self, name: &str) -> Option<&Site> {
         let place = |name: &str| self.sites.binary_search_by(|site| site.name.cmp(name)).ok();
         let group = || unlisted(xxh3_64(name.as_bytes()) % UNLISTED_SHAPE_PROBES);
-        let place = place(name).or_else(|| name.starts_with(LOG_PREFIX).then(|| place(&group()))?);
+        let place =
+            place(name).or_else(|| name.starts_with(LOG_PREFIX).then(|| place(&group()))?);
         place.map(|place| &self.sites[place])
     }
 }

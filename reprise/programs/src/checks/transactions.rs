@@ -73,7 +73,12 @@ impl Model for Transactions {
         }
     }
 
-    fn accesses(&self, operation: &Operation, output: Option<&Vec<Value>>, visit: &mut dyn FnMut(Access<Value>)) {
+    fn accesses(
+        &self,
+        operation: &Operation,
+        output: Option<&Vec<Value>>,
+        visit: &mut dyn FnMut(Access<Value>),
+    ) {
         let found = |place: usize| output.map(|values| values[place]);
         match *operation {
             Operation::Read(ref keys) => {

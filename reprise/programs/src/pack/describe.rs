@@ -61,14 +61,21 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
     Ok(Bundle { description, blobs: gatherer.blobs })
 }
 
-fn machine(group: &Group, id: NodeId, versions: usize, gatherer: &mut Gatherer) -> Result<Machine, PackError> {
+fn machine(
+    group: &Group,
+    id: NodeId,
+    versions: usize,
+    gatherer: &mut Gatherer,
+) -> Result<Machine, PackError> {
     let fill = |text: &String| {
         (text.replace("{index}", &id.0.to_string()))
             .replace("{name}", &id.to_string())
+            .replace("{loopback_address}", &format!("127.0.10.{}", id.0 + 1))
             .replace("{address}", &address_of(id).to_string())
     };
     let names = std::iter::once(&group.program).chain(&group.upgrades);
-    let mut programs = names.map(|name| gatherer.add_program(&fill(name))).collect::<Result<Vec<_>, _>>()?;
+    let mut programs =
+        names.map(|name| gatherer.add_program(&fill(name))).collect::<Result<Vec<_>, _>>()?;
     // A machine with fewer upgrades than another stays on its last version.
     programs.resize(versions, programs[programs.len() - 1].clone());
     for library in &group.libraries {
@@ -78,10 +85,14 @@ fn machine(group: &Group, id: NodeId, versions: usize, gatherer: &mut Gatherer) 
     let directory = absolute("/", &fill(&group.directory))?;
     let mut files = BTreeMap::from([(directory.clone(), None), ("/tmp".into(), None)]);
     for (place, source) in &group.files {
-        files.extend(gatherer.copy(Path::new(&fill(source)), &absolute(&directory, &fill(place))?)?);
+        files
+            .extend(gatherer.copy(Path::new(&fill(source)), &absolute(&directory, &fill(place))?)?);
     }
     for (place, text) in &group.text_files {
-        files.insert(absolute(&directory, &fill(place))?, Some(gatherer.add_blob(fill(text).into())));
+        files.insert(
+            absolute(&directory, &fill(place))?,
+            Some(gatherer.add_blob(fill(text).into())),
+        );
     }
     check_nothing_is_inside_a_file(&files)?;
 
@@ -95,7 +106,13 @@ fn machine(group: &Group, id: NodeId, versions: usize, gatherer: &mut Gatherer) 
     .map(|(name, value)| (name.to_string(), value.to_string()));
     let own = group.env.iter().map(|(name, value)| (name.clone(), fill(value)));
     let environment = usual.into_iter().chain(own).collect();
-    Ok(Machine { programs, arguments: group.args.iter().map(fill).collect(), environment, directory, files })
+    Ok(Machine {
+        programs,
+        arguments: group.args.iter().map(fill).collect(),
+        environment,
+        directory,
+        files,
+    })
 }
 
 /// A path in the simulation, which is taken from `directory` unless it starts with a slash.
@@ -109,7 +126,9 @@ fn absolute(directory: &str, path: &str) -> Result<String, PackError> {
     Ok(format!("/{}", parts.join("/")))
 }
 
-fn check_nothing_is_inside_a_file(files: &BTreeMap<String, Option<BlobId>>) -> Result<(), PackError> {
+fn check_nothing_is_inside_a_file(
+    files: &BTreeMap<String, Option<BlobId>>,
+) -> Result<(), PackError> {
     for (file, _) in files.iter().filter(|(_, contents)| contents.is_some()) {
         let inside = format!("{}/", file.trim_end_matches('/'));
         if let Some(other) = files.keys().find(|other| other.starts_with(&inside)) {

@@ -46,7 +46,11 @@ impl Gatherer {
     }
 
     /// A file, or a directory and all that is in it, by the paths that they have under `place`.
-    pub fn copy(&mut self, source: &Path, place: &str) -> Result<Vec<(String, Option<BlobId>)>, PackError> {
+    pub fn copy(
+        &mut self,
+        source: &Path,
+        place: &str,
+    ) -> Result<Vec<(String, Option<BlobId>)>, PackError> {
         let source = self.base.join(source);
         if !source.is_dir() {
             return Ok(vec![(place.into(), Some(self.add_blob(read(&source)?)))]);
@@ -90,16 +94,23 @@ impl Gatherer {
     }
 
     /// Adds a library by its name or path. `search_first` are the run paths of those who need it.
-    pub fn add_library(&mut self, name: &str, needed_by: &Path, search_first: &[PathBuf]) -> Result<(), PackError> {
+    pub fn add_library(
+        &mut self,
+        name: &str,
+        needed_by: &Path,
+        search_first: &[PathBuf],
+    ) -> Result<(), PackError> {
         let system = SYSTEM_LIBRARY_DIRECTORIES.map(PathBuf::from);
         let mut directories = self.library_path.iter().chain(search_first).chain(&system);
         let path = match name.contains('/') {
             true => Some(self.base.join(name)),
             false => directories.find_map(|it| Some(it.join(name)).filter(|it| it.is_file())),
         };
-        let missing = || PackError::MissingLibrary { name: name.into(), needed_by: needed_by.into() };
+        let missing =
+            || PackError::MissingLibrary { name: name.into(), needed_by: needed_by.into() };
         let path = path.ok_or_else(missing)?;
-        let place = format!("{LIBRARY_DIRECTORY}/{}", path.file_name().unwrap_or_default().display());
+        let place =
+            format!("{LIBRARY_DIRECTORY}/{}", path.file_name().unwrap_or_default().display());
         let id = self.add_blob(read(&path)?);
         match self.read_only.insert(place, id) {
             None => self.add_elf(&path, search_first).map(drop),
@@ -115,7 +126,8 @@ impl Gatherer {
         if bytes.starts_with(b"#!") {
             return Err(PackError::Script(path.into()));
         }
-        let needs = dependencies(&bytes).map_err(|error| PackError::Unloadable(path.into(), error))?;
+        let needs =
+            dependencies(&bytes).map_err(|error| PackError::Unloadable(path.into(), error))?;
         let id = self.add_blob(bytes);
         if let Some(interpreter) = needs.interpreter {
             let id = self.add_blob(read(Path::new(&interpreter))?);
@@ -123,8 +135,10 @@ impl Gatherer {
         }
         let real_path = path.canonicalize().unwrap_or_else(|_| path.into());
         let origin = real_path.parent().unwrap_or(path).to_string_lossy();
-        let expand = |it: &String| it.replace("${ORIGIN}", &origin).replace("$ORIGIN", &origin).into();
-        let run_paths: Vec<PathBuf> = needs.run_paths.iter().map(expand).chain(inherited.to_vec()).collect();
+        let expand =
+            |it: &String| it.replace("${ORIGIN}", &origin).replace("$ORIGIN", &origin).into();
+        let run_paths: Vec<PathBuf> =
+            needs.run_paths.iter().map(expand).chain(inherited.to_vec()).collect();
         needs.needed.iter().try_for_each(|name| self.add_library(name, path, &run_paths))?;
         Ok(id)
     }

@@ -94,8 +94,9 @@ fn run_build_command(command: &str, directory: &Path) -> Result<(), PackError> {
 }
 
 fn write_executable(path: &Path, bytes: &[u8]) -> Result<(), PackError> {
-    (fs::write(path, bytes).and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(0o755))))
-        .map_err(|error| PackError::Unwritable(path.into(), error))
+    (fs::write(path, bytes)
+        .and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(0o755))))
+    .map_err(|error| PackError::Unwritable(path.into(), error))
 }
 
 fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
@@ -106,7 +107,9 @@ fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
     let said = String::from_utf8_lossy(&output.stderr);
     match output.status.code() {
         Some(0) => Ok(output.stdout),
-        Some(_) => Err(PackError::invalid(said.trim_end())),
+        Some(_) => {
+            Err(PackError::Invalid(format!("{}{said}", String::from_utf8_lossy(&output.stdout))))
+        }
         None => Err(PackError::Invalid(format!(
             "a trial run died, or took over {TRIAL_CPU_SECONDS} s ({}). {said}",
             output.status

@@ -34,7 +34,10 @@ pub fn note_line(node: NodeId, stream: Stream, text: &str) {
     if stream == Stream::Sdk {
         let assertion = Assertion::parse(text).filter(Assertion::is_probe);
         seen.extend(assertion.map(|it| (it.message, (it.location.file, it.location.begin_line))));
-    } else if node.0 < loaded().description.nodes && seen.len() < LOG_PROBES_MAX && !text.starts_with(history::PREFIX) {
+    } else if node.0 < loaded().description.nodes
+        && seen.len() < LOG_PROBES_MAX
+        && !text.starts_with(history::PREFIX)
+    {
         seen.extend(probes::of_log_line(text).map(|name| (name, ("log".into(), 0))));
     }
 }

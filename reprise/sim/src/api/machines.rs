@@ -14,9 +14,8 @@ pub struct Machines {
     pub client_ports: &'static [u16],
     /// By machine, what its directory tree holds at the start, and again after a wipe.
     pub initial_files: &'static [Vec<InitialEntry>],
-    /// The versions of the nodes' programs, by name. Every machine starts with the first, and an
-    /// `upgrade` fault installs another.
-    pub versions: &'static [&'static str],
+    /// How many later versions of its program `upgrade` faults can install on a machine.
+    pub upgrades: u8,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],
 }

@@ -16,6 +16,8 @@ mod power_loss;
 mod tests;
 mod tree;
 mod tree_mount;
+#[cfg(test)]
+mod tree_tests;
 
 pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};

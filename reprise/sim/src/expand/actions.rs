@@ -30,6 +30,8 @@ impl Expansion<'_> {
             "swizzle" => (100, Action::Swizzle),
             "crash" => (4, Action::Crash),
             "power_loss" => (15, Action::PowerLoss),
+            "upgrade" => (5, Action::Upgrade),
+            "downgrade" => (5, Action::Downgrade),
             "pause" => (2, Action::Pause),
             "suspend" => (2, Action::Suspend),
             "break_connections" => (20, Action::BreakConnections),

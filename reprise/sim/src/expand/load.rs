@@ -8,7 +8,12 @@ use std::collections::BTreeMap;
 fn ends_process(fault: &Fault) -> bool {
     matches!(
         fault.action,
-        Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. }
+        Action::Crash
+            | Action::Upgrade
+            | Action::Downgrade
+            | Action::PowerLoss
+            | Action::Wipe
+            | Action::Rollback { .. }
     )
 }
 

@@ -6,6 +6,7 @@
 mod actions;
 mod breed;
 mod load;
+mod rolling_upgrade;
 mod schedule;
 mod siege;
 
@@ -33,6 +34,7 @@ struct Expansion<'a> {
 impl Expansion<'_> {
     fn plan(&self) -> Plan {
         let mut faults = self.schedule();
+        self.roll_first_upgrade(&mut faults);
         let workload = self.workload(&faults);
         faults.extend(self.buggify());
         let mut plan = Plan {

@@ -96,9 +96,10 @@ impl Simulation<'_, '_> {
             self.world.counts.crashes_mid_task += u64::from(power == Power::Doomed);
             self.bury(node);
         }
-        let what = if *action == Action::Crash {
+        let what = if matches!(action, Action::Crash | Action::Upgrade | Action::Downgrade) {
             self.world.machine(node).power = if had_process { Power::Idle } else { power };
-            had_process.then(|| format!("{node} was killed"))
+            self.change_version(node, action)
+                .or_else(|| had_process.then(|| format!("{node} was killed")))
         } else {
             self.cut_power(node, index, had_process)
         };
@@ -124,6 +125,18 @@ impl Simulation<'_, '_> {
         if had_process {
             self.observe(Observation::Down { node, crashed: true });
         }
+    }
+
+    /// Installs another version of the program if the action asks for one that exists, and says so.
+    fn change_version(&mut self, node: NodeId, action: &Action) -> Option<String> {
+        let newest = self.world.vocabulary.machines.upgrades;
+        let version = &mut self.world.machine(node).version;
+        *version = match action {
+            Action::Upgrade if *version < newest => *version + 1,
+            Action::Downgrade => version.checked_sub(1)?,
+            _ => return None,
+        };
+        Some(format!("{node} was stopped, and given version {version} of its program"))
     }
 
     /// Says what that did, if anything.

@@ -227,7 +227,9 @@ impl World<'_> {
                     self.land(index, node);
                 }
             }
-            Action::Wipe | Action::Rollback { .. } => self.land(index, node),
+            Action::Wipe | Action::Rollback { .. } | Action::Upgrade | Action::Downgrade => {
+                self.land(index, node)
+            }
             Action::Partition { clients: true, .. } => self.cut_off_clients(index, node),
             Action::BreakConnections => self.break_connections(index, node),
             Action::DiskStall => {

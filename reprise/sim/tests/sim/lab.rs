@@ -12,6 +12,15 @@ use std::marker::PhantomData;
 
 pub const NODES: u8 = 3;
 
+/// The kinds of fault that are off by default are turned on, so that the tests meet every kind.
+const PROFILE: &str = r#"
+duration = "20s"
+calm = "3s"
+settings.width = [1, 64]
+faults.upgrade.percent = 50
+faults.downgrade.percent = 50
+"#;
+
 /// A node, with whatever clients and checks its story needs.
 pub trait Toy: Node + Sized + 'static {
     fn boot(node: NodeId, host: &mut dyn Host) -> Option<Self>;
@@ -42,8 +51,12 @@ impl<T: Toy> System for Lab<T> {
             operations: &["get", "set"],
             properties: &[("early", ""), ("late", ""), ("unbroken", "")],
             settings: vec![Setting { name: "width".into(), default: 4, min: 1, max: 64 }],
-            reference_profile: "duration = \"20s\"\ncalm = \"3s\"\nsettings.width = [1, 64]",
+            reference_profile: PROFILE,
         }
+    }
+
+    fn machines() -> reprise_sim::Machines {
+        reprise_sim::Machines { upgrades: 1, ..Default::default() }
     }
 
     fn new(_: &Setup<'_>) -> Result<Self, PlanError> {

@@ -10,4 +10,5 @@ mod network;
 mod processes;
 mod reads;
 mod reporting;
+mod tcp;
 mod ticker;

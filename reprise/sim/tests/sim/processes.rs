@@ -187,3 +187,27 @@ fn a_broken_invariant_is_a_violation_whatever_the_handler_does_next() {
     assert!(violation.summary.contains(file!()), "{}", violation.summary);
     assert_eq!(story.events.last().unwrap().kind, EventKind::Boot);
 }
+
+/// Says which version of its program it is.
+struct Versioned;
+
+impl Toy for Versioned {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Versioned> {
+        let version = host.machine().unwrap().version();
+        say!(host, "version {version}");
+        Some(Versioned)
+    }
+}
+
+impl Node for Versioned {
+    fn handle(&mut self, _: &mut dyn Host, _: Event<'_>) {}
+}
+
+#[test]
+fn upgrades_and_downgrades_restart_a_node_on_the_versions_that_exist() {
+    let actions = ["downgrade", "upgrade", "crash", "upgrade", "downgrade"];
+    let fault = |(turn, action): (u64, &str)| json!({ "at": ms(500 * turn), "target": { "nodes": [0] }, "do": action });
+    let story = tell::<Versioned>(&plan((1..).zip(actions).map(fault).collect()));
+    let versions: Vec<i64> = story.numbers(0, "version").into_iter().map(|it| it.1).collect();
+    assert_eq!(versions, [0, 0, 1, 1, 1, 0]);
+}

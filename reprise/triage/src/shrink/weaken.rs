@@ -110,6 +110,7 @@ fn plainer_actions(struck: &Struck<'_>) -> Vec<Fault> {
         Action::Crash | Action::ClockOffset { .. } | Action::ClockDrift { .. } => vec![],
         Action::Buggify { .. } | Action::Duplicate(_) => vec![],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
+        Action::Upgrade | Action::Downgrade => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } => vec![Action::Crash, Action::PowerLoss],
         Action::SyncFailure | Action::DiskFull | Action::BitRot | Action::MisdirectedWrite => {
             vec![Action::Crash]

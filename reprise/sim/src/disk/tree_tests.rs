@@ -1,0 +1,102 @@
+use super::{Drive, FileSystem, Mount};
+use crate::{Dice, InitialEntry};
+use reprise_host::{FileTree, PathError};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A disk that holds the directories `/a` and `/b`.
+fn disk(sync_keeps_name: bool) -> (Arc<Mount>, Arc<dyn FileTree>) {
+    let entries = ["/a", "/b"].map(|path| InitialEntry { path: path.into(), contents: None });
+    let mount = Mount::new(Drive::holding(FileSystem::with_tree(&entries)));
+    mount.drive().condition.sync_keeps_name = sync_keeps_name;
+    (mount.clone(), mount.tree())
+}
+
+fn paths(tree: &dyn FileTree, directory: &str) -> Vec<String> {
+    let entries = tree.list(directory).unwrap().into_iter();
+    let below = |(name, metadata): (String, reprise_host::Metadata)| {
+        let path = format!("{directory}/{name}");
+        if metadata.is_directory { paths(tree, &path) } else { vec![path] }
+    };
+    entries.flat_map(below).collect()
+}
+
+/// Every set of files that a power loss can leave.
+fn after_power_loss(mount: &Mount) -> BTreeSet<String> {
+    let outcome = |seed| {
+        let mut files = mount.drive().files.clone();
+        files.close_all();
+        files.lose_power(&[], &mut Dice::new(seed));
+        let copy = Mount::new(Drive::holding(files.durable_copy())).tree();
+        let found = paths(&*Mount::new(Drive::holding(files)).tree(), "");
+        assert_eq!(paths(&*copy, ""), found);
+        found.join(" ")
+    };
+    (0..200).map(outcome).collect()
+}
+
+fn set<const N: usize>(outcomes: [&str; N]) -> BTreeSet<String> {
+    outcomes.map(String::from).into()
+}
+
+#[test]
+fn syncing_a_directory_saves_its_own_entries_and_no_others() {
+    let (mount, tree) = disk(false);
+    tree.create("/a/x").unwrap();
+    tree.create("/b/y").unwrap().sync().unwrap();
+    tree.open("/a").unwrap().sync().unwrap();
+    assert_eq!(after_power_loss(&mount), set(["/a/x", "/a/x /b/y"]));
+}
+
+#[test]
+fn a_synced_file_is_lost_with_its_unsynced_directory_unless_a_sync_keeps_the_name() {
+    for (keeps_name, outcomes) in [(false, set(["", "/a/new/x"])), (true, set(["/a/new/x"]))] {
+        let (mount, tree) = disk(keeps_name);
+        tree.make_directory("/a/new").unwrap();
+        tree.create("/a/new/x").unwrap().sync().unwrap();
+        tree.open("/a/new").unwrap().sync().unwrap();
+        assert_eq!(after_power_loss(&mount), outcomes);
+    }
+}
+
+#[test]
+fn a_directory_moves_atomically_with_all_that_is_in_it() {
+    let (mount, tree) = disk(true);
+    tree.make_directory("/a/old").unwrap();
+    for path in ["/a/old/x", "/a/old/y"] {
+        tree.create(path).unwrap().sync().unwrap();
+    }
+    tree.rename("/a/old", "/b/new").unwrap();
+    assert_eq!(after_power_loss(&mount), set(["/a/old/x /a/old/y", "/b/new/x /b/new/y"]));
+    tree.open("/b").unwrap().sync().unwrap();
+    assert_eq!(after_power_loss(&mount), set(["/b/new/x /b/new/y"]));
+}
+
+#[test]
+fn a_hard_link_keeps_a_file_whose_first_name_is_gone() {
+    let (mount, tree) = disk(false);
+    tree.create("/a/x").unwrap().write(0, b"data").unwrap();
+    tree.link("/a/x", "/b/y").unwrap();
+    assert_eq!(tree.stat("/a/x"), tree.stat("/b/y"));
+    tree.remove_file("/a/x").unwrap();
+    for path in ["/a", "/b"] {
+        tree.open(path).unwrap().sync().unwrap();
+    }
+    assert_eq!(tree.stat("/b/y").unwrap().size, 4);
+    assert_eq!(after_power_loss(&mount), set(["/b/y"]));
+}
+
+#[test]
+fn calls_on_paths_fail_as_they_do_on_linux() {
+    let (_, tree) = disk(false);
+    tree.create("/a/x").unwrap();
+    assert_eq!(tree.create("/a/x").err(), Some(PathError::Exists));
+    assert_eq!(tree.create("/c/x").err(), Some(PathError::NotFound));
+    assert_eq!(tree.stat("/a/x/y"), Err(PathError::NotDirectory));
+    assert_eq!(tree.make_directory("/"), Err(PathError::Exists));
+    assert_eq!(tree.remove_directory("/a"), Err(PathError::NotEmpty));
+    assert_eq!(tree.remove_file("/b"), Err(PathError::IsDirectory));
+    assert_eq!(tree.rename("/a", "/a/inside"), Err(PathError::Invalid));
+    assert_eq!(tree.rename("/b", "/a"), Err(PathError::NotEmpty));
+    assert_eq!(tree.rename("/a/x", "/b"), Err(PathError::IsDirectory));
+}
