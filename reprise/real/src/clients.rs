@@ -1,11 +1,12 @@
-//! Clients' connections, with bounds on what one that does not read can cost.
+//! Clients' connections, and the streams between peers, with bounds on what one that does not read can cost.
 
 use crate::log::Log;
+use crate::peers::{Outbound, PeerStream};
 use crate::socket::{Listener, Source, Stream};
 use crate::{HostError, Setup, Tls, clock};
 use bytes::BytesMut;
-use mio::Registry;
-use reprise_host::{ConnId, Event, Instant, Span};
+use mio::{Interest, Registry};
+use reprise_host::{ConnId, Event, Instant, NodeId, Span};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,10 @@ const SPARE_DESCRIPTORS: u64 = 256;
 
 struct Client {
     stream: Stream,
+    /// The node at the other end, unless that is a client.
+    peer: Option<NodeId>,
+    /// Input that was read before the connection was known to be a stream.
+    early_input: BytesMut,
     output: BytesMut,
     /// When output last began to wait, or moved.
     progress_at: Instant,
@@ -41,7 +46,9 @@ struct Client {
 impl Client {
     fn can_read(&self) -> bool {
         let wanted = self.closed || (self.reading && self.output.len() < PAUSE_BYTES);
-        wanted && self.stream.readable && !self.input_ended
+        let must_shake_hands = self.peer.is_some() && self.stream.is_handshaking();
+        let has_input = self.stream.readable || !self.early_input.is_empty();
+        (wanted || must_shake_hands) && has_input && !self.input_ended
     }
 }
 
@@ -101,12 +108,49 @@ impl Clients {
         let conn = self.next;
         let mut stream = self.listener.accept(registry, Source::Client(conn.0))?;
         stream.tls = self.tls.as_ref().map(Tls::for_client);
+        Some(self.insert(stream, None, BytesMut::new()))
+    }
+
+    /// A connection that cannot even be begun is reported as broken, like one that is refused.
+    pub fn connect(&mut self, to: NodeId, outbound: &Outbound, registry: &Registry) -> ConnId {
+        let conn = self.next;
+        match outbound.open_stream(to, registry, Source::Client(conn.0)) {
+            Ok((stream, hello)) => {
+                self.insert(stream, Some(to), BytesMut::new());
+                self.write(conn, &hello);
+            }
+            Err(_) => {
+                self.next.0 += 1;
+                self.broken.insert(conn);
+            }
+        }
+        conn
+    }
+
+    /// Takes over a stream that a peer has opened.
+    pub fn adopt(&mut self, opened: PeerStream, registry: &Registry) -> Option<ConnId> {
+        let PeerStream { mut stream, from, input } = opened;
+        let (source, interest) =
+            (Source::Client(self.next.0), Interest::READABLE | Interest::WRITABLE);
+        registry.reregister(&mut stream.socket, source.into(), interest).ok()?;
+        self.to_read.insert(self.next);
+        Some(self.insert(stream, Some(from), input))
+    }
+
+    pub fn peer(&self, conn: ConnId) -> Option<NodeId> {
+        self.open.get(&conn).filter(|client| !client.closed)?.peer
+    }
+
+    fn insert(&mut self, stream: Stream, peer: Option<NodeId>, early_input: BytesMut) -> ConnId {
+        let conn = self.next;
         // Without this a vanished client only holds its place for longer.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
         let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
         self.next.0 += 1;
         let client = Client {
             stream,
+            peer,
+            early_input,
             output: BytesMut::new(),
             progress_at: clock::now(),
             reading: true,
@@ -114,7 +158,7 @@ impl Clients {
             input_ended: false,
         };
         self.open.insert(conn, client);
-        Some(conn)
+        conn
     }
 
     pub fn next_broken(&mut self) -> Option<ConnId> {
@@ -134,12 +178,15 @@ impl Clients {
 
     pub fn read<'a>(&mut self, conn: ConnId, buffer: &'a mut [u8]) -> Option<Event<'a>> {
         let client = self.open.get_mut(&conn).filter(|client| client.can_read())?;
-        let Some(length) = client.stream.read(buffer) else {
+        let early = client.early_input.split_to(client.early_input.len().min(buffer.len()));
+        buffer[..early.len()].copy_from_slice(&early);
+        let length = if early.is_empty() { client.stream.read(buffer) } else { Some(early.len()) };
+        let Some(length) = length else {
             client.input_ended = true;
             self.to_flush.insert(conn);
             return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
         };
-        if client.stream.readable {
+        if client.stream.readable || !client.early_input.is_empty() {
             self.to_read.insert(conn);
         }
         // The read may have ended a handshake that held output back.
@@ -181,7 +228,7 @@ impl Clients {
         let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
         client.closed = true;
         // A stranger must not hold a place by dragging out a handshake that leads nowhere.
-        if client.stream.is_handshaking() {
+        if client.stream.is_handshaking() && client.peer.is_none() {
             self.output_bytes -= std::mem::take(&mut client.output).len();
         }
         client.progress_at = clock::now();
@@ -221,6 +268,10 @@ impl Clients {
     pub fn sweep(&mut self, now: Instant) {
         let overdue = |client: &Client| match client.output.is_empty() {
             true => client.closed && now.since(client.progress_at) > LINGER,
+            // A peer may push back for as long as it likes.
+            false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
+                false
+            }
             false => now.since(client.progress_at) > STALL,
         };
         let open = self.open.iter().filter(|(_, client)| overdue(client));

@@ -106,9 +106,14 @@ impl<N: Node> EventLoop<N> {
         while let Some(answer) = host.workers.next_answer() {
             node.handle(host, answer);
         }
-        inbound.receive(poll.registry(), began, buffer, |from, bytes| {
+        let streams = inbound.receive(poll.registry(), began, buffer, |from, bytes| {
             node.handle(host, Event::Message { from, bytes });
         });
+        for stream in streams {
+            if let Some(conn) = host.clients.adopt(stream, poll.registry()) {
+                node.handle(host, Event::Opened(conn));
+            }
+        }
         while let Some(conn) = host.clients.next_broken() {
             node.handle(host, Event::Closed(conn));
         }

@@ -57,6 +57,14 @@ impl Host for RealHost {
         self.outbound.send(to, bytes);
     }
 
+    fn connect(&mut self, to: NodeId) -> Option<ConnId> {
+        Some(self.clients.connect(to, &self.outbound, &self.registry))
+    }
+
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        self.clients.peer(conn)
+    }
+
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
         self.clients.write(conn, bytes);
     }

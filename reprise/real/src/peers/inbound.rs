@@ -29,6 +29,15 @@ struct Link {
     from: Option<NodeId>,
     /// The beginning of a hello or a message.
     input: BytesMut,
+    is_stream: bool,
+}
+
+/// A connection that a peer has opened with `Host::connect`.
+pub struct PeerStream {
+    pub stream: Stream,
+    pub from: NodeId,
+    /// What arrived along with the hello.
+    pub input: BytesMut,
 }
 
 impl Inbound {
@@ -53,14 +62,15 @@ impl Inbound {
         self.links.values().any(|link| link.stream.readable)
     }
 
-    /// Accepts connections, reads once from each, and hands over every whole message.
+    /// Accepts connections, reads once from each, and hands over every whole message. Gives up the
+    /// connections that turn out to be streams.
     pub fn receive(
         &mut self,
         registry: &Registry,
         now: Instant,
         buffer: &mut [u8],
         mut deliver: impl FnMut(NodeId, &[u8]),
-    ) {
+    ) -> Vec<PeerStream> {
         let mut greeted = false;
         self.links.retain(|_, link| {
             if !link.stream.readable {
@@ -79,10 +89,19 @@ impl Inbound {
             }
             false
         });
+        let streams = self.links.extract_if(.., |_, link| link.is_stream);
+        let streams = streams
+            .filter_map(|(_, Link { stream, from, input, .. })| {
+                Some(PeerStream { stream, from: from?, input })
+            })
+            .collect();
         let first_new = self.next;
         while let Some(mut stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
             stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
-            self.links.insert(self.next, Link { stream, from: None, input: BytesMut::new() });
+            self.links.insert(
+                self.next,
+                Link { stream, from: None, input: BytesMut::new(), is_stream: false },
+            );
             self.next += 1;
             if self.next - first_new == ACCEPTS_MAX {
                 break;
@@ -91,6 +110,7 @@ impl Inbound {
         if greeted || self.next > first_new {
             self.drop_superseded();
         }
+        streams
     }
 
     /// A peer sends only on its newest connection. The end of an older one may never be reported.
@@ -128,7 +148,8 @@ impl Link {
         deliver: &mut impl FnMut(NodeId, &[u8]),
     ) -> Result<(), Stranger> {
         if self.from.is_none() && self.input.len() >= Hello::BYTES {
-            let Hello { cluster, from, to } = Hello::decode(&self.input.split_to(Hello::BYTES))?;
+            let Hello { cluster, from, to, is_stream } =
+                Hello::decode(&self.input.split_to(Hello::BYTES))?;
             if cluster != setup.cluster {
                 return Err(Stranger::Cluster);
             }
@@ -139,9 +160,9 @@ impl Link {
             if tls.any(|(tls, session)| !tls.is_from(session, from)) {
                 return Err(Stranger::Impostor(from));
             }
-            self.from = Some(from);
+            (self.from, self.is_stream) = (Some(from), is_stream);
         }
-        let Some(from) = self.from else { return Ok(()) };
+        let Some(from) = self.from.filter(|_| !self.is_stream) else { return Ok(()) };
         while let Some((length, rest)) = self.input.split_first_chunk() {
             let length = u32::from_le_bytes(*length) as usize;
             if length > QUEUE_BYTES {

@@ -3,13 +3,16 @@
 //! Each direction of each pair has its own TCP connection, made by the sender. It begins with a
 //! [`Hello`], and goes on with messages, each after its length as a little-endian `u32`. Nothing is
 //! acknowledged or resent: a node must cope with loss in any case.
+//!
+//! A connection that a node opens with `Host::connect` begins with a hello too, which says that a
+//! stream follows. From then on both ends treat it as they do a client's.
 
 mod addresses;
 mod inbound;
 mod outbound;
 
 pub use addresses::Addresses;
-pub use inbound::Inbound;
+pub use inbound::{Inbound, PeerStream};
 pub use outbound::Outbound;
 
 use reprise_host::NodeId;
@@ -18,6 +21,7 @@ use reprise_host::NodeId;
 const QUEUE_BYTES: usize = 64 << 20;
 
 const MAGIC: [u8; 8] = *b"reprise\0";
+const STREAM_MAGIC: [u8; 8] = *b"reprise\x01";
 const VERSION: u16 = 1;
 
 /// The first bytes of a connection. Only TLS proves what it claims.
@@ -26,6 +30,8 @@ struct Hello {
     cluster: u64,
     from: NodeId,
     to: NodeId,
+    /// What follows is a stream of bytes, and not messages.
+    is_stream: bool,
 }
 
 /// Why a connection was turned away.
@@ -52,12 +58,14 @@ impl Hello {
 
     fn encode(self) -> Vec<u8> {
         let nodes = [self.from.0, self.to.0];
-        [&MAGIC[..], &VERSION.to_le_bytes(), &self.cluster.to_le_bytes(), &nodes].concat()
+        let magic = if self.is_stream { STREAM_MAGIC } else { MAGIC };
+        [&magic[..], &VERSION.to_le_bytes(), &self.cluster.to_le_bytes(), &nodes].concat()
     }
 
     fn decode(mut bytes: &[u8]) -> Result<Hello, Stranger> {
         use bytes::Buf;
-        if bytes.get_u64_le() != u64::from_le_bytes(MAGIC) {
+        let magic = bytes.get_u64_le().to_le_bytes();
+        if ![MAGIC, STREAM_MAGIC].contains(&magic) {
             return Err(Stranger::Protocol);
         }
         match bytes.get_u16_le() {
@@ -65,6 +73,7 @@ impl Hello {
                 cluster: bytes.get_u64_le(),
                 from: NodeId(bytes.get_u8()),
                 to: NodeId(bytes.get_u8()),
+                is_stream: magic == STREAM_MAGIC,
             }),
             other => Err(Stranger::Version(other)),
         }

@@ -9,6 +9,7 @@ use mio::Registry;
 use mio::net::TcpStream;
 use reprise_host::{Instant, NodeId, Span};
 use rustix::io::Errno;
+use socket2::SockRef;
 use std::io;
 use std::time::Duration;
 
@@ -40,7 +41,12 @@ impl Outbound {
         let link = |to| Link {
             addresses: setup.peers.clone(),
             tls: setup.tls.clone(),
-            hello: Hello { cluster: setup.cluster, from: setup.node, to: NodeId(to) },
+            hello: Hello {
+                cluster: setup.cluster,
+                from: setup.node,
+                to: NodeId(to),
+                is_stream: false,
+            },
             stream: None,
             tried_at: None,
             established: false,
@@ -61,6 +67,21 @@ impl Outbound {
             link.output.extend_from_slice(&(message.len() as u32).to_le_bytes());
             link.output.extend_from_slice(message);
         }
+    }
+
+    /// Begins a connection of its own to a peer, and gives the hello that must be sent first.
+    pub fn open_stream(
+        &self,
+        to: NodeId,
+        registry: &Registry,
+        source: Source,
+    ) -> io::Result<(Stream, Vec<u8>)> {
+        let link = &self.0[to.index()];
+        assert!(to != link.hello.from, "a node must not connect to itself");
+        let stream = link.connect(registry, source)?;
+        // A stream must outlast a partition, so it keeps the kernel's own timeout.
+        SockRef::from(&stream.socket).set_tcp_user_timeout(None)?;
+        Ok((stream, Hello { is_stream: true, ..link.hello }.encode()))
     }
 
     pub fn note(&mut self, to: u64, event: &mio::event::Event) {
@@ -96,14 +117,15 @@ impl Link {
             Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
             None if waited(RETRY) => {
                 self.tried_at = Some(now);
-                self.stream = Some(self.connect(registry)?);
+                let source = Source::Outbound(self.hello.to.0.into());
+                self.stream = Some(self.connect(registry, source)?);
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn connect(&self, registry: &Registry) -> io::Result<Stream> {
+    fn connect(&self, registry: &Registry, source: Source) -> io::Result<Stream> {
         let address = self.addresses.get(self.hello.to).ok_or(io::ErrorKind::NotFound)?;
         let socket = new_socket(address)?;
         socket.set_nonblocking(true)?;
@@ -111,7 +133,6 @@ impl Link {
         match socket.connect(&address.into()) {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
             _ => {
-                let source = Source::Outbound(self.hello.to.0.into());
                 let mut stream = Stream::new(TcpStream::from_std(socket.into()), registry, source)?;
                 stream.tls = self.tls.as_ref().map(|tls| tls.for_outbound(self.hello.to));
                 Ok(stream)

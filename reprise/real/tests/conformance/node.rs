@@ -14,6 +14,8 @@ pub struct Puppet {
     /// The connection that last said `listen`, which hears of events.
     listener: Option<ConnId>,
     muted: Vec<ConnId>,
+    /// The connection that it last opened to a peer.
+    to_peer: Option<ConnId>,
     files: BTreeMap<String, Arc<dyn File>>,
     timers_due: BTreeMap<u8, Instant>,
 }
@@ -84,6 +86,19 @@ impl Puppet {
                 host.close(conn);
             }
             ["send", to, length] => host.send(NodeId(number(to)), &pattern(number(length))),
+            ["connect", to] => {
+                self.to_peer = host.connect(NodeId(number(to)));
+                self.input.insert(self.to_peer.unwrap(), Vec::new());
+            }
+            ["relay", ref line @ ..] => {
+                host.write(self.to_peer.unwrap(), format!("{}\n", line.join(" ")).as_bytes());
+            }
+            ["hang-up"] => host.close(self.to_peer.take().unwrap()),
+            ["who"] => answer = format!("{:?}", host.peer(conn)),
+            // A peer's answer is passed on, and is not answered in turn.
+            _ if self.to_peer == Some(conn) => {
+                return self.tell(host, format!("peer: {}", words.join(" ")));
+            }
             ["timer", timer, after] => {
                 let after: Span = number(after);
                 self.timers_due.insert(number(timer), host.now() + after);

@@ -22,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = stories![
     closing_sends_what_was_queued_and_no_more,
     a_client_that_leaves_is_reported_after_its_last_bytes,
     an_exit_keeps_the_disk_and_nothing_else,
+    peers_talk_over_a_connection_and_hear_of_its_end,
 ];
 
 fn files_grow_shrink_and_end(s: &mut Script) {
@@ -181,4 +182,25 @@ fn an_exit_keeps_the_disk_and_nothing_else(s: &mut Script) {
     s.hear(c, "2 bytes from n1");
     s.tell(c, "send 1 3");
     s.hear(peer, "3 bytes from n0");
+}
+
+fn peers_talk_over_a_connection_and_hear_of_its_end(s: &mut Script) {
+    let (at_0, at_1, c) = (s.listen(0), s.listen(1), s.connect(0));
+    s.ask(c, "who", "None");
+    s.send(c, "connect 1\nrelay who\nrelay say second\n");
+    (0..3).for_each(|_| s.hear(c, "ok"));
+    s.hear(at_0, "peer: Some(n0)");
+    s.hear(at_0, "peer: second");
+
+    // What is written before a close arrives, even if the connection is not up yet.
+    s.send(c, "hang-up\n");
+    s.hear(at_1, "closed after ``");
+    s.send(c, "connect 1\nrelay tell last\nhang-up\n");
+    s.hear(at_1, "last");
+    s.hear(at_1, "closed after ``");
+
+    s.send(c, "connect 1\nrelay exit\n");
+    s.hear(at_0, "closed after ``");
+    s.send(c, "connect 1\n");
+    s.hear(at_0, "closed after ``");
 }
