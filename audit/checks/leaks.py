@@ -89,7 +89,8 @@ def compared(t):
         for seeds in "0..4", "2..3":
             found = hunt_mistake(t, mistake, seeds=seeds)
             t.same(mistake, (found["kind"], found["property"]), ("nondeterminism", "mismatch"))
-            t.require(named in found["symptom"], f"{mistake} is named {found['symptom']!r}")
+            told = f"{found['symptom']}: {found['summary']}"
+            t.require(named in told, f"{mistake} is told as {told!r}")
         t.reprise("replay", found["id"], status=1)
         t.reprise("explain", found["id"], "--jobs=2", status=1)
 

@@ -79,6 +79,7 @@ impl Piece {
         require(self.batch.examinations.len() <= 1, "a piece may have one examination")?;
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
         self.batch.examinations.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
+        self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
         let mut plans = self.plans.values().chain(self.batch.plans.values());
         plans.try_for_each(|plan| within(1 << 20, "a plan", plan))?;
         match &self.end {

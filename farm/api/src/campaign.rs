@@ -1,7 +1,7 @@
 //! What users ask of a farm, and what they are told.
 
 use crate::{FarmId, Key};
-use reprise_campaign::{Coverage, Example, Finding, Goal, Label, SeedRange, Totals};
+use reprise_campaign::{Coverage, Example, Finding, Goal, Label, Recheck, SeedRange, Totals};
 use reprise_plan::Catalog;
 use reprise_runner::BuildId;
 use serde::{Deserialize, Serialize};
@@ -123,6 +123,8 @@ pub struct Results {
     /// Its findings, the most important first. Then other builds' findings that none of its seeds
     /// hit: gone, or known to fail still.
     pub findings: Vec<FindingView>,
+    /// What came of running other builds' findings on this one.
+    pub rechecks: Vec<Recheck>,
 }
 
 impl Results {

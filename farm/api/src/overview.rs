@@ -1,7 +1,7 @@
 //! The whole farm at a glance.
 
 use crate::{FarmId, Status};
-use reprise_campaign::Label;
+use reprise_campaign::{Finding, Label};
 use reprise_plan::FailureKind;
 use reprise_triage::FindingId;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub struct Overview {
 pub struct Standing {
     /// Its name.
     pub id: FindingId,
-    /// Gone, if that campaign is over and the plan passed when it was last rechecked. Otherwise as
+    /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise as
     /// that campaign saw it.
     pub label: Label,
     /// The latest campaign that saw it.
@@ -48,12 +48,37 @@ pub struct Standing {
     pub kind: FailureKind,
     /// The broken property.
     pub property: String,
+    /// The way in which it broke.
+    pub symptom: String,
     /// One sentence with the particulars.
     pub summary: String,
     /// How many of that campaign's seeds failed for it.
     pub seeds: u64,
     /// Whether it has been shrunk.
     pub shrunk: bool,
+    /// Whether shrinking went on until nothing more could be removed.
+    pub minimal: bool,
+    /// Whether that campaign was told to hunt past it.
+    pub ignored: bool,
+}
+
+impl Standing {
+    /// The brief form of a campaign's finding.
+    pub fn of(finding: &Finding, label: Label, campaign: FarmId) -> Standing {
+        Standing {
+            id: finding.id.clone(),
+            label,
+            campaign,
+            kind: finding.class.kind,
+            property: finding.class.property.clone(),
+            symptom: finding.class.symptom.clone(),
+            summary: finding.failure.summary.chars().take(1000).collect(),
+            seeds: finding.seeds,
+            shrunk: finding.shrunk,
+            minimal: finding.minimal,
+            ignored: finding.ignored,
+        }
+    }
 }
 
 /// A worker, as it last described itself.

@@ -5,7 +5,7 @@
 //! ended, a seed has failed or a core is about to idle.
 
 use crate::{FarmId, Key, LeaseId};
-use reprise_campaign::{Batch, Finding, Goal, SeedRange};
+use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
 use reprise_plan::{Failure, Plan, Seed, TraceHash};
 use reprise_runner::{BuildId, Clue, Limits};
 use reprise_triage::Class;
@@ -67,7 +67,7 @@ pub struct Assignment {
     pub limits: Limits,
     /// What to do.
     pub task: Task,
-    /// If the task is to shrink a failing short run, its plan.
+    /// If the task is to shrink a failure that is not one of the goal's seeds, its plan.
     #[serde(default)]
     pub plan: Option<Box<Plan>>,
     /// How long that should take, so that the next lease can be asked for in time.
@@ -105,8 +105,8 @@ pub enum Task {
         /// The other machine's latest answer.
         clue: Option<Clue>,
     },
-    /// [`Finding::recheck`] another build's finding. The answer is in [`Batch::rechecks`].
-    Recheck(Box<Finding>),
+    /// Run another build's finding. The answer is in [`Batch::rechecks`].
+    Recheck(Box<RecheckTask>),
     /// Draw this finding's page. The answer is [`End::Drawn`].
     Diagram(Box<Finding>),
 }

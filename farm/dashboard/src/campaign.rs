@@ -2,19 +2,21 @@
 
 use crate::frame::Frame;
 use crate::parts::{
-    Tone, badge, campaign_address, card, empty, findings, in_brief, meter, stage, tile,
+    Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
+    tile,
 };
 use crate::words::span;
 use maud::{Markup, html};
 use reprise_campaign::figures::{abridged, counted, grouped, percent};
 use reprise_campaign::{Coverage, Firings};
-use reprise_farm_api::{Ending, Results};
+use reprise_farm_api::{Ending, FindingView, Results, Standing};
 
 /// One campaign's results so far, for the reader of this name.
 pub fn campaign(reader: &str, results: &Results) -> String {
     let status = &results.status;
     let (tone, stage) = stage(status);
     let coverage = results.coverage();
+    let in_brief = |it: &FindingView| Standing::of(&it.finding, it.label, it.campaign);
     let trail = [(status.id.to_string(), campaign_address(status.id))];
     Frame { reader: Some(reader), trail: &trail, live: !status.finished }.around(html! {
         div.lead {
@@ -30,6 +32,7 @@ pub fn campaign(reader: &str, results: &Results) -> String {
         }
         (tiles(results))
         (findings(&results.findings.iter().map(in_brief).collect::<Vec<_>>()))
+        (rechecks(results))
         @if results.totals.seeds_measured > 0 {
             (never_hit(&coverage, results.totals.seeds_measured))
             div.columns.even {
@@ -57,6 +60,27 @@ fn tiles(Results { status, totals, .. }: &Results) -> Markup {
             (tile("CPU time", Tone::Plain, span(status.cpu.as_secs()), slowest.unwrap_or_default()))
         }
     }
+}
+
+fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
+    let listed = findings.iter().filter(|it| it.campaign == status.id).map(|it| &it.finding);
+    let table = html! {
+        table {
+            tr { th { "Finding" } th {} th { "What became of its failures" } }
+            @for it in rechecks { tr {
+                @if let Some(standing) = it.label() {
+                    td { a href=(finding_address(status.id, &it.id)) { code { (it.id) } } }
+                    td { (label(standing)) }
+                } @else {
+                    td { code { (it.id) } }
+                    td { (badge(Tone::Quiet, "undecided")) }
+                }
+                td.wide { (it.describe(listed.clone())) }
+            } }
+        }
+    };
+    let note = "run again on this build";
+    html! { @if !rechecks.is_empty() { (card("rechecks", "Earlier findings", note, table)) } }
 }
 
 fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {

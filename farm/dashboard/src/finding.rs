@@ -31,6 +31,8 @@ pub fn finding(reader: &str, view: &FindingView) -> String {
                     (counted(finding.faults_before as u64, "fault"))
                     @if finding.shrunk { ", shrunk to " (finding.plan.faults.len()) }
                     @else { ", not shrunk" }
+                    @if finding.shrunk && !finding.minimal { " (shrinking stopped early)" }
+                    @if finding.ignored { " · ignored" }
                 }
             }
             pre aria-label="To replay it on your machine" {

@@ -3,7 +3,7 @@
 use maud::{Markup, Render, html};
 use reprise_campaign::Label;
 use reprise_campaign::figures::{grouped, percent};
-use reprise_farm_api::{Ending, FarmId, FindingView, Standing, Status};
+use reprise_farm_api::{Ending, FarmId, Standing, Status};
 use std::fmt::Display;
 
 /// What a colour means. Words always say the same, for those who cannot see it.
@@ -82,20 +82,6 @@ pub fn stage(status: &Status) -> (Tone, &'static str) {
     }
 }
 
-pub fn in_brief(view: &FindingView) -> Standing {
-    let finding = &view.finding;
-    Standing {
-        id: finding.id.clone(),
-        label: view.label,
-        campaign: view.campaign,
-        kind: finding.failure.kind,
-        property: finding.failure.property.clone(),
-        summary: finding.failure.summary.clone(),
-        seeds: finding.seeds,
-        shrunk: finding.shrunk,
-    }
-}
-
 pub fn findings(standings: &[Standing]) -> Markup {
     let count = |label| standings.iter().filter(|standing| standing.label == label).count();
     let [new, known, gone] = [Label::New, Label::Known, Label::Gone].map(count);
@@ -106,7 +92,13 @@ pub fn findings(standings: &[Standing]) -> Markup {
                 td { a href=(finding_address(it.campaign, &it.id)) { code { (it.id) } } }
                 td { (label(it.label)) }
                 td.wide title=(it.summary) {
-                    (it.property) span.soft { " · " (it.kind) @if !it.shrunk { " · not shrunk" } }
+                    (it.property) ": " (it.symptom)
+                    span.soft {
+                        " · " (it.kind)
+                        @if it.ignored { " · ignored" }
+                        @if !it.shrunk { " · not shrunk" }
+                        @else if !it.minimal { " · shrinking stopped early" }
+                    }
                     small { (it.summary) }
                 }
                 td.number { (grouped(it.seeds)) }

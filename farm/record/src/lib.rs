@@ -30,7 +30,7 @@ use state::Farm;
 use std::sync::{Arc, Mutex};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: i64 = 5;
+const LAYOUT: i64 = 6;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]

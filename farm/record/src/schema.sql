@@ -153,14 +153,14 @@ CREATE TABLE confirmations (
     PRIMARY KEY (campaign, seed)
 );
 
--- Derived from failures and examinations, and replaced as groups split and merge.
+-- Derived from failures, examinations and rechecks, and replaced as more of those come.
 CREATE TABLE findings (
     campaign BIGINT NOT NULL,
     id       TEXT NOT NULL,
     place    BIGINT NOT NULL,
     system   TEXT NOT NULL,
     standing TEXT NOT NULL,
-    cause    TEXT NOT NULL,
+    class    TEXT NOT NULL,
     seed     BIGINT NOT NULL,
     finding  TEXT NOT NULL,
     members  BYTEA NOT NULL,
@@ -168,11 +168,13 @@ CREATE TABLE findings (
 );
 CREATE INDEX findings_by_id ON findings (system, id, campaign);
 
+-- `still_fails` is 0 if the recheck found the bug absent.
 CREATE TABLE rechecks (
     campaign    BIGINT NOT NULL,
     finding     TEXT NOT NULL,
     seen_in     BIGINT NOT NULL,
     still_fails BIGINT NOT NULL,
+    recheck     TEXT NOT NULL,
     PRIMARY KEY (campaign, finding)
 );
 CREATE INDEX rechecks_by_finding ON rechecks (finding, seen_in, campaign);

@@ -4,7 +4,7 @@ use crate::{Recheck, Tally};
 use rangemap::RangeSet;
 use reprise_plan::{Catalog, Failure, Plan, Seed};
 use reprise_runner::Run;
-use reprise_triage::{Class, Sample, Signature};
+use reprise_triage::{Class, ShrunkFailure, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -49,14 +49,14 @@ pub struct Examination {
     /// The seed.
     pub seed: Seed,
     /// The shrunk failure, or why there is none.
-    pub sample: Result<Sample, String>,
+    pub sample: Result<ShrunkFailure, String>,
     /// Whether a fresh process repeated the shrunk failure.
     pub replayed: bool,
 }
 
 impl Examination {
     /// A shrunk seed. `replay` is a check of the shrunk plan.
-    pub fn shrunk(seed: Seed, sample: Sample, replay: &Run) -> Examination {
+    pub fn shrunk(seed: Seed, sample: ShrunkFailure, replay: &Run) -> Examination {
         let same = replay.failure.as_ref().map(Class::of) == Some(Class::of(&sample.failure));
         Examination { seed, sample: Ok(sample), replayed: same && replay.replayed }
     }

@@ -1,8 +1,9 @@
 //! What a campaign sets out to do.
 
-use crate::SeedRange;
+use crate::{IgnoredFinding, SeedRange};
 use reprise_plan::{Catalog, Plan, Seed};
 use reprise_runner::{BuildId, Input, Run, RunError, Runner};
+use reprise_triage::Class;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -86,9 +87,12 @@ pub struct Goal {
     pub budget: Option<Duration>,
     /// Stop after this much real time.
     pub time_limit: Option<Duration>,
-    /// Stop at the first failure.
+    /// Findings whose failures are counted, but end no search. The profile names them too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignore: Vec<IgnoredFinding>,
+    /// Stop at the first failure that is not ignored.
     pub first: bool,
-    /// Shrink samples of the failures. Otherwise they are grouped by signature alone.
+    /// Shrink a failure of each finding.
     pub shrink: bool,
     /// Also run the plans of other builds' findings, to learn which are gone.
     pub recheck: bool,
@@ -104,6 +108,7 @@ impl Goal {
             isolated: false,
             budget: None,
             time_limit: None,
+            ignore: Vec::new(),
             first: false,
             shrink: true,
             recheck: false,
@@ -112,7 +117,17 @@ impl Goal {
 
     /// Checks one of its reference seeds. A local hunt and a farm's worker both come through here.
     pub fn check(&self, runner: &mut Runner, seed: Seed) -> Result<Run, RunError> {
-        runner.check(&Input::seed(seed, Profile::text(&self.profile)))
+        let mut run = runner.check(&Input::seed(seed, Profile::text(&self.profile)))?;
+        // A run that showed nothing but an ignored violation passed, but is counted as failing.
+        if let Some(ignored) = run.outcome.as_ref().and_then(|outcome| outcome.ignored.clone()) {
+            run.failure.get_or_insert(ignored.into());
+        }
+        Ok(run)
+    }
+
+    /// Whether failures with this symptom are to be hunted past.
+    pub fn ignores(&self, class: &Class) -> bool {
+        self.ignore.iter().any(|finding| finding.class == *class)
     }
 
     /// The plan of one of its reference seeds.

@@ -2,22 +2,29 @@
 
 use crate::{CampaignId, Profile};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{BuildId, RunError, Runner};
-use reprise_triage::{Cause, Class, FindingId};
+use reprise_runner::BuildId;
+use reprise_triage::{Class, FindingId, Variations};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::PathBuf;
-use std::time::Duration;
 
-/// The seeds of one campaign that fail for one cause.
+/// The failures of one campaign that have one symptom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finding {
-    /// Its name, which it keeps from build to build.
+    /// Its name, which it keeps on later builds for as long as its bug is shown to be there.
     pub id: FindingId,
-    /// Whether an earlier campaign had seen it.
+    /// Other names under which it may have been shown, such as before it was recognised.
+    pub aliases: Vec<FindingId>,
+    /// Whether it is an earlier campaign's finding.
     pub label: Label,
-    /// How many seeds failed for it.
+    /// Whether the campaign was told to hunt past it.
+    pub ignored: bool,
+    /// The symptom.
+    pub class: Class,
+    /// How many of the campaign's failures have it. With none, only a recheck has shown it.
     pub seeds: u64,
+    /// Some of them, unusual ones first, to be run on the next build.
+    pub sample: Vec<Seed>,
     /// The one that `plan` came from.
     pub example_seed: Seed,
     /// The smallest plan known to show it.
@@ -30,23 +37,24 @@ pub struct Finding {
     pub faults_before: usize,
     /// Whether `plan` has been shrunk. If not, it is the example seed's own.
     pub shrunk: bool,
-    /// What later campaigns know it by.
-    pub cause: Cause,
+    /// Whether shrinking went on until nothing more could be removed.
+    pub minimal: bool,
+    /// How a later build is tested for the bug that `plan` shows.
+    pub variations: Variations,
 }
 
 impl Finding {
-    /// Runs its plan on another build. Gives what that showed, if anything, and its CPU time.
-    pub fn recheck(&self, runner: &mut Runner) -> Result<(Option<Recheck>, Duration), RunError> {
-        let run = match runner.check_again(&self.plan, Some(&self.failure)) {
-            // The plan names something that this build no longer has, so it can show nothing.
-            Err(RunError::Invalid(_)) => return Ok((None, Duration::ZERO)),
-            run => run?,
-        };
-        // Another kind of failure may have cut the run short, which says nothing either way.
-        let tells =
-            run.failure.as_ref().is_none_or(|it| self.cause.classes.contains(&Class::of(it)));
-        let recheck = Recheck { id: self.id.clone(), still_fails: run.failure.is_some() };
-        Ok((tells.then_some(recheck), run.cpu))
+    /// Whether this is its name, or was.
+    pub fn is_called(&self, id: &FindingId) -> bool {
+        self.id == *id || self.aliases.contains(id)
+    }
+
+    /// Itself, with the plan of the first of its `earlier` sightings that was shrunk, unless it was.
+    pub fn with_shrunk_plan(self, mut earlier: impl Iterator<Item = Finding>) -> Finding {
+        match earlier.find(|earlier| earlier.shrunk && !self.shrunk) {
+            Some(earlier) => Finding { seeds: self.seeds, sample: self.sample, ..earlier },
+            None => self,
+        }
     }
 }
 
@@ -54,11 +62,11 @@ impl Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Label {
-    /// It had not been seen before.
+    /// Nothing shows that it is an earlier finding, though one may have had the same symptom.
     New,
-    /// It had been seen before, and is still there.
+    /// It was seen on this build before, or a recheck shows that its bug is still there.
     Known,
-    /// It was seen on another build. On this one its plan passes, and no seed hit it.
+    /// It was seen on another build, and a recheck on this one did not find its bug.
     Gone,
 }
 
@@ -87,16 +95,22 @@ pub struct Sighting {
     pub plan_file: PathBuf,
 }
 
-/// The result of running another build's finding on a campaign's build.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recheck {
-    /// The finding.
+/// What naming needs to know of a finding that an earlier campaign had.
+#[derive(Clone, Debug)]
+pub struct EarlierFinding {
+    /// Its name.
     pub id: FindingId,
-    /// Whether its plan still fails.
-    pub still_fails: bool,
+    /// Its symptom.
+    pub class: Class,
+    /// That campaign's build.
+    pub build_id: BuildId,
 }
 
-impl Recheck {
-    /// The most that one campaign makes, so that a long history cannot crowd out a short hunt.
-    pub const MAX: usize = 32;
+/// A finding that a campaign is to hunt past.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IgnoredFinding {
+    /// Its name.
+    pub id: FindingId,
+    /// Its symptom.
+    pub class: Class,
 }

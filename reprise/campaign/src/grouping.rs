@@ -1,14 +1,23 @@
-//! Keeps a campaign's findings in step with its results.
+//! Sorts a campaign's failures into findings, by two rules.
+//!
+//! 1. There is one finding for each symptom. A bug with three symptoms is listed three times, which
+//!    costs its reader some time; to merge them could hide another bug.
+//! 2. A finding is known, and keeps its name, if this very build has shown its symptom before, or
+//!    if a [`Recheck`] finds the earlier finding's bug in this build. Otherwise it is new.
 
-use crate::{Batch, Example, Finding, Label};
-use reprise_plan::{Plan, Seed};
-use reprise_triage::{Cause, Class, FindingId, Groups};
+use crate::{
+    Batch, EarlierFinding, Example, Finding, Goal, IgnoredFinding, Label, Presence, Recheck,
+};
+use reprise_plan::{FailureKind, Plan, Seed};
+use reprise_runner::BuildId;
+use reprise_triage::{Class, FindingId, Marks, ShrunkFailure, varied_sample};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-/// The share of CPU time up to which unusual seeds are shrunk, beyond the first of each class.
-const SPARE_SHARE: f64 = 0.15;
+/// After this many of a symptom's failures could not be shrunk, no more are tried.
+const ATTEMPTS_MAX: usize = 3;
+/// If shrinking stops early with more faults than this, another failure may shrink better.
+const FEW_FAULTS: usize = 5;
 
 /// Something worth telling at once.
 #[derive(Clone, Debug)]
@@ -21,82 +30,162 @@ pub enum News {
     CorpusNotSaved(String),
 }
 
-/// Triage's groups, with what it takes to make [`Finding`]s of them. It touches neither a record
-/// nor a build, and so serves a local hunt and a farm alike.
+/// One campaign's failures. It touches neither a database nor a build, and so serves a local hunt
+/// and a farm alike.
 pub struct Grouping {
-    groups: Groups,
-    examples: BTreeMap<Class, Example>,
+    build: BuildId,
+    ignore: Vec<IgnoredFinding>,
+    /// Whether only the first failure that is not ignored is wanted.
+    first_only: bool,
+    /// The latest first.
+    earlier: Vec<EarlierFinding>,
+    rechecks: BTreeMap<FindingId, Recheck>,
+    symptoms: BTreeMap<Class, Symptom>,
+    /// Each seed that has been handed out for shrinking, and what came of that.
+    attempts: BTreeMap<Seed, Attempt>,
     /// The plans of examples, kept so that the build is asked for each only once.
     plans: BTreeMap<Seed, Plan>,
-    /// The seeds whose shrunk plans have replayed.
-    replayed: BTreeSet<Seed>,
-    samples: u32,
     changed: bool,
 }
 
+/// The failures that have one symptom.
+struct Symptom {
+    example: Example,
+    /// Empty if the symptom was seen only by a recheck.
+    failures: BTreeMap<Seed, Marks>,
+}
+
+enum Attempt {
+    UnderWay,
+    GivenUp,
+    Shrunk { shrunk: Box<ShrunkFailure>, replayed: bool },
+}
+
 impl Grouping {
-    /// No seeds yet. `known` are the findings of earlier campaigns, which keep their names.
-    pub fn new(known: Vec<(FindingId, Cause)>) -> Grouping {
+    /// No failures yet. `earlier` are the findings of this system's other campaigns, latest first.
+    pub fn new(build: BuildId, goal: &Goal, earlier: Vec<EarlierFinding>) -> Grouping {
         Grouping {
-            groups: Groups::new(known),
-            examples: BTreeMap::new(),
+            build,
+            ignore: goal.ignore.clone(),
+            first_only: goal.first,
+            earlier,
+            rechecks: BTreeMap::new(),
+            symptoms: BTreeMap::new(),
+            attempts: BTreeMap::new(),
             plans: BTreeMap::new(),
-            replayed: BTreeSet::new(),
-            samples: 0,
             changed: false,
         }
     }
 
     /// Takes in a batch that has been recorded.
     pub fn add(&mut self, batch: Batch) -> Vec<News> {
-        self.changed |= !batch.failures.is_empty() || !batch.examinations.is_empty();
+        let Batch { failures, examples, examinations, rechecks, .. } = batch;
+        self.changed |= !(failures.is_empty() && examinations.is_empty() && rechecks.is_empty());
         let mut news = Vec::new();
-        for (class, example) in batch.examples {
-            if let Entry::Vacant(vacant) = self.examples.entry(class) {
-                news.push(News::Failing(Box::new(vacant.insert(example).clone())));
+        for (class, example) in examples {
+            if self.symptoms.get(&class).is_none_or(|symptom| symptom.failures.is_empty()) {
+                news.push(News::Failing(Box::new(example.clone())));
+                self.plans.remove(&example.seed);
+                self.symptoms.insert(class, Symptom { example, failures: BTreeMap::new() });
             }
         }
-        for (seed, signature) in batch.failures {
-            self.groups.add(seed, signature);
+        for (seed, signature) in failures {
+            let symptom = self.symptoms.get_mut(&signature.class).expect("it has an example");
+            symptom.failures.insert(seed, signature.marks);
         }
-        for examination in batch.examinations {
-            let seed = examination.seed;
-            self.replayed.extend(examination.replayed.then_some(seed));
-            match examination.sample {
-                Ok(sample) => {
-                    self.samples += 1;
-                    self.groups.add_sample(seed, sample);
-                }
+        for examination in examinations {
+            let (seed, replayed) = (examination.seed, examination.replayed);
+            let attempt = match examination.sample {
+                Ok(shrunk) => Attempt::Shrunk { shrunk: Box::new(shrunk), replayed },
                 Err(why) => {
-                    self.groups.take(seed);
-                    self.groups.give_up(seed);
                     news.push(News::CannotShrink(seed, why));
+                    Attempt::GivenUp
                 }
-            }
+            };
+            self.attempts.insert(seed, attempt);
         }
+        self.rechecks.extend(rechecks.into_iter().map(|it| (it.id.clone(), it)));
         news
     }
 
-    /// See [`Groups::next_to_shrink`].
-    pub fn next_to_shrink(&mut self, spare: bool) -> Option<Seed> {
-        self.groups.next_to_shrink(spare)
+    /// Says that no more seeds will be checked and no more rechecks made. A symptom that only a
+    /// recheck has shown then becomes a finding too.
+    pub fn end_search(&mut self) {
+        for remaining in self.rechecks.values().flat_map(|recheck| &recheck.remaining) {
+            let class = Class::of(&remaining.failure);
+            let Some(plan) =
+                remaining.plan.as_ref().filter(|_| !self.symptoms.contains_key(&class))
+            else {
+                continue;
+            };
+            // A seed that fails in one way here cannot also stand for another.
+            let mut seed = remaining.seed;
+            while self.symptoms.values().any(|it| it.seeds().next() == Some(seed) || it.has(seed)) {
+                seed.0 = seed.0.wrapping_add(1);
+            }
+            let example = Example { seed, failure: remaining.failure.clone(), replayed: true };
+            self.symptoms.insert(class, Symptom { example, failures: BTreeMap::new() });
+            self.plans.insert(seed, plan.clone());
+            self.changed = true;
+        }
     }
 
-    /// How many seeds have been shrunk.
-    pub fn samples(&self) -> u32 {
-        self.samples
+    /// The failure to shrink next, which is then not offered again. It comes with its plan if it
+    /// is a recheck's, and so is not among the campaign's own.
+    pub fn next_to_shrink(&mut self) -> Option<(Seed, Option<Plan>)> {
+        let is_started = |attempt: &Attempt| !matches!(attempt, Attempt::GivenUp);
+        if self.first_only && self.attempts.values().any(is_started) {
+            return None;
+        }
+        let mut waiting: Vec<_> = (self.symptoms.iter())
+            .filter(|(class, _)| class.kind != FailureKind::Nondeterminism)
+            .filter(|(class, _)| !(self.first_only && self.is_ignored(class)))
+            .filter(|(_, symptom)| self.needs_shrinking(symptom))
+            .collect();
+        waiting.sort_by_key(|(class, _)| self.is_ignored(class));
+        let (seed, plan) = waiting.into_iter().find_map(|(_, symptom)| {
+            let seed = symptom.seeds().find(|seed| !self.attempts.contains_key(seed))?;
+            Some((seed, symptom.failures.is_empty().then(|| self.plans[&seed].clone())))
+        })?;
+        self.take(seed);
+        Some((seed, plan))
     }
 
     /// Notes that a seed is being shrunk already.
     pub fn take(&mut self, seed: Seed) {
-        self.groups.take(seed);
+        self.attempts.entry(seed).or_insert(Attempt::UnderWay);
     }
 
-    /// Whether a campaign that has spent `cpu`, and `shrink_cpu` of that on shrinking, can afford
-    /// another unusual seed beside those `under_way`.
-    pub fn can_spare(&self, cpu: Duration, shrink_cpu: Duration, under_way: usize) -> bool {
-        (shrink_cpu.checked_div(self.samples))
-            .is_some_and(|each| shrink_cpu + each * (under_way as u32) < cpu.mul_f64(SPARE_SHARE))
+    fn needs_shrinking(&self, symptom: &Symptom) -> bool {
+        let has_fallen_short = |(_, attempt): (_, &Attempt)| match attempt {
+            Attempt::UnderWay => false,
+            Attempt::GivenUp => true,
+            Attempt::Shrunk { shrunk, .. } => {
+                !shrunk.minimal && shrunk.plan.faults.len() > FEW_FAULTS
+            }
+        };
+        self.attempts_at(symptom).count() < ATTEMPTS_MAX
+            && self.attempts_at(symptom).all(has_fallen_short)
+    }
+
+    fn attempts_at(&self, symptom: &Symptom) -> impl Iterator<Item = (Seed, &Attempt)> {
+        let attempts = self.attempts.iter().map(|(&seed, attempt)| (seed, attempt));
+        attempts.filter(|&(seed, _)| seed == symptom.example.seed || symptom.has(seed))
+    }
+
+    /// A symptom is no longer ignored once the bug that was known to cause it has gone.
+    fn is_ignored(&self, class: &Class) -> bool {
+        let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
+        self.ignore.iter().any(|it| it.class == *class && stands(it))
+    }
+
+    fn presence(&self, id: &FindingId) -> Presence {
+        self.rechecks.get(id).map_or(Presence::Unknown, |recheck| recheck.presence)
+    }
+
+    /// Whether some failure of the campaign is not ignored.
+    pub fn has_found_any(&self) -> bool {
+        self.symptoms.keys().any(|class| !self.is_ignored(class))
     }
 
     /// Whether anything that bears on the findings has come since they were last asked for.
@@ -104,56 +193,105 @@ impl Grouping {
         self.changed
     }
 
-    /// The findings as they now stand, each with its seeds, the most important first. `plan_of`
-    /// is asked for the plans of examples.
+    /// The findings as they now stand, each with its seeds: the commonest first, and ignored ones
+    /// last. `plan_of` is asked for the plans of examples.
     pub fn findings<E>(
         &mut self,
-        seeds_checked: u64,
         mut plan_of: impl FnMut(Seed) -> Result<Plan, E>,
     ) -> Result<Vec<(Finding, Vec<Seed>)>, E> {
         self.changed = false;
-        let mut findings = Vec::new();
-        for group in self.groups.findings(seeds_checked) {
-            findings.push(self.finding(group, &mut plan_of)?);
+        for symptom in self.symptoms.values() {
+            if let Entry::Vacant(vacant) = self.plans.entry(symptom.example.seed) {
+                vacant.insert(plan_of(symptom.example.seed)?);
+            }
         }
-        findings.sort_by_key(|(finding, _)| !finding.shrunk);
+        let (mut findings, mut taken) = (Vec::new(), BTreeSet::new());
+        for (class, symptom) in &self.symptoms {
+            let seeds = symptom.failures.keys().copied().collect();
+            findings.push((self.finding(class, symptom, &mut taken), seeds));
+        }
+        findings.sort_by_key(|(it, _)| (it.ignored, !it.shrunk, std::cmp::Reverse(it.seeds)));
         Ok(findings)
     }
 
-    fn finding<E>(
-        &mut self,
-        group: reprise_triage::Finding,
-        plan_of: impl FnOnce(Seed) -> Result<Plan, E>,
-    ) -> Result<(Finding, Vec<Seed>), E> {
-        let shrunk = group.sample.is_some();
-        let (example, faults_before, plan) = match group.sample {
-            Some(sample) => {
-                let seed = group.example_seed;
-                let replayed = self.replayed.contains(&seed);
-                let example = Example { seed, failure: sample.failure, replayed };
-                (example, sample.faults_before, sample.plan)
-            }
-            None => {
-                let example = self.examples[&group.class].clone();
-                let plan = match self.plans.entry(example.seed) {
-                    Entry::Occupied(kept) => kept.into_mut(),
-                    Entry::Vacant(vacant) => vacant.insert(plan_of(example.seed)?),
-                };
-                (example, plan.faults.len(), plan.clone())
-            }
-        };
-        let finding = Finding {
-            id: group.id,
-            label: if group.known { Label::Known } else { Label::New },
-            seeds: group.seeds.len() as u64,
-            example_seed: example.seed,
+    fn finding(
+        &self,
+        class: &Class,
+        symptom: &Symptom,
+        taken: &mut BTreeSet<FindingId>,
+    ) -> Finding {
+        let (label, id, aliases) = self.name(class, taken);
+        let Example { seed, failure, replayed } = symptom.example.clone();
+        let mut plan = self.plans[&seed].clone();
+        plan.report.stop_ignoring(&class.property, &class.symptom);
+        let unshrunk = Finding {
+            id,
+            aliases,
+            label,
+            ignored: self.is_ignored(class),
+            class: class.clone(),
+            seeds: symptom.failures.len() as u64,
+            sample: varied_sample(symptom.failures.iter().map(|(&seed, marks)| (seed, marks))),
+            example_seed: seed,
+            faults_before: plan.faults.len(),
             plan,
-            failure: example.failure,
-            replayed: example.replayed,
-            faults_before,
-            shrunk,
-            cause: group.cause,
+            failure,
+            replayed,
+            shrunk: false,
+            minimal: false,
+            variations: Default::default(),
         };
-        Ok((finding, group.seeds))
+        let results = self.attempts_at(symptom).filter_map(|(seed, attempt)| match attempt {
+            Attempt::Shrunk { shrunk, replayed } => Some((seed, &**shrunk, *replayed)),
+            Attempt::UnderWay | Attempt::GivenUp => None,
+        });
+        let best = results.min_by_key(|(_, it, _)| (!it.minimal, it.plan.faults.len()));
+        let Some((example_seed, shrunk, replayed)) = best else { return unshrunk };
+        let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
+        Finding {
+            example_seed,
+            plan,
+            failure,
+            replayed,
+            faults_before,
+            shrunk: true,
+            minimal,
+            variations,
+            ..unshrunk
+        }
+    }
+
+    /// A finding's label, its name, and its other names. The name that it has until a recheck
+    /// recognises it is one of those, since somebody may have seen that.
+    fn name(
+        &self,
+        class: &Class,
+        taken: &mut BTreeSet<FindingId>,
+    ) -> (Label, FindingId, Vec<FindingId>) {
+        let is_anothers =
+            |id: &FindingId| self.earlier.iter().any(|it| it.id == *id && it.class != *class);
+        let own = FindingId::candidates(class, &self.build)
+            .find(|id| !is_anothers(id) && taken.insert(id.clone()))
+            .expect("names do not run out");
+        let recognised = self.earlier.iter().filter(|it| {
+            it.class == *class
+                && (it.build_id == self.build || self.presence(&it.id) == Presence::Present)
+        });
+        let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };
+        let mut seen = BTreeSet::new();
+        let mut names = recognised.map(|it| &it.id).chain([&own]).filter(|&id| seen.insert(id));
+        let id = names.next().expect("it has its own").clone();
+        (label, id, names.cloned().collect())
+    }
+}
+
+impl Symptom {
+    fn has(&self, seed: Seed) -> bool {
+        self.failures.contains_key(&seed)
+    }
+
+    /// The example, and then every failure.
+    fn seeds(&self) -> impl Iterator<Item = Seed> {
+        [self.example.seed].into_iter().chain(self.failures.keys().copied())
     }
 }

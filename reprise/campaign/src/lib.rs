@@ -4,8 +4,8 @@
 //! cores, and writes to a [`State`] directory as it goes. A [`Report`] is read from there alone,
 //! so it is the same during a hunt, after it, and after it was killed.
 //!
-//! This crate prints nothing and knows nothing of the command line. What makes two failures the
-//! same, and how one is shrunk, is for `reprise-triage` to say.
+//! This crate prints nothing and knows nothing of the command line. [`Grouping`] says what makes
+//! two failures one finding, and `reprise-triage` shrinks them.
 
 mod batch;
 mod campaign;
@@ -18,6 +18,7 @@ mod hunt;
 mod lock;
 mod pace;
 mod range;
+mod recheck;
 mod report;
 mod state;
 mod tally;
@@ -25,12 +26,13 @@ mod tally;
 pub use batch::{Batch, Examination, Example};
 pub use campaign::{Campaign, CampaignId, Goal, Mode, ParseCampaignError, Profile};
 pub use error::Error;
-pub use finding::{Finding, Label, Recheck, Sighting};
+pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, Sighting};
 pub use grouping::{Grouping, News};
 pub use hunt::{Progress, Resources, hunt};
 pub use lock::Lock;
 pub use pace::Pace;
 pub use range::{RangeError, SeedRange};
+pub use recheck::{Presence, Recheck, RecheckTask, Remaining};
 pub use report::{Coverage, Firings, Report, Stat};
 pub use state::{Import, Origin, State};
 pub use tally::{Count, GuidedTotals, Tally, Totals};

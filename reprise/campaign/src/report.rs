@@ -1,6 +1,6 @@
 //! What a campaign has found and done, read from the record alone.
 
-use crate::{Campaign, CampaignId, Count, Error, Label, Sighting, State, Tally, Totals};
+use crate::{Campaign, CampaignId, Count, Error, Recheck, Sighting, State, Tally, Totals};
 use reprise_plan::{Action, Catalog, SiteInfo};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -14,8 +14,8 @@ pub struct Report {
     pub totals: Totals,
     /// What its seeds found, the most important first.
     pub findings: Vec<Sighting>,
-    /// Other builds' findings that none of its seeds hit: gone, or known to fail still.
-    pub earlier: Vec<(Label, Sighting)>,
+    /// What became of other builds' findings, each with its last sighting before this campaign.
+    pub earlier: Vec<(Recheck, Sighting)>,
     /// The work done, by the stat's name.
     pub stats: BTreeMap<String, Stat>,
     /// What was exercised.
@@ -69,7 +69,7 @@ impl Report {
             let (campaign, tally) = (state.campaign(id)?, state.tally(id)?);
             let findings = state.findings(id)?;
             Ok(Report {
-                earlier: earlier(state, id, &findings)?,
+                earlier: earlier(state, id)?,
                 stats: stats(&tally),
                 coverage: Coverage::of(&campaign.catalog, &tally.totals),
                 totals: tally.totals,
@@ -80,20 +80,14 @@ impl Report {
     }
 }
 
-fn earlier(
-    state: &State,
-    campaign: CampaignId,
-    findings: &[Sighting],
-) -> Result<Vec<(Label, Sighting)>, Error> {
+fn earlier(state: &State, campaign: CampaignId) -> Result<Vec<(Recheck, Sighting)>, Error> {
     let mut earlier = Vec::new();
     for recheck in state.rechecks(campaign)? {
-        if !findings.iter().any(|seen| seen.finding.id == recheck.id) {
-            let label = if recheck.still_fails { Label::Known } else { Label::Gone };
-            let sightings = state.sightings(&recheck.id)?;
-            let before = sightings.into_iter().find(|sighting| sighting.campaign < campaign);
-            earlier.extend(before.map(|sighting| (label, sighting)));
-        }
+        let sightings = state.sightings(&recheck.id)?;
+        let before = sightings.into_iter().find(|sighting| sighting.campaign < campaign);
+        earlier.extend(before.map(|sighting| (recheck, sighting)));
     }
+    earlier.sort_by_key(|(_, sighting)| std::cmp::Reverse(sighting.finding.seeds));
     Ok(earlier)
 }
 

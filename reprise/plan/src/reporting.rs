@@ -36,6 +36,11 @@ impl Reporting {
             || self.properties.contains(&violation.property)
     }
 
+    /// Makes the run report this way of failing after all.
+    pub fn stop_ignoring(&mut self, property: &str, symptom: &str) {
+        self.ignore.retain(|known| known.property != property || known.symptom != symptom);
+    }
+
     /// Whether this way of failing is ignored.
     pub fn ignores(&self, property: &str, symptom: &str) -> bool {
         self.ignore.iter().any(|known| known.property == property && known.symptom == symptom)

@@ -62,11 +62,6 @@ impl Mark {
         [Sort::Near, Sort::Ever, Sort::Instant, Sort::Word][usize::from(self.0 >> Mark::NAME_BITS)]
     }
 
-    /// What stands for this mark in a shrunk run, which is too short for anything to be far.
-    pub fn when_shrunk(self) -> Mark {
-        if self.sort() == Sort::Near { self.with(Sort::Ever) } else { self }
-    }
-
     pub fn with(self, sort: Sort) -> Mark {
         Mark((sort as u16) << Mark::NAME_BITS | self.0 & ((1 << Mark::NAME_BITS) - 1))
     }

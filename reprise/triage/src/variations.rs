@@ -1,91 +1,90 @@
-//! How the neighbours of a shrunk plan end, which shows what other symptoms its bug has.
+//! A test for one bug that still works after an edit has shifted the schedule.
+//!
+//! A shrunk plan often passes after any edit, fix or not. Its variations, each with fresh luck,
+//! owe nothing to one build's schedule: about as many of them fail on every build that has the bug.
 
-use crate::incident::Incident;
 use crate::parallel::run_all;
-use crate::vary::{Draws, nudge, vary};
+use crate::vary::vary;
 use crate::{Class, Oracle, TriageError};
-use reprise_plan::Plan;
-use reprise_runner::Run;
+use reprise_plan::{Catalog, Plan};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::time::Duration;
 
-const ROUNDS_MAX: u64 = 5;
-/// Most bugs have one symptom. So many rounds that show no other are enough.
-const ROUNDS_IN_VAIN: u64 = 2;
-/// What a round has of each sort of neighbour.
-const VARIED: u64 = 24;
-const NUDGED: u64 = 40;
-/// No round begins after this much work, which takes about three seconds.
-const EVENTS_MAX: u64 = 3_000_000;
+const ROUND: usize = 32;
+/// The most runs spent on finding parents, and the most on measuring their children.
+const RUNS_MAX: usize = 192;
+/// Neither step begins a round after this many simulated events, which take about a second.
+const EVENTS_MAX: u64 = 1_500_000;
+const PARENTS_MAX: usize = 3;
+/// Where this many failures are expected, fewer than a third of them come once in 400 times.
+const FAILURES_AMPLE: usize = 12;
 
-/// How variations of a shrunk plan ended.
+/// A repeatable list of variations of one plan, and how many of them failed on its own build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Variations {
-    /// How many were run.
+    /// Variations that failed. The list is made of their children, which fail more often.
+    parents: Vec<Plan>,
+    /// The length of the list.
     pub tried: usize,
-    /// How many failed in each way.
-    pub failed: Vec<(Class, usize)>,
-    /// How long the plan's faults and load go on, in percent of its seed's.
-    #[serde(default)]
-    pub length_percent: u64,
+    /// How many failed with the plan's symptom.
+    pub failed: usize,
 }
 
-/// The runs of a plan's neighbours.
-pub(crate) struct Neighbours {
-    pub runs: Vec<Run>,
-    pub cpu: Duration,
+impl Variations {
+    /// Varies a plan that fails with `class`. The list is empty if no variation fails alike.
+    pub(crate) fn find(
+        oracle: &dyn Oracle,
+        plan: &Plan,
+        class: &Class,
+    ) -> Result<Variations, TriageError> {
+        let first = (0..).map(|number| vary(plan, oracle.catalog(), number));
+        let (_, mut parents) = failing(oracle, first, class, 1)?;
+        parents.truncate(PARENTS_MAX);
+        let list = Variations { parents, tried: RUNS_MAX, failed: 0 };
+        let (tried, failed) = failing(oracle, list.plans(oracle.catalog()), class, FAILURES_AMPLE)?;
+        Ok(Variations { tried, failed: failed.len(), ..list })
+    }
+
+    /// The list.
+    pub fn plans<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Plan> + 'a {
+        let children = self.parents.iter().cycle().zip(0..).map(|(parent, number)| {
+            let mut child = vary(parent, catalog, number);
+            // Load that is multiplied twice could swamp a correct system.
+            child.workload.rate = parent.workload.rate;
+            child
+        });
+        children.take(self.tried.min(RUNS_MAX))
+    }
+
+    /// How many of the list must fail on another build to show that the bug is still there. One is
+    /// not enough where many failed before, since it may be another bug with the same symptom.
+    pub fn failures_needed(&self) -> usize {
+        self.failed.div_ceil(3).max(1)
+    }
 }
 
-impl Neighbours {
-    /// Runs neighbours of a plan, and then of those that fail as it does in `run`. Those that fail
-    /// otherwise are not followed, so the search stays with one bug.
-    pub fn of(oracle: &dyn Oracle, plan: &Plan, run: &Run) -> Result<Neighbours, TriageError> {
-        let class = |run: &Run| Incident::of(run).map(|it| it.class());
-        let effects = |run: &Run| Incident::of(run).map_or(Vec::new(), |it| it.effects().into());
-        let mut parents = vec![(plan.clone(), effects(run))];
-        let mut found = Neighbours { runs: Vec::new(), cpu: Duration::ZERO };
-        for round in 0..ROUNDS_MAX {
-            let events: u64 = found.runs.iter().map(|run| run.events).sum();
-            let has_turned = found.runs.iter().filter_map(class).any(|it| Some(it) != class(run));
-            if events >= EVENTS_MAX || round >= ROUNDS_IN_VAIN && !has_turned {
-                break;
-            }
-            let child = |place: u64| {
-                let number = round * (VARIED + NUDGED) + place;
-                // Varying adds load, so doing it to a variation would soon make a whole seed of it.
-                if place < VARIED {
-                    return vary(plan, oracle.catalog(), number);
-                }
-                let choice = Draws::new(plan.luck, number).below(parents.len() as u64);
-                let (parent, effects) = &parents[choice as usize];
-                nudge(parent, effects, number)
-            };
-            let plans: Vec<_> = (0..VARIED + NUDGED).map(child).collect();
-            let batch = run_all(oracle, &plans)?;
-            found.cpu += batch.cpu;
-            for (place, (plan, its)) in (0..).zip(plans.into_iter().zip(batch.runs)) {
-                let Some(its) = its else { continue };
-                if place < VARIED && class(&its) == class(run) {
-                    parents.push((plan, effects(&its)));
-                }
-                found.runs.push(its);
+/// Runs plans in rounds until `enough` have failed with `class`. Returns how many were run, and
+/// those that failed.
+fn failing(
+    oracle: &dyn Oracle,
+    mut plans: impl Iterator<Item = Plan>,
+    class: &Class,
+    enough: usize,
+) -> Result<(usize, Vec<Plan>), TriageError> {
+    let (mut tried, mut events, mut failed) = (0, 0, Vec::new());
+    while failed.len() < enough && tried < RUNS_MAX && events < EVENTS_MAX {
+        let round: Vec<_> = plans.by_ref().take(ROUND).collect();
+        if round.is_empty() {
+            break;
+        }
+        tried += round.len();
+        for (run, plan) in run_all(oracle, &round)?.runs.into_iter().zip(round) {
+            let Some(run) = run else { continue };
+            events += run.events;
+            if run.failure.is_some_and(|failure| Class::of(&failure) == *class) {
+                failed.push(plan);
             }
         }
-        Ok(found)
     }
-
-    /// Counts their ends. `plan` was shrunk from `whole`.
-    pub fn tally(&self, plan: &Plan, whole: &Plan) -> Variations {
-        let mut failed = BTreeMap::new();
-        for incident in self.runs.iter().filter_map(Incident::of) {
-            *failed.entry(incident.class()).or_default() += 1;
-        }
-        let length = |plan: &Plan| plan.calm_at.saturating_sub(plan.starts_at).as_micros();
-        Variations {
-            tried: self.runs.len(),
-            failed: Vec::from_iter(failed),
-            length_percent: 100 * length(plan) / length(whole).max(1),
-        }
-    }
+    Ok((tried, failed))
 }

@@ -4,17 +4,13 @@
 //! edit to the system tips it off. Variations give the bug room again.
 
 use crate::timeline;
-use reprise_plan::{
-    Action, Burst, Catalog, Fault, FaultEffect, LuckChange, NodeId, Plan, Seed, Span, Target,
-};
+use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
 const BURST_FACTOR: u32 = 100;
 /// Variations are bred from variations, so the background load needs a ceiling.
 const ARRIVALS_AMPLE: u64 = 2_000;
-/// The furthest that a nudge moves a fault, or changes the luck before one.
-const NUDGE_MAX: Span = Span::millis(100);
 
 /// Numbered draws under one key.
 pub(crate) struct Draws {
@@ -96,32 +92,6 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
         varied.calm_at += draws.span(Span::secs(16));
     }
     varied
-}
-
-/// Nudge `number` of a failing plan, whose faults had these `effects`: the same run, but for one
-/// detail. Roles and state stay as the bug needs them, and only what it catches in flight differs.
-pub(crate) fn nudge(plan: &Plan, effects: &[FaultEffect], number: u64) -> Plan {
-    let mut nudged = plan.clone();
-    let draws = &mut Draws::new(plan.luck, !number);
-    let index = draws.below(plan.faults.len() as u64) as usize;
-    let by = draws.span(NUDGE_MAX) + timeline::TICK;
-    match (number % 3, nudged.faults.get_mut(index)) {
-        (0, Some(fault)) if draws.one_in(2) => fault.at += by,
-        (0, Some(fault)) => fault.at = fault.at.saturating_sub(by).max(plan.starts_at),
-        (1, _) => {
-            let skipped = &mut nudged.workload.skip_clients;
-            let active = (0..plan.workload.clients).filter(|it| !skipped.contains(it));
-            let dropped: Vec<_> = active.filter(|_| draws.one_in(3)).collect();
-            skipped.extend(dropped);
-        }
-        _ => {
-            let began = effects.get(index).and_then(|effect| effect.between.map(|it| it.0));
-            let at = began.unwrap_or(plan.calm_at).saturating_sub(by).max(plan.starts_at);
-            nudged.luck_changes.retain(|change| change.at < at);
-            nudged.luck_changes.push(LuckChange { at, luck: Seed(draws.roll()) });
-        }
-    }
-    nudged
 }
 
 fn restore_load(plan: &mut Plan, draws: &mut Draws) {

@@ -60,7 +60,9 @@ async fn diagram(State(app): Shared, _: Reader, name: FindingName) -> Page {
 async fn find(app: &App, name: FindingName) -> Result<FindingView, Refusal> {
     let Named((campaign, id)) = name?;
     app.ask(Lane::Read, move |record| {
-        let found = record.results(campaign)?.findings.into_iter().find(|it| it.finding.id.0 == id);
+        let Ok(id) = id.parse();
+        let found =
+            record.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
         found.ok_or_else(|| Error::Unknown(format!("finding {id} in {campaign}")))
     })
     .await

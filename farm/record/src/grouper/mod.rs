@@ -28,7 +28,7 @@ const HELD_MAX: u64 = 400_000;
 const FLOOD_MIN: u64 = 2_000;
 /// The failures that one step reads, so that loading a flood takes a third of a core at most.
 const ALLOWANCE: u64 = 16_000;
-/// Keeps choosing what to shrink, and refreshing findings, to 3% of a core each.
+/// Keeps refreshing findings to 3% of a core.
 const REST: u32 = 33;
 
 /// One coordinator's part in grouping.

@@ -7,7 +7,7 @@ use crate::turn::Turn;
 use crate::{Error, upkeep};
 use reprise_campaign::Finding;
 use reprise_farm_api::{FarmId, Priority, Standing};
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
 
 /// A page takes some hundreds of kilobytes.
 const DIAGRAMS_MAX: usize = 32;
@@ -15,7 +15,7 @@ const DIAGRAMS_MAX: usize = 32;
 pub(super) struct Conclusion {
     /// The findings with their seeds, if they are to be replaced.
     pub findings: Option<Vec<(Finding, Vec<Seed>)>>,
-    pub to_shrink: Vec<Seed>,
+    pub to_shrink: Vec<(Seed, Option<Plan>)>,
     /// Whether these findings are the campaign's last word.
     pub is_final: bool,
 }
@@ -39,8 +39,8 @@ pub(super) fn publish(
     }
     let is_final = conclusion.is_final && is_quiet(turn, id);
     let wants_jobs = !progress.is_abandoned() && progress.priority != Priority::Canary;
-    for seed in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
-        turn.add_job(id, Chore::Shrink(seed), None, &());
+    for (seed, plan) in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
+        turn.add_job(id, Chore::Shrink(seed), None, &plan);
     }
     let Some(findings) = conclusion.findings else { return Ok(()) };
     replace_findings(turn, id, &findings);
@@ -81,16 +81,7 @@ fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding,
     progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
     turn.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
     for (place, (finding, seeds)) in findings.iter().enumerate() {
-        let standing = Standing {
-            id: finding.id.clone(),
-            label: finding.label,
-            campaign,
-            kind: finding.failure.kind,
-            property: finding.failure.property.clone(),
-            summary: finding.failure.summary.chars().take(1000).collect(),
-            seeds: finding.seeds,
-            shrunk: finding.shrunk,
-        };
+        let standing = Standing::of(finding, finding.label, campaign);
         turn.sql.change(
             "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
             values![
@@ -99,7 +90,7 @@ fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding,
                 place,
                 &*progress.system,
                 Json(standing),
-                Json(&finding.cause),
+                Json(&finding.class),
                 finding.example_seed,
                 Json(finding),
                 Packed(to_gaps(seeds)),

@@ -35,17 +35,20 @@ impl Record {
             for Json(finding) in sql.rows::<Json<Finding>>(query, values![id])? {
                 findings.push(view(sql, id, finding.label, finding)?);
             }
-            let query = "SELECT seen_in, still_fails, findings.finding FROM rechecks
+            let query = "SELECT seen_in, recheck, findings.finding FROM rechecks
                          JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
                          WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place";
-            let earlier: Vec<(FarmId, bool, Json<Finding>)> = sql.rows(query, values![id])?;
-            for (seen_in, still_fails, Json(finding)) in earlier {
-                if findings.iter().all(|view| view.finding.id != finding.id) {
-                    let label = if still_fails { Label::Known } else { Label::Gone };
+            let earlier: Vec<(FarmId, Json<Recheck>, Json<Finding>)> =
+                sql.rows(query, values![id])?;
+            let mut rechecks = Vec::new();
+            for (seen_in, Json(recheck), Json(finding)) in earlier {
+                let is_listed = findings.iter().any(|view| view.finding.is_called(&finding.id));
+                if let Some(label) = recheck.label().filter(|_| !is_listed) {
                     findings.push(view(sql, seen_in, label, finding)?);
                 }
+                rechecks.push(recheck);
             }
-            Ok(Results { status, catalog, totals: tally.totals, examples, findings })
+            Ok(Results { status, catalog, totals: tally.totals, examples, findings, rechecks })
         })
     }
 
@@ -59,9 +62,8 @@ impl Record {
                 let finding = view(sql, id, Label::New, finding)?.finding;
                 findings.push((finding, crate::grouper::from_gaps(gaps)));
             }
-            let query = "SELECT finding, still_fails FROM rechecks WHERE campaign = $1";
-            let recheck = |(id, still_fails)| Recheck { id: FindingId(id), still_fails };
-            let rechecks = sql.rows(query, values![id])?.into_iter().map(recheck).collect();
+            let query = "SELECT recheck FROM rechecks WHERE campaign = $1";
+            let rechecks = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
             let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
             let examples = findings.iter().map(|(it, _)| it.example_seed.0.cast_signed()).collect();
             let plans = guided_plans(sql, id, examples)?;

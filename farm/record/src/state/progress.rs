@@ -40,6 +40,8 @@ pub struct Progress {
     pub seeds_checked: u64,
     /// The failures on record, of seeds and of short runs.
     pub seeds_failed: u64,
+    /// Whether any of those has a symptom that is not ignored.
+    pub has_found: bool,
     pub guided_runs: u64,
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
@@ -57,6 +59,7 @@ pub struct Progress {
     pub classes: Vec<i64>,
     pub alphabet: Alphabet,
     pub examinations: u64,
+    pub rechecks: u64,
     pub shrinking: usize,
     pub findings: usize,
     pub findings_shrunk: usize,
@@ -105,6 +108,7 @@ impl Progress {
             seeds_checked: 0,
             seeds_failed: 0,
             guided_runs: 0,
+            has_found: false,
             failed_ahead: RangeSet::new(),
             leases: 0,
             cpu: Duration::ZERO,
@@ -115,6 +119,7 @@ impl Progress {
             classes: Vec::new(),
             alphabet: Alphabet::default(),
             examinations: 0,
+            rechecks: 0,
             shrinking: 0,
             findings: 0,
             findings_shrunk: 0,
@@ -153,7 +158,7 @@ impl Progress {
         self.refusals.retain(|_, at| now - *at < REFUSAL_LIFE);
         let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
-            || (self.goal.first && self.seeds_failed > 0);
+            || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
         } else if self.seeds_failed >= FAILURES_MAX {

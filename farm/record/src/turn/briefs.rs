@@ -130,7 +130,12 @@ impl Briefs {
             },
         };
         let (build_id, goal) = (build_id.clone(), goal.clone());
-        let plan = self.plans.get(&lease).cloned().map(Box::new);
+        let plan = match (self.plans.get(&lease), work, &task) {
+            (Some(plan), ..) => Some(Box::new(plan.clone())),
+            // A failure that only a recheck has shown is the subject of its job.
+            (None, Work::Job(job), Task::Shrink(_)) => self.subject(job)?,
+            (None, ..) => None,
+        };
         Ok(Assignment { lease, campaign, build_id, goal, limits, task, plan, expected })
     }
 

@@ -1,11 +1,14 @@
 //! Starting and stopping campaigns.
 
 use super::Turn;
-use crate::sql::{Json, values};
+use crate::grouper::from_gaps;
+use crate::sql::{Json, Packed, values};
 use crate::state::{Chore, Progress};
 use crate::{Error, Record, read};
-use reprise_campaign::{Finding, Recheck};
+use reprise_campaign::{Finding, Goal, Recheck, RecheckTask};
 use reprise_farm_api::{Ending, FarmId, Priority, Role, Status, Submission, TokenInfo};
+use reprise_plan::{Plan, Seed};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Every turn reads every open campaign, so no one user may make that slow.
 const UNFINISHED_MAX: usize = 100;
@@ -79,8 +82,8 @@ impl Turn<'_> {
 
     /// Of the findings that were last seen on other builds of this system, and are not yet gone.
     fn add_rechecks(&mut self, id: FarmId, submission: &Submission) -> Result<(), Error> {
-        let rows: Vec<(FarmId, Json<Finding>)> = self.sql.rows(
-            "SELECT seen.campaign, seen.finding
+        let rows: Vec<(FarmId, Json<Finding>, _, _)> = self.sql.rows(
+            "SELECT seen.campaign, seen.finding, members, goal
              FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system = $1 GROUP BY id)
                  AS latest
              JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
@@ -91,10 +94,41 @@ impl Turn<'_> {
              ORDER BY seen.campaign DESC, place LIMIT $3",
             values![&*submission.catalog.system, submission.build_id.as_str(), Recheck::MAX],
         )?;
-        for (seen_in, Json(finding)) in rows {
-            self.add_job(id, Chore::Recheck(seen_in, finding.id.clone()), None, &finding);
+        for (seen_in, Json(mut finding), Packed(gaps), Json(goal)) in rows {
+            if !finding.shrunk {
+                let earlier: Vec<Json<Finding>> = self.sql.rows(
+                    "SELECT finding FROM findings WHERE system = $1 AND id = $2
+                     ORDER BY campaign DESC LIMIT 20",
+                    values![&*submission.catalog.system, &*finding.id.0],
+                )?;
+                finding = finding.with_shrunk_plan(earlier.into_iter().map(|Json(it)| it));
+            }
+            let task = self.recheck_task(seen_in, finding, goal, from_gaps(gaps))?;
+            self.add_job(id, Chore::Recheck(seen_in, task.finding.id.clone()), None, &task);
         }
         Ok(())
+    }
+
+    fn recheck_task(
+        &mut self,
+        seen_in: FarmId,
+        finding: Finding,
+        goal: Goal,
+        mut seeds: Vec<Seed>,
+    ) -> Result<RecheckTask, Error> {
+        let as_keys = |seeds: &[Seed]| Vec::from_iter(seeds.iter().map(|it| it.0.cast_signed()));
+        seeds.truncate(RecheckTask::FAILURES_MAX);
+        // Short runs outside the sample are left out, so their plans need not be read.
+        let query = "SELECT seed FROM plans WHERE seed = ANY($1) AND campaign = $2";
+        let guided =
+            BTreeSet::<Seed>::from_iter(self.sql.rows(query, values![as_keys(&seeds), seen_in])?);
+        seeds.retain(|seed| !guided.contains(seed));
+        let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+        let plans: Vec<(Seed, Json<Plan>)> =
+            self.sql.rows(query, values![as_keys(&finding.sample), seen_in])?;
+        let mut plans = BTreeMap::from_iter(plans);
+        let guided_plan = |seed| Ok(plans.remove(&seed).map(|Json(plan)| plan));
+        RecheckTask::new(finding, goal.profile, seeds, guided_plan)
     }
 
     /// Stops a campaign at once. Its results so far are kept, and grouped one last time.

@@ -3,7 +3,7 @@
 use super::Turn;
 use crate::sql::{Json, Packed, values};
 use crate::state::{Chore, Job, Mismatch, Origin, Side, Worker};
-use reprise_campaign::Examination;
+use reprise_campaign::{Examination, Presence};
 use reprise_farm_api::{Confirmation, End, FarmId, Piece, Repetition, Witness};
 use reprise_plan::Failure;
 use serde::Serialize;
@@ -71,14 +71,17 @@ impl Turn<'_> {
                 Some(clue) => self.take_clue(campaign, *mismatch, clue),
                 None => self.record_mismatch(campaign, &mismatch),
             },
-            // A recheck may rightly show nothing, so only its cost tells that it was made.
-            (Chore::Recheck(seen_in, finding), ..) if !batch.rechecks.is_empty() => {
+            (Chore::Recheck(seen_in, finding), ..)
+                if let [recheck] = &batch.rechecks[..]
+                    && recheck.id == finding =>
+            {
+                let still_fails = recheck.presence != Presence::Absent;
                 self.sql.change(
-                    "INSERT INTO rechecks VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-                    values![campaign, &*finding.0, seen_in, batch.rechecks[0].still_fails],
+                    "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+                    values![campaign, &*finding.0, seen_in, still_fails, Json(recheck)],
                 );
+                self.campaigns.row(campaign).rechecks += 1;
             }
-            (Chore::Recheck(..), ..) if batch.tally != Default::default() => {}
             (Chore::Diagram(seed), End::Drawn(page), _) => self.sql.change(
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
                 values![campaign, seed, Packed(page)],

@@ -40,7 +40,7 @@ impl Farm {
     pub fn with(database: Database, settings: Settings) -> Farm {
         let settings = Settings { lease_life: LEASE_LIFE, ..settings };
         let record = Record::open(&database.location()).unwrap().with_settings(settings);
-        for (id, packed) in ["old", "new"].map(pretend::build) {
+        for (id, packed) in ["old", "edited", "new"].map(pretend::build) {
             record.store_build("operator", &id, Cursor::new(packed)).unwrap();
         }
         Farm { grouper: Grouper::new(record.clone()), record, database }

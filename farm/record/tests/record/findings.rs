@@ -1,16 +1,19 @@
 //! From failures to findings.
 
 use crate::farm::*;
-use reprise_campaign::Label;
+use reprise_campaign::{IgnoredFinding, Label};
 use reprise_farm_api::{FarmId, Task};
 use reprise_farm_fixtures::{Database, on_both_databases, pretend};
 use reprise_farm_record::{Grouper, Settings};
 use reprise_plan::{FailureKind, Seed};
+use reprise_triage::{Class, FindingId};
 use std::time::Duration;
 
 on_both_databases!(
     a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn,
     findings_are_new_then_known_then_gone,
+    failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
+    an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     machines_that_disagree_make_a_finding,
     another_coordinator_takes_over_the_grouping,
     a_rare_bug_within_a_flood_is_shrunk_and_a_failure_costs_under_200_bytes,
@@ -53,8 +56,45 @@ fn findings_are_new_then_known_then_gone(database: Database) {
     let name = labels[0].0.clone();
     assert_eq!((labels.len(), labels[0].1, overall), (1, Label::New, Label::New));
     assert_eq!(hunt("old", sevenths), (vec![(name.clone(), Label::Known)], Label::Known));
+    assert_eq!(hunt("edited", sevenths), (vec![(name.clone(), Label::Known)], Label::Known));
     assert_eq!(hunt("new", never), (vec![(name, Label::Gone)], Label::Gone));
     assert_eq!(hunt("new", never), (vec![], Label::Gone));
+}
+
+fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: Database) {
+    let mut farm = Farm::on(database);
+    let flood = farm.submit("ann", "0..50");
+    farm.finish(flood, &mut crew(2, |_| Some("stale".into())));
+    let fixed = farm.submit_with("ann", "100..110", |it| {
+        (it.build_id, it.goal.recheck) = (pretend::build("new").0, true);
+    });
+    farm.finish(fixed, &mut crew(2, |seed| (seed.0 == 31).then(|| "stale".into())));
+
+    let results = farm.record.results(fixed).unwrap();
+    let [new, gone] = &results.findings[..] else { panic!("not two") };
+    assert_eq!((new.label, gone.label), (Label::New, Label::Gone));
+    assert!(new.finding.shrunk && new.finding.example_seed == Seed(31));
+    let told = results.rechecks[0].describe([&new.finding].into_iter());
+    let expected = format!("49 are fixed, and 1 remains as the new finding {}", new.finding.id);
+    assert!(told.ends_with(&expected), "{told}");
+}
+
+fn an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure(
+    database: Database,
+) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..100000", |it| {
+        let class = Class::of(&pretend::failure("common"));
+        it.goal.first = true;
+        it.goal.ignore = vec![IgnoredFinding { id: FindingId("F-1".into()), class }];
+    });
+    let symptom = |seed: Seed| Some(if seed.0 == 300 { "rare" } else { "common" }.into());
+    let status = farm.finish(id, &mut crew(2, symptom));
+    assert!(status.seeds_checked < 100_000 && status.seeds_failed == status.seeds_checked);
+    let findings = farm.record.results(id).unwrap().findings;
+    let listed =
+        findings.iter().map(|it| (it.finding.seeds, it.finding.ignored, it.finding.shrunk));
+    assert_eq!(Vec::from_iter(listed), [(1, false, true), (status.seeds_failed - 1, true, false)]);
 }
 
 fn machines_that_disagree_make_a_finding(database: Database) {

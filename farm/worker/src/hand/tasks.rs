@@ -2,7 +2,7 @@
 
 use super::process::{Report, Trouble};
 use super::seeds::{self, CampaignSearch, abridge};
-use reprise_campaign::{Examination, Finding, Goal};
+use reprise_campaign::{Examination, Finding, Goal, RecheckTask};
 use reprise_explain::{Case, Limits, explain};
 use reprise_farm_api::{Assignment, End, Repetition, Task, Witness};
 use reprise_plan::{Catalog, Plan, Seed, TraceOptions};
@@ -37,11 +37,7 @@ pub fn perform(
             report.charge(run.cpu);
             return Ok(End::Located(clue.filter(|_| run.trace_hash == *trace_hash)));
         }
-        Task::Recheck(finding) => {
-            let (recheck, cpu) = finding.recheck(runner)?;
-            report.charge(cpu);
-            report.piece.batch.rechecks.extend(recheck);
-        }
+        Task::Recheck(task) => recheck(runner, goal, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
     }
     Ok(End::Done)
@@ -71,6 +67,23 @@ fn shrink(
     };
     report.piece.batch.examinations.push(examination);
     Ok(())
+}
+
+fn recheck(
+    runner: &mut Runner,
+    goal: &Goal,
+    task: &RecheckTask,
+    report: &mut Report,
+) -> Result<(), Trouble> {
+    let (began, mut sent) = (Instant::now(), Ok(()));
+    let mut recheck = task.run(runner, &goal.profile, |cpu| {
+        report.charge(cpu);
+        sent = report.send_if_due();
+        sent.is_ok() && began.elapsed() < SHRINKING_MAX
+    })?;
+    recheck.remaining.iter_mut().for_each(|remaining| abridge(&mut remaining.failure));
+    report.piece.batch.rechecks.push(recheck);
+    sent
 }
 
 fn charge_shrinking(report: &mut Report, cpu: Duration) {

@@ -3,7 +3,7 @@
 use super::cores::Cores;
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
-use crate::{Batch, Campaign, Error, Examination, Mode, Sighting};
+use crate::{Batch, Campaign, Error, Examination, Mode, RecheckTask};
 use reprise_plan::{Catalog, Plan, Seed};
 use reprise_runner::{Build, Input, Run, Runner};
 use reprise_triage::{BuildOracle, Oracle, TriageError, examine};
@@ -26,7 +26,7 @@ pub(super) struct Crew {
 pub(super) struct Ledger {
     pub search: Search,
     /// Other builds' findings that are still to be run on this one.
-    pub to_recheck: Vec<Sighting>,
+    pub to_recheck: Vec<RecheckTask>,
     /// What is not yet recorded.
     pub batch: Batch,
     pub searchers: usize,
@@ -36,7 +36,7 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn add(&mut self, results: Batch) {
-        self.search.totals.add(&results.tally.totals);
+        self.search.add(&results);
         self.batch.append(results);
     }
 
@@ -59,7 +59,7 @@ impl Crew {
         campaign: Campaign,
         build: Build,
         search: Search,
-        to_recheck: Vec<Sighting>,
+        to_recheck: Vec<RecheckTask>,
         shared: Vec<Arc<Mutex<Shared>>>,
     ) -> Arc<Crew> {
         let (batch, jobs) = (Batch::default(), shared.len());
@@ -131,8 +131,8 @@ impl Crew {
                 return Ok(());
             }
             let earlier = self.ledger().to_recheck.pop();
-            if let Some(sighting) = earlier {
-                self.recheck(&mut runner, sighting)?;
+            if let Some(task) = earlier {
+                self.recheck(&mut runner, &task)?;
                 continue;
             }
             let Some(seed) = self.ledger().search.next() else { return Ok(()) };
@@ -174,11 +174,15 @@ impl Crew {
         Ok(())
     }
 
-    fn recheck(&self, runner: &mut Runner, sighting: Sighting) -> Result<(), Error> {
-        let (recheck, cpu) = sighting.finding.recheck(runner)?;
-        let mut ledger = self.ledger();
-        ledger.charge(cpu);
-        ledger.batch.rechecks.extend(recheck);
+    fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
+        let recheck = task.run(runner, &self.campaign.goal.profile, |cpu| {
+            let mut ledger = self.ledger();
+            ledger.charge(cpu);
+            ledger.search.recheck_cpu += cpu;
+            !self.is_stopped()
+        })?;
+        // A resumed hunt starts again on one that was cut short.
+        self.ledger().batch.rechecks.extend(Some(recheck).filter(|_| !self.is_stopped()));
         Ok(())
     }
 

@@ -9,7 +9,7 @@ mod crew;
 mod meter;
 mod search;
 
-use crate::{Campaign, CampaignId, Error, Grouping, Mode, News, Pace, Recheck, Sighting, State};
+use crate::{Campaign, CampaignId, Error, Grouping, Mode, News, Pace, State};
 use corpus::HuntCorpus;
 use crew::Crew;
 use meter::Meter;
@@ -27,7 +27,7 @@ const TICK: Duration = Duration::from_millis(200);
 const GRACE: Duration = Duration::from_secs(3);
 /// A shrinker guesses ahead to use several cores, and wastes more with each.
 const JOBS_PER_SHRINKER: usize = 8;
-/// Keeps choosing what to shrink, and publishing findings, to a hundredth of a core each.
+/// Keeps publishing findings to a hundredth of a core.
 const REST: u32 = 100;
 
 /// How a hunt stands. The counts are for the whole campaign.
@@ -85,10 +85,12 @@ pub fn hunt(
     }
     let meter = Meter::start();
     let totals = state.totals(campaign.id)?;
-    let search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
-    let mut grouping = Grouping::new(state.known(campaign.id)?);
+    let mut search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
+    let mut grouping =
+        Grouping::new(build.id().clone(), &campaign.goal, state.earlier_findings(&campaign)?);
     grouping.add(state.failures(campaign.id)?);
-    let to_recheck = to_recheck(state, &campaign)?;
+    search.has_found = grouping.has_found_any();
+    let to_recheck = state.recheck_tasks(&campaign)?;
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
@@ -99,28 +101,11 @@ pub fn hunt(
         findings: 0,
         meter,
         cpu_before: totals.cpu,
-        choosing: Pace::default(),
         publishing: Pace::default(),
     };
     let hunted = hunt.run(interrupted, watch);
     hunt.crew.stop();
     hunted
-}
-
-/// The findings that were last seen on other builds of this system, and are not yet gone.
-fn to_recheck(state: &State, campaign: &Campaign) -> Result<Vec<Sighting>, Error> {
-    let mut sightings = Vec::new();
-    for sighting in if campaign.goal.recheck { state.latest_sightings()? } else { Vec::new() } {
-        if sightings.len() < Recheck::MAX
-            && sighting.campaign < campaign.id
-            && sighting.build_id != campaign.build_id
-            && !state.is_gone(&sighting)?
-            && state.campaign(sighting.campaign)?.catalog.system == campaign.catalog.system
-        {
-            sightings.push(sighting);
-        }
-    }
-    Ok(sightings)
 }
 
 /// The plan of a failure that is on record, whether of a reference seed or of a short run.
@@ -147,7 +132,6 @@ struct Hunt<'a> {
     meter: Meter,
     /// What the campaign had cost before it was resumed.
     cpu_before: Duration,
-    choosing: Pace,
     publishing: Pace,
 }
 
@@ -165,10 +149,12 @@ impl Hunt<'_> {
             }
             // Asked first, so that all that an idle crew did is in the batch.
             let was_idle = self.is_idle();
-            let samples_before = self.grouping.samples();
             let mut news = self.record()?;
-            let eventful = was_idle || self.grouping.samples() > samples_before;
-            let started = self.start_shrinkers(eventful)?;
+            if was_idle && !self.crew.is_stopped() {
+                self.grouping.end_search();
+            }
+            self.crew.ledger().search.has_found |= self.grouping.has_found_any();
+            let started = self.start_shrinkers()?;
             if (was_idle && !started) || stopped_at.is_some_and(|at| at.elapsed() > GRACE) {
                 news.extend(self.corpus.save());
                 watch(&self.progress(&news));
@@ -206,52 +192,34 @@ impl Hunt<'_> {
             return Ok(());
         }
         let (campaign, mut runner) = (&self.crew.campaign, Runner::new(&self.crew.build));
-        let checked = self.state.totals(campaign.id)?.seeds_checked;
         let plan_of = |seed| plan_of(self.state, campaign, &mut runner, seed);
-        let findings = self.grouping.findings(checked, plan_of)?;
+        let findings = self.grouping.findings(plan_of)?;
         self.findings = findings.len();
         self.state.replace_findings(campaign.id, &findings)
     }
 
     /// Says whether it started any.
-    fn start_shrinkers(&mut self, eventful: bool) -> Result<bool, Error> {
+    fn start_shrinkers(&mut self) -> Result<bool, Error> {
         let mut started = false;
-        while self.has_room_to_shrink() {
-            let spare = self.has_spare_cpu();
-            let seed = self.grouping.next_to_shrink(false).or_else(|| {
-                let choose = || self.grouping.next_to_shrink(true);
-                spare.then(|| self.choosing.run(eventful || started, REST, choose))??
-            });
-            let Some(seed) = seed else { break };
+        while self.has_room_to_shrink()
+            && let Some((seed, plan)) = self.grouping.next_to_shrink()
+        {
             let mut runner = Runner::new(&self.crew.build);
-            let plan = plan_of(self.state, &self.crew.campaign, &mut runner, seed)?;
-            self.crew.shrink(seed, plan, self.jobs.min(JOBS_PER_SHRINKER));
+            let own_plan = || plan_of(self.state, &self.crew.campaign, &mut runner, seed);
+            self.crew.shrink(
+                seed,
+                plan.map_or_else(own_plan, Ok)?,
+                self.jobs.min(JOBS_PER_SHRINKER),
+            );
             started = true;
         }
         Ok(started)
     }
 
     fn has_room_to_shrink(&self) -> bool {
-        let (goal, ledger) = (&self.crew.campaign.goal, self.crew.ledger());
-        let room = if goal.first {
-            let under_way = ledger.shrinkers + ledger.batch.examinations.len();
-            under_way == 0 && self.grouping.samples() == 0
-        } else {
-            // A shrinker seldom fills all its jobs, so there are more of those than cores.
-            ledger.shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER)
-        };
-        room && goal.shrink && !self.crew.is_stopped()
-    }
-
-    fn has_spare_cpu(&self) -> bool {
-        let ledger = self.crew.ledger();
-        let search = &ledger.search;
-        !search.at_limit()
-            && self.grouping.can_spare(
-                search.totals.cpu,
-                search.totals.shrink_cpu,
-                ledger.shrinkers,
-            )
+        // A shrinker seldom fills all its jobs, so there are more of those than cores.
+        let room = self.crew.ledger().shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER);
+        room && self.crew.campaign.goal.shrink && !self.crew.is_stopped()
     }
 
     fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {

@@ -1,6 +1,6 @@
 //! Which seed comes next, and when to stop.
 
-use crate::{Goal, Mode, Totals};
+use crate::{Batch, Goal, Mode, Totals};
 use rangemap::RangeSet;
 use reprise_plan::Seed;
 use std::ops::Range;
@@ -16,13 +16,30 @@ pub(super) struct Search {
     in_flight: u32,
     /// How the whole campaign stands, results not yet recorded included.
     pub totals: Totals,
+    /// Whether a failure that is not ignored has been seen.
+    pub has_found: bool,
+    /// The part of the CPU time that went on other builds' findings. The budget is not charged for
+    /// it, or a long list of those could leave a short hunt with no seeds.
+    pub recheck_cpu: Duration,
 }
 
 impl Search {
     pub fn new(goal: &Goal, checked: &RangeSet<u64>, totals: &Totals) -> Search {
         let mut unchecked: Vec<_> = checked.gaps(&goal.seeds.numbers()).collect();
         unchecked.reverse();
-        Search { goal: goal.clone(), unchecked, in_flight: 0, totals: totals.clone() }
+        Search {
+            goal: goal.clone(),
+            unchecked,
+            in_flight: 0,
+            totals: totals.clone(),
+            has_found: false,
+            recheck_cpu: Duration::ZERO,
+        }
+    }
+
+    pub fn add(&mut self, results: &Batch) {
+        self.totals.add(&results.tally.totals);
+        self.has_found |= results.examples.keys().any(|class| !self.goal.ignores(class));
     }
 
     /// The next seed. A reference seed is in flight until [`Search::landed`] is called.
@@ -43,14 +60,14 @@ impl Search {
 
     /// Whether the goal allows no more work, apart from shrinking each finding once.
     pub fn at_limit(&self) -> bool {
-        let Totals { seeds_checked, seeds_failed, cpu, shrink_cpu, elapsed, guided, .. } =
-            self.totals;
+        let Totals { seeds_checked, cpu, shrink_cpu, elapsed, guided, .. } = self.totals;
+        let cpu = cpu.saturating_sub(self.recheck_cpu);
         // The seeds in flight are as good as paid for. On many cores they are much of a budget.
         let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
         let each = if seeds_checked == 0 { Duration::ZERO } else { each };
         self.goal.budget.is_some_and(|budget| cpu + each * self.in_flight >= budget)
             || self.goal.time_limit.is_some_and(|limit| elapsed >= limit)
-            || (self.goal.first && seeds_failed > 0)
+            || (self.goal.first && self.has_found)
     }
 
     /// How near the nearest limit is, from 0 to 1.
@@ -93,7 +110,7 @@ mod tests {
         let goal = Goal { first: true, ..goal("0..100") };
         let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
         search.next();
-        search.totals.seeds_failed = 1;
+        search.has_found = true;
         assert_eq!(search.next(), None);
     }
 }

@@ -2,9 +2,11 @@
 
 use super::column::{Json, json};
 use super::{State, replace_file};
-use crate::{CampaignId, Error, Finding, Goal, Recheck, Sighting};
+use crate::{
+    Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, Recheck, RecheckTask, Sighting,
+};
 use reprise_plan::Seed;
-use reprise_triage::{Cause, FindingId};
+use reprise_triage::FindingId;
 use rusqlite::Params;
 use std::fs;
 use std::path::PathBuf;
@@ -19,14 +21,13 @@ impl State {
         campaign: CampaignId,
         findings: &[(Finding, Vec<Seed>)],
     ) -> Result<(), Error> {
-        // A plan file is there before the record names it, and until the record stops doing so.
+        // A plan file is there before the record names it, and stays, since its path was shown.
         for (finding, _) in findings {
             let (path, text) = (self.plan_file(campaign, &finding.id), finding.plan.to_json());
             if !fs::read_to_string(&path).is_ok_and(|old| old == text) {
                 replace_file(&path, &text)?;
             }
         }
-        let old = self.findings(campaign)?;
         let transaction = self.write()?;
         self.change("DELETE FROM findings WHERE campaign = ?", [campaign])?;
         for (finding, seeds) in findings {
@@ -34,14 +35,7 @@ impl State {
             let row = (campaign, Json(&finding.id), Json(finding), seeds);
             self.change("INSERT INTO findings VALUES (?, ?, ?, ?)", row)?;
         }
-        transaction.commit()?;
-        for old in old {
-            if !findings.iter().any(|(finding, _)| finding.id == old.finding.id) {
-                // One that is left behind does no harm.
-                let _ = fs::remove_file(old.plan_file);
-            }
-        }
-        Ok(())
+        Ok(transaction.commit()?)
     }
 
     /// A campaign's findings, the most important first.
@@ -49,9 +43,15 @@ impl State {
         self.select("WHERE campaign = ? ORDER BY findings.rowid", [campaign])
     }
 
-    /// Every time that a finding was seen, the latest first.
+    /// Every time that a finding was seen, the latest first. A name that it no longer has will do.
     pub fn sightings(&self, id: &FindingId) -> Result<Vec<Sighting>, Error> {
-        self.select("WHERE findings.id = ? ORDER BY campaign DESC", [Json(id)])
+        let sightings = self.select("WHERE findings.id = ? ORDER BY campaign DESC", [Json(id)])?;
+        if !sightings.is_empty() {
+            return Ok(sightings);
+        }
+        let by_alias = "WHERE ? IN (SELECT value FROM json_each(finding, '$.aliases'))
+                        ORDER BY campaign DESC";
+        self.select(by_alias, [&id.0])
     }
 
     /// The latest sighting of every finding, the latest first.
@@ -63,17 +63,46 @@ impl State {
         )
     }
 
-    /// What other campaigns found. A shrunk sighting tells more of the cause than a later one.
-    pub(crate) fn known(&self, campaign: CampaignId) -> Result<Vec<(FindingId, Cause)>, Error> {
-        let query = "SELECT id, finding -> 'cause', max((finding ->> 'shrunk') << 32 | campaign)
-                     FROM findings WHERE campaign != ? GROUP BY id";
-        self.rows(query, [campaign], |row| Ok((json(row, 0)?, json(row, 1)?)))
+    /// What earlier campaigns found in this one's system, the latest first.
+    pub(crate) fn earlier_findings(
+        &self,
+        campaign: &Campaign,
+    ) -> Result<Vec<EarlierFinding>, Error> {
+        let query = "SELECT findings.id, finding -> 'class', build
+                     FROM findings JOIN campaigns ON campaigns.id = campaign
+                     WHERE campaign < ? AND catalog ->> 'system' = ? ORDER BY campaign DESC";
+        self.rows(query, (campaign.id, &campaign.catalog.system), |row| {
+            Ok(EarlierFinding { id: json(row, 0)?, class: json(row, 1)?, build_id: json(row, 2)? })
+        })
+    }
+
+    /// The rechecks that a campaign has yet to make: of the findings that were last seen on other
+    /// builds of its system, and are not gone.
+    pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
+        let (done, mut tasks) = (self.rechecks(campaign.id)?, Vec::new());
+        for seen in if campaign.goal.recheck { self.latest_sightings()? } else { Vec::new() } {
+            if done.len() + tasks.len() < Recheck::MAX
+                && seen.campaign < campaign.id
+                && seen.build_id != campaign.build_id
+                && done.iter().all(|recheck| recheck.id != seen.finding.id)
+                && !self.is_gone(&seen)?
+                && self.campaign(seen.campaign)?.catalog.system == campaign.catalog.system
+            {
+                let seeds = self.seeds_of(seen.campaign, &seen.finding.id)?;
+                let sightings = self.sightings(&seen.finding.id)?.into_iter();
+                let finding = seen.finding.with_shrunk_plan(sightings.map(|it| it.finding));
+                let guided_plan = |id| self.guided_plan(id).map(|found| Some(found?.1));
+                tasks.push(RecheckTask::new(finding, seen.profile, seeds, guided_plan)?);
+            }
+        }
+        Ok(tasks)
     }
 
     /// The seeds that failed for one finding, in order. None, if the campaign did not see it.
     pub fn seeds_of(&self, campaign: CampaignId, id: &FindingId) -> Result<Vec<Seed>, Error> {
-        let query = "SELECT seeds FROM findings WHERE campaign = ? AND id = ?";
-        let blobs: Vec<Vec<u8>> = self.rows(query, (campaign, Json(id)), |row| row.get(0))?;
+        let query = "SELECT seeds FROM findings WHERE campaign = ?1 AND (finding ->> 'id' = ?2
+                     OR ?2 IN (SELECT value FROM json_each(finding, '$.aliases')))";
+        let blobs: Vec<Vec<u8>> = self.rows(query, (campaign, &id.0), |row| row.get(0))?;
         let numbers = blobs.iter().flat_map(|blob| blob.as_chunks().0);
         let mut seeds: Vec<_> = numbers.map(|&bytes| Seed(u64::from_le_bytes(bytes))).collect();
         seeds.sort_unstable();
@@ -82,19 +111,17 @@ impl State {
 
     /// What a campaign learnt of other builds' findings by running their plans.
     pub fn rechecks(&self, campaign: CampaignId) -> Result<Vec<Recheck>, Error> {
-        let query = "SELECT finding, still_fails FROM rechecks WHERE campaign = ?";
-        self.rows(query, [campaign], |row| {
-            Ok(Recheck { id: json(row, 0)?, still_fails: row.get(1)? })
-        })
+        let query = "SELECT recheck FROM rechecks WHERE campaign = ?";
+        self.rows(query, [campaign], |row| json(row, 0))
     }
 
-    /// Whether the finding's plan passed when it was last rechecked after this sighting.
+    /// Whether the finding's bug was absent when it was last rechecked after this sighting.
     pub fn is_gone(&self, sighting: &Sighting) -> Result<bool, Error> {
-        let query = "SELECT still_fails FROM rechecks WHERE finding = ? AND campaign > ?
-                     ORDER BY campaign DESC LIMIT 1";
+        let query = "SELECT recheck ->> 'presence' = 'absent' FROM rechecks
+                     WHERE finding = ? AND campaign > ? ORDER BY campaign DESC LIMIT 1";
         let parameters = (Json(&sighting.finding.id), sighting.campaign);
         let latest: Vec<bool> = self.rows(query, parameters, |row| row.get(0))?;
-        Ok(latest == [false])
+        Ok(latest == [true])
     }
 
     fn select(&self, clauses: &str, parameters: impl Params) -> Result<Vec<Sighting>, Error> {

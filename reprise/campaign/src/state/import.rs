@@ -7,7 +7,7 @@ use crate::{
 };
 use reprise_plan::{Catalog, Plan, Seed};
 use reprise_runner::BuildId;
-use reprise_triage::{Class, Marks, Signature};
+use reprise_triage::{Marks, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -57,10 +57,9 @@ impl State {
         let Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans } = import;
         let checked = checked.iter().map(SeedRange::numbers).collect();
         let mut batch = Batch { checked, tally, rechecks, plans, ..Batch::default() };
-        for (finding, seeds) in &findings {
+        for (finding, seeds) in findings.iter().filter(|(_, seeds)| !seeds.is_empty()) {
             // Signatures serve only for grouping, which has been done.
-            let signature =
-                Signature { class: Class::of(&finding.failure), marks: Marks::default() };
+            let signature = Signature { class: finding.class.clone(), marks: Marks::default() };
             let (seed, replayed) = (finding.example_seed, finding.replayed);
             let example = Example { seed, failure: finding.failure.clone(), replayed };
             batch.failures.extend(seeds.iter().map(|&seed| (seed, signature.clone())));

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: u32 = 2;
+const LAYOUT: u32 = 3;
 
 /// How long to wait for another process's transaction. Each takes milliseconds, but its process
 /// may have been paused.
@@ -50,23 +50,19 @@ impl State {
         database.busy_timeout(PATIENCE)?;
         database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
         let state = State { directory, database };
-        match state.database.pragma_query_value(None, "user_version", |row| row.get(0))? {
-            LAYOUT => {}
-            0 => {
-                let transaction = state.write()?;
-                transaction.execute_batch(include_str!("schema.sql"))?;
-                transaction.execute_batch(include_str!("plans.sql"))?;
-                transaction.pragma_update(None, "user_version", LAYOUT)?;
-                transaction.commit()?;
-            }
-            1 => {
-                let transaction = state.write()?;
-                transaction.execute_batch(include_str!("plans.sql"))?;
-                transaction.pragma_update(None, "user_version", LAYOUT)?;
-                transaction.commit()?;
-            }
-            other => return Err(Error::Layout(path, other)),
-        }
+        let (plans, findings) = (include_str!("plans.sql"), include_str!("upgrade_findings.sql"));
+        let scripts =
+            match state.database.pragma_query_value(None, "user_version", |row| row.get(0))? {
+                LAYOUT => return Ok(state),
+                0 => vec![include_str!("schema.sql"), plans],
+                1 => vec![plans, findings],
+                2 => vec![findings],
+                other => return Err(Error::Layout(path, other)),
+            };
+        let transaction = state.write()?;
+        scripts.into_iter().try_for_each(|script| transaction.execute_batch(script))?;
+        transaction.pragma_update(None, "user_version", LAYOUT)?;
+        transaction.commit()?;
         Ok(state)
     }
 

@@ -21,7 +21,7 @@ impl State {
             self.change("INSERT INTO examinations VALUES (?, ?, ?)", row)?;
         }
         for recheck in &batch.rechecks {
-            let row = (campaign, Json(&recheck.id), recheck.still_fails);
+            let row = (campaign, Json(&recheck.id), Json(recheck));
             self.change("INSERT INTO rechecks VALUES (?, ?, ?) ON CONFLICT DO NOTHING", row)?;
         }
         Ok(transaction.commit()?)
@@ -132,10 +132,10 @@ impl State {
             let (class, marks) = (classes[&row.get(1)?].0.clone(), json(row, 2)?);
             Ok((Seed(wide(row, 0)?), Signature { class, marks }))
         })?;
-        // The same order gives the same groups.
         let query = "SELECT examination FROM examinations WHERE campaign = ? ORDER BY rowid";
         let examinations = self.rows(query, [campaign], |row| json(row, 0))?;
         let examples = classes.into_values().collect();
-        Ok(Batch { failures, examples, examinations, ..Batch::default() })
+        let rechecks = self.rechecks(campaign)?;
+        Ok(Batch { failures, examples, examinations, rechecks, ..Batch::default() })
     }
 }

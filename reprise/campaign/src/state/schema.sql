@@ -56,7 +56,7 @@ CREATE TABLE examinations (
     PRIMARY KEY (campaign, seed)
 ) STRICT;
 
--- Derived from failures and examinations, and replaced as groups split and merge.
+-- Derived from failures, examinations and rechecks, and replaced as more of those come.
 CREATE TABLE findings (
     campaign INTEGER NOT NULL REFERENCES campaigns,
     id       TEXT NOT NULL,
@@ -67,8 +67,8 @@ CREATE TABLE findings (
 CREATE INDEX findings_by_id ON findings (id, campaign);
 
 CREATE TABLE rechecks (
-    campaign    INTEGER NOT NULL REFERENCES campaigns,
-    finding     TEXT NOT NULL,
-    still_fails INTEGER NOT NULL,
+    campaign INTEGER NOT NULL REFERENCES campaigns,
+    finding  TEXT NOT NULL,
+    recheck  TEXT NOT NULL,
     PRIMARY KEY (campaign, finding)
 ) STRICT, WITHOUT ROWID;

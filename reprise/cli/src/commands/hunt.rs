@@ -7,11 +7,13 @@ use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
-use crate::{Answer, Context};
+use crate::{Answer, Context, subject};
 use anyhow::{Context as _, Result, bail};
-use reprise_campaign::{Campaign, Goal, Origin, Report, Resources, SeedRange, State};
+use reprise_campaign::{
+    Campaign, Finding, Goal, IgnoredFinding, Origin, Report, Resources, SeedRange, State,
+};
 use reprise_farm_api::{Client, Key, Priority, Submission};
-use reprise_plan::{Catalog, Seed};
+use reprise_plan::{Catalog, IgnoredSymptom, Seed};
 use reprise_runner::{Build, Runner};
 use std::time::Duration;
 
@@ -32,6 +34,10 @@ pub struct Args {
     /// Stop at the first finding, after shrinking it
     #[arg(long)]
     first: bool,
+    /// Hunt past this finding: its failures are counted and listed, but end no run and no search,
+    /// and alone give exit status 0; may be repeated
+    #[arg(long, value_name = "FINDING", value_delimiter = ',')]
+    ignore: Vec<String>,
     /// After the summary, explain the first finding
     #[arg(long, conflicts_with_all = ["detach", "background"])]
     explain: bool,
@@ -49,7 +55,7 @@ pub struct Args {
         value_parser = campaign_name,
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
-            "detach", "background", "guided", "blind", "isolated", "properties",
+            "detach", "background", "guided", "blind", "isolated", "properties", "ignore",
         ]
     )]
     resume: Option<Option<String>>,
@@ -142,9 +148,17 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
+    let (mut ignore, mut symptoms) = (Vec::new(), Vec::new());
+    for name in &args.ignore {
+        let Finding { id, class, .. } = subject::find(cx, name, None).context("--ignore")?.finding;
+        let (property, symptom) = (class.property.clone(), class.symptom.clone());
+        symptoms.push(IgnoredSymptom { property, symptom });
+        ignore.push(IgnoredFinding { id, class });
+    }
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
-        profile: args.profile.read()?,
+        profile: profile::extend_report(args.profile.read()?, "ignore", &symptoms)?,
+        ignore,
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
         budget: args.budget,

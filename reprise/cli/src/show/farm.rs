@@ -76,7 +76,7 @@ pub fn findings(cx: &Context, url: &str, findings: &[Standing]) -> Answer {
             label(finding.label),
             finding.campaign.to_string(),
             grouped(finding.seeds),
-            format!("{} ({})", finding.property, finding.kind),
+            format!("{}: {} ({})", finding.property, finding.symptom, finding.kind),
         ]);
     }
     let copy = style(cx.command(format_args!("report CAMPAIGN --farm {url}"))).cyan();

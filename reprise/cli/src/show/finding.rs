@@ -1,10 +1,11 @@
-//! One finding.
+//! Findings, and what became of earlier ones.
 
-use super::words::{counted, paragraph, percent, quoted};
+use super::words::{counted, grouped, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
-use reprise_campaign::{Label, Sighting, State};
+use reprise_campaign::{Finding, Label, Presence, Recheck, Report, Sighting, State};
 use reprise_plan::{Failure, FailureKind};
+use reprise_triage::Class;
 use serde_json::{Value, json};
 
 /// What went wrong, in a few words.
@@ -36,20 +37,28 @@ pub fn finding_text(
 ) -> anyhow::Result<String> {
     let finding = &sighting.finding;
     let (id, seed) = (&finding.id, finding.example_seed);
-    let mut text =
-        format!("{}  {}  {}\n", style(id).bold(), label(finding.label), headline(&finding.failure));
+    let ignored = if finding.ignored { ", ignored" } else { "" };
+    let (standing, what) = (label(finding.label), headline(&finding.failure));
+    let mut text = format!("{}  {standing}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
 
-    let (seeds, before) = (finding.seeds, counted(finding.faults_before as u64, "fault"));
     // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
-    let share = |checked: u64| format!(" ({})", percent(seeds as f64 / checked.max(1) as f64));
+    let share =
+        |checked: u64| format!(" ({})", percent(finding.seeds as f64 / checked.max(1) as f64));
     let share = blind_seeds.map(share).unwrap_or_default();
-    let shrunk = match finding.shrunk {
-        true => format!("shrunk from {before} to {}", finding.plan.faults.len()),
-        false => format!("has {before}, and was not shrunk"),
+    let seeds = match finding.seeds {
+        0 => "left over from an earlier finding, and hit by no seed here".into(),
+        seeds => format!("{}{share}", counted(seeds, "seed")),
     };
-    let doubt = if finding.replayed { "" } else { "; it may not replay" };
-    text += &paragraph(&format!("{}{share}; seed {seed} {shrunk}{doubt}", counted(seeds, "seed")));
+    let (before, after) =
+        (counted(finding.faults_before as u64, "fault"), finding.plan.faults.len());
+    let shrunk = match (finding.shrunk, finding.minimal) {
+        (true, true) => format!("shrunk from {before} to {after}"),
+        (true, false) => format!("shrunk from {before} to {after}, but shrinking stopped early"),
+        (false, _) => format!("has {before}, and was not shrunk"),
+    };
+    let doubt = if finding.replayed || finding.ignored { "" } else { "; it may not replay" };
+    text += &paragraph(&format!("{seeds}; seed {seed} {shrunk}{doubt}"));
     text += &format!("  {}\n", style(quoted(&sighting.plan_file)).dim());
 
     // The ID alone means the latest sighting, which may be on a later build.
@@ -64,23 +73,97 @@ pub fn finding_text(
     Ok(text)
 }
 
+/// What came of running other builds' findings on a campaign's build.
+pub fn earlier_text(cx: &Context, report: &Report) -> String {
+    if report.earlier.is_empty() {
+        return String::new();
+    }
+    let mut text =
+        format!("\n{}\n", style("Findings of other builds, run again on this one").bold());
+    for (recheck, Sighting { finding, .. }) in &report.earlier {
+        let standing = recheck.label().map_or("undecided".into(), label);
+        text += &format!("  {}  {standing}  {}\n", finding.id, headline(&finding.failure));
+        let evidence = match (recheck.presence, finding.variations.failed) {
+            (Presence::Present, _) => "its bug is still there",
+            (Presence::Absent, 0) => "its plan passes, which alone proves little",
+            (Presence::Absent, _) => "its plan and its variations no longer show it",
+            (Presence::Unknown, _) => "its plan is refused, or fails in another way first",
+        };
+        let (had, fate) = (grouped(finding.seeds), recheck.describe(listed(report)));
+        let line = match recheck.rerun {
+            0 => evidence.into(),
+            _ => format!("{evidence}; it had {had}, and {fate}"),
+        };
+        text.extend(paragraph(&line).lines().map(|line| format!("  {line}\n")));
+    }
+    if report.earlier.iter().any(|(recheck, _)| recheck.presence == Presence::Absent) {
+        text += &format!("  To be sure of a fix: {}\n", style(cx.command("verify FINDING")).cyan());
+    }
+    text
+}
+
+/// Other builds' findings that a campaign does not list itself: gone, or still there though none
+/// of its seeds showed them.
+pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &Sighting)> {
+    let earlier = report.earlier.iter();
+    let unlisted =
+        earlier.filter(|(recheck, _)| !listed(report).any(|it| it.is_called(&recheck.id)));
+    unlisted.filter_map(|(recheck, sighting)| Some((recheck.label()?, sighting)))
+}
+
+fn listed(report: &Report) -> impl Iterator<Item = &Finding> + Clone {
+    report.findings.iter().map(|sighting| &sighting.finding)
+}
+
+/// A recheck for scripts.
+pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
+    let remaining = recheck.remaining.iter().map(|remaining| {
+        let class = Class::of(&remaining.failure);
+        let finding = listed(report).find(|finding| finding.class == class).map(|it| &it.id);
+        json!({
+            "finding": finding,
+            "property": class.property,
+            "symptom": class.symptom,
+            "failures": remaining.count,
+        })
+    });
+    json!({
+        "id": recheck.id,
+        "bug": recheck.presence,
+        "rerun": recheck.rerun,
+        "passed": recheck.passed,
+        "remaining": remaining.collect::<Vec<_>>(),
+    })
+}
+
 /// A finding for scripts.
 pub fn finding_json(state: &State, sighting: &Sighting, label: Label) -> Value {
     let (finding, failure) = (&sighting.finding, &sighting.finding.failure);
+    let (Class { kind, property, symptom }, plan) = (&finding.class, sighting.plan_file.display());
     json!({
         "id": finding.id,
+        "aliases": finding.aliases,
         "label": label,
-        "kind": failure.kind,
-        "property": failure.property,
-        "symptom": failure.symptom,
+        "ignored": finding.ignored,
+        "kind": kind,
+        "property": property,
+        "symptom": symptom,
+        "symptoms": [{
+            "property": property,
+            "symptom": symptom,
+            "seeds": finding.seeds,
+            "plan": plan.to_string(),
+        }],
         "summary": failure.summary,
         "evidence": failure.evidence,
         "seeds": finding.seeds,
         "example_seed": finding.example_seed,
-        "plan": sighting.plan_file.display().to_string(),
+        "sample": finding.sample,
+        "plan": plan.to_string(),
         "faults_before": finding.faults_before,
         "faults_after": finding.plan.faults.len(),
         "shrunk": finding.shrunk,
+        "minimal": finding.minimal,
         "replayed": finding.replayed,
         "campaign": super::campaign_name(state, sighting.campaign),
         "build_id": sighting.build_id,

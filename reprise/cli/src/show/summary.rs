@@ -2,7 +2,7 @@
 
 use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
-use super::finding::{finding_json, finding_text, headline, label};
+use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
 use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context};
 use anyhow::Result;
@@ -49,7 +49,7 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> 
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
-    text += &earlier(cx, report);
+    text += &earlier_text(cx, report);
     for sighting in &report.findings {
         text += "\n";
         text += &finding_text(
@@ -60,11 +60,7 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> 
         )?;
     }
     text += &verdict(cx, state, report, &status);
-    Ok(Answer {
-        found: report.totals.seeds_failed > 0,
-        text,
-        json: to_json(state, report, &status),
-    })
+    Ok(Answer { found: has_found(report), text, json: to_json(state, report, &status) })
 }
 
 /// What one checked reference seed costs.
@@ -145,19 +141,15 @@ fn work(report: &Report) -> String {
     format!("\n{}\n{}", style("Work done by reference seeds").bold(), table.folded(width()))
 }
 
-fn earlier(cx: &Context, report: &Report) -> String {
-    if report.earlier.is_empty() {
-        return String::new();
-    }
-    let mut text =
-        format!("\n{}\n", style("Found on other builds, and hit by no seed here").bold());
-    for (standing, sighting) in &report.earlier {
-        let (id, what) = (&sighting.finding.id, headline(&sighting.finding.failure));
-        let plan = if *standing == Label::Gone { "passes" } else { "still fails" };
-        text += &format!("  {id}  {}  {what}; its plan {plan}\n", label(*standing));
-    }
-    let verify = style(cx.command("verify FINDING")).cyan();
-    text + &format!("  One run proves little; {verify} tries many variations.\n")
+/// The failures of the findings that the campaign was told to hunt past.
+fn seeds_ignored(report: &Report) -> u64 {
+    report.findings.iter().filter(|it| it.finding.ignored).map(|it| it.finding.seeds).sum()
+}
+
+/// Whether anything failed that is not ignored. A running farm's findings may lag behind its seeds.
+fn has_found(report: &Report) -> bool {
+    report.totals.seeds_failed > seeds_ignored(report)
+        || report.findings.iter().any(|it| !it.finding.ignored)
 }
 
 fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String {
@@ -169,16 +161,22 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
         Mode::Guided => runs,
         Mode::Mixed => format!("{seeds} and {runs}"),
     };
-    let lingers = report.earlier.iter().any(|(label, _)| *label == Label::Known);
-    let verdict = if totals.seeds_failed == 0 && lingers {
+    let is_clean = totals.seeds_failed == 0 && findings.is_empty();
+    let lingers = unlisted(report).any(|(label, _)| label == Label::Known);
+    let verdict = if is_clean && lingers {
         style(format!("No failure in {checked}, but a known plan still fails.")).yellow()
-    } else if totals.seeds_failed == 0 {
+    } else if is_clean {
         let verdict = style(format!("No failure in {checked}."));
         if status == "finished" { verdict.green() } else { verdict }
     } else {
         let (found, failed) =
             (counted(findings.len() as u64, "finding"), grouped(totals.seeds_failed));
-        style(format!("{found} from {failed} of {checked}.")).red()
+        let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
+            0 => String::new(),
+            seeds => format!(" {} ignored.", counted(seeds, "failure")),
+        };
+        let verdict = style(format!("{found} from {failed} of {checked}.{ignored}"));
+        if has_found(report) { verdict.red() } else { verdict.yellow() }
     };
     let rest = match (status, state.origin(campaign.id)) {
         ("running", Some(origin)) => {
@@ -214,7 +212,8 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
     let Report { campaign, totals, findings, earlier, stats, coverage } = report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
     let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));
-    let earlier = earlier.iter().map(|(label, seen)| finding_json(state, seen, *label));
+    let rechecks = earlier.iter().map(|(recheck, _)| recheck_json(report, recheck));
+    let earlier = unlisted(report).map(|(label, seen)| finding_json(state, seen, label));
     json!({
         "campaign": campaign_name(state, campaign.id),
         "status": status,
@@ -238,6 +237,7 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "first_seed": campaign.goal.seeds.numbers().start.to_string(),
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,
+        "seeds_ignored": seeds_ignored(report),
         "elapsed_seconds": totals.elapsed.as_secs_f64(),
         "cpu_seconds": totals.cpu.as_secs_f64(),
         "shrink_cpu_seconds": totals.shrink_cpu.as_secs_f64(),
@@ -248,6 +248,7 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "peak_memory_seed": totals.peak_memory_seed,
         "findings": findings.collect::<Vec<_>>(),
         "earlier_findings": earlier.collect::<Vec<_>>(),
+        "rechecks": rechecks.collect::<Vec<_>>(),
         "stats": stats,
         "coverage": coverage,
         "never_fired": never_json(coverage),

@@ -2,6 +2,7 @@
 
 use crate::desk::{Desk, list, number, text};
 use serde_json::Value;
+use std::collections::BTreeSet;
 
 #[test]
 fn the_first_finding_comes_with_a_shrunk_plan_that_needs_the_bug() {
@@ -34,6 +35,8 @@ fn every_failing_seed_belongs_to_one_finding() {
     for finding in list(&hunt["findings"]) {
         let seeds = desk.json(0, &format!("seeds hunt-1 --finding {}", text(&finding["id"])));
         assert_eq!(finding["seeds"], list(&seeds["failing"]).len());
+        let [symptom] = list(&finding["symptoms"]) else { panic!("{finding:#}") };
+        assert_eq!((&symptom["seeds"], &symptom["plan"]), (&finding["seeds"], &finding["plan"]));
         assert!(list(&seeds["failing"]).contains(&finding["example_seed"]));
         members.extend_from_slice(list(&seeds["failing"]));
     }
@@ -52,15 +55,94 @@ fn a_finding_is_new_then_known_then_gone() {
     let (id, label) = only(&desk.json(1, hunt)["findings"]);
     assert_eq!(label, "new");
 
-    // The same bug, in another build and in other seeds.
-    desk.profile("bug.toml", &["bug_late_copy"]);
-    let again = "hunt --build CLEAN --profile bug.toml --seeds 1000000..2000000 --first --jobs 1";
-    assert_eq!(only(&desk.json(1, again)["findings"]), (id.clone(), "known".into()));
-    assert_eq!(only(&desk.json(1, hunt)["findings"]), (id.clone(), "known".into()));
+    let other_seeds = "hunt --build BUGGY --seeds 1000000..2000000 --first --jobs 1";
+    assert_eq!(only(&desk.json(1, other_seeds)["findings"]), (id.clone(), "known".into()));
 
     let fixed = desk.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
     assert_eq!(only(&fixed["earlier_findings"]), (id.clone(), "gone".into()));
     assert_eq!(only(&desk.json(0, "findings")["findings"]), (id, "gone".into()));
+}
+
+#[test]
+fn a_finding_keeps_its_id_on_a_build_that_has_its_bug_and_both_its_ids_resolve() {
+    let desk = Desk::new();
+    desk.profile("bug.toml", &["bug_no_resend"]);
+    let hunt = "hunt --profile bug.toml --properties liveness --seeds 0..300 -j1 --first";
+    let first = desk.json(1, &format!("{hunt} --build BUGGY"))["findings"][0].take();
+    let second = desk.json(1, &format!("{hunt} --build CLEAN"))["findings"][0].take();
+    assert_eq!((&second["id"], text(&second["label"])), (&first["id"], "known"));
+
+    // It went by another ID until the recheck had recognised it.
+    let alias = text(&second["aliases"][0]);
+    assert_eq!(desk.json(1, &format!("replay {alias}"))["build_id"], second["build_id"]);
+    desk.json(0, &format!("seeds hunt-2 --finding {alias}"));
+}
+
+#[test]
+fn another_bug_with_a_known_symptom_is_new() {
+    let desk = Desk::new();
+    let first =
+        desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first -j1")["findings"][0].take();
+    desk.profile("bug.toml", &["bug_unsynced_directory"]);
+    let hunt = desk.json(1, "hunt --build CLEAN --profile bug.toml --seeds 0..100 -j2");
+    let alike =
+        list(&hunt["findings"]).iter().find(|it| it["symptom"] == first["symptom"]).unwrap();
+    assert!(alike["label"] == "new" && alike["id"] != first["id"], "{hunt:#}");
+    assert_eq!(hunt["earlier_findings"][0]["label"], "gone");
+}
+
+#[test]
+fn failures_that_outlive_a_fix_become_a_new_finding_though_no_seed_hits_it() {
+    let desk = Desk::new();
+    desk.profile("bug.toml", &["bug_unsynced_directory"]);
+    let hunt = "hunt --profile bug.toml --properties fresh_reads -j1";
+    let failing = |build: &str| {
+        let survey =
+            format!("{hunt} --build {build} --seeds 0..200 --no-shrink --state {build}.state");
+        desk.json(1, &survey);
+        let seeds = desk.json(0, &format!("seeds --state {build}.state"));
+        BTreeSet::from_iter(
+            list(&seeds["failing"]).iter().map(|it| text(it).parse::<u64>().unwrap()),
+        )
+    };
+    // The hunt starts at a seed that needs the late copy, so that bug is the finding's example.
+    let without_late_copy = failing("CLEAN");
+    let start = *failing("BUGGY").difference(&without_late_copy).next().unwrap();
+    let both = desk.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200"));
+    let [finding] = list(&both["findings"]) else { panic!("{both:#}") };
+
+    let after = desk.json(1, &format!("{hunt} --build CLEAN --seeds {start}..{}", start + 1));
+    let ([new], [recheck]) = (list(&after["findings"]), list(&after["rechecks"])) else {
+        panic!("{after:#}")
+    };
+    assert_eq!((&recheck["id"], text(&recheck["bug"])), (&finding["id"], "absent"));
+    assert_eq!(recheck["rerun"], finding["seeds"]);
+    assert_eq!(recheck["remaining"][0]["failures"], without_late_copy.range(start..).count());
+    assert_eq!(recheck["remaining"][0]["finding"], new["id"]);
+    assert!(new["label"] == "new" && new["seeds"] == 0 && new["shrunk"] == true, "{new:#}");
+    desk.json(1, &format!("replay {}", text(&new["id"])));
+}
+
+#[test]
+fn an_ignored_finding_is_counted_and_listed_but_ends_no_search() {
+    let desk = Desk::new();
+    desk.profile("bugs.toml", &["bug_no_resend", "bug_late_copy"]);
+    let hunt = "hunt --build CLEAN --profile bugs.toml --first -j1 --seeds 0..";
+    let common = desk.json(1, &format!("{hunt}100000"))["findings"][0].take();
+    let (id, seed) = (text(&common["id"]), text(&common["example_seed"]).parse::<u64>().unwrap());
+
+    let past = desk.json(1, &format!("{hunt}100000 --ignore {id}"));
+    let [other, ignored] = list(&past["findings"]) else { panic!("{past:#}") };
+    assert!(other["ignored"] == false && other["shrunk"] == true, "{other:#}");
+    assert!(ignored["ignored"] == true && ignored["id"] == id && number(&ignored["seeds"]) > 0);
+    assert_eq!(past["seeds_ignored"], ignored["seeds"]);
+    for finding in [other, ignored] {
+        let replay = desk.json(1, &format!("replay {} --build CLEAN", text(&finding["plan"])));
+        assert_eq!(replay["violation"]["symptom"], finding["symptom"]);
+    }
+
+    let nothing_else = desk.json(0, &format!("{hunt}{} --ignore {id}", seed + 1));
+    assert_eq!(nothing_else["seeds_failed"], 1);
 }
 
 #[test]

@@ -11,6 +11,8 @@ pub const MEMORY: &str = "memory";
 /// The property of a run that used up its CPU time.
 pub const SPIN: &str = "spin";
 
+/// What the paths of other crates' sources start with, in a build.
+const DEPENDENCIES: &str = "/deps/";
 const BACKTRACE_LINES_MAX: usize = 16;
 const SYMPTOM_CHARS_MAX: usize = 100;
 
@@ -35,8 +37,17 @@ pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) ->
     let (symptom, summary) = match cause {
         Cause::Panic => {
             let first_line = detail.lines().next().unwrap_or_default();
-            let symptom = format!("{} in {place}", without_particulars(first_line));
-            (symptom, format!("A panic{line}, {during}: {first_line}"))
+            let message = without_particulars(first_line);
+            match place_in_dependency(raised_at, &frames) {
+                Some(inner) => (
+                    format!("{message} at {inner}, called from {place}"),
+                    format!("A panic at {inner}, from a call{line}, {during}: {first_line}"),
+                ),
+                None => (
+                    format!("{message} in {place}"),
+                    format!("A panic{line}, {during}: {first_line}"),
+                ),
+            }
         }
         Cause::Segfault | Cause::Signal | Cause::Exit => (
             format!("{detail} in {place}"),
@@ -69,6 +80,15 @@ pub fn explained(death: &Death<'_>, recording: &Recording, symbols: &Symbols) ->
     let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
     evidence.extend_from_slice(&printed[printed.len().saturating_sub(5)..]);
     Failure { evidence, ..failure(kind, property, symptom, summary, handler) }
+}
+
+/// The file and line of a panic, if a dependency raised it. One call into a dependency can reach
+/// many bugs, and its lines do not move when the workspace is edited.
+fn place_in_dependency(raised_at: &str, frames: &[Frame]) -> Option<String> {
+    // The standard library may raise a panic in its own name, on its caller's behalf.
+    let is_standard = raised_at.starts_with('/') && !raised_at.starts_with(DEPENDENCIES);
+    let place = if is_standard { frames.first()?.place() } else { raised_at.into() };
+    place.strip_prefix(DEPENDENCIES).map(String::from)
 }
 
 /// For a process that ends without a word, in the same place each time.
@@ -209,4 +229,15 @@ fn panics_that_differ_only_in_particulars_look_alike() {
     ] {
         assert_eq!(without_particulars(message), general);
     }
+}
+
+#[test]
+fn a_panic_in_a_dependency_is_placed_at_the_dependencys_line() {
+    let frame = |file: &str| [Frame { function: "step".into(), file: file.into(), line: 7 }];
+    let (own, other) = (frame("src/node.rs"), frame("/deps/raft/src/log.rs"));
+    let place = |raised_at, frames| place_in_dependency(raised_at, frames).unwrap_or_default();
+    assert_eq!(place("/deps/raft/src/log.rs:292", &other), "raft/src/log.rs:292");
+    assert_eq!(place("/rustc/library/core/src/slice.rs:9", &other), "raft/src/log.rs:7");
+    assert_eq!(place("/rustc/library/core/src/slice.rs:9", &own), "");
+    assert_eq!(place("src/node.rs:7", &other), "");
 }

@@ -20,16 +20,22 @@ pub enum Diagnosis {
 }
 
 impl Diagnosis {
-    /// The place in the code, in words that are the same for every seed and handler.
-    pub fn source(&self) -> Option<String> {
+    /// The source, in words that are the same for every seed and handler. One source may show in
+    /// many handlers, and should still be one finding.
+    pub fn source(&self) -> String {
         match self {
-            Diagnosis::Garbage(origin) => {
-                let Frame { function, file, .. } = innermost(origin)?;
-                Some(format!("uninitialised memory from {function} ({file})"))
-            }
-            Diagnosis::Tracing => Some("tracing changes the run".into()),
-            Diagnosis::Residue(name) => Some(format!("state left in {}", name.as_ref()?)),
-            Diagnosis::AddressOrder | Diagnosis::Surroundings | Diagnosis::Chance => None,
+            Diagnosis::Garbage(origin) => match innermost(origin) {
+                Some(Frame { function, file, .. }) => {
+                    format!("uninitialised memory from {function} ({file})")
+                }
+                None => "uninitialised memory".into(),
+            },
+            Diagnosis::Tracing => "tracing changes the run".into(),
+            Diagnosis::Residue(Some(name)) => format!("state left in {name}"),
+            Diagnosis::Residue(None) => "state left by an earlier run".into(),
+            Diagnosis::AddressOrder => "the order of heap addresses".into(),
+            Diagnosis::Surroundings => "the process's environment or memory layout".into(),
+            Diagnosis::Chance => "an unidentified source".into(),
         }
     }
 }

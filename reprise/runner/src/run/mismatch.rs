@@ -72,8 +72,7 @@ impl Check<'_> {
 
         let why = diagnosis.as_ref().map_or(String::new(), |diagnosis| format!(": {diagnosis}"));
         let summary = format!("Two runs of one plan first differed in {handler}{why}.");
-        // One source may show in many handlers, and should still be one finding.
-        let symptom = diagnosis.as_ref().and_then(Diagnosis::source).unwrap_or(handler.name());
+        let symptom = diagnosis.as_ref().unwrap_or(&Diagnosis::Chance).source();
         if let Some(Diagnosis::Garbage(origin)) = &diagnosis
             && !origin.is_empty()
         {

@@ -49,7 +49,7 @@ impl Check<'_> {
             let TraceEvent { number, at, actor, kind, label, cause, .. } = one.clone();
             let handler = HandlerInfo { number, at, actor, kind, label, cause };
             let summary = format!("Two traces of one plan first differed in {handler}.");
-            let failure = mismatch(handler.name(), summary, Some(handler));
+            let failure = mismatch("the words of the trace".into(), summary, Some(handler));
             Failure { evidence: show_both(&one, &other), ..failure }
         }))
     }

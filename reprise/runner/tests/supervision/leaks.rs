@@ -61,15 +61,19 @@ fn shows_both_sides(runner: &mut Runner, mishap: &str) -> Failure {
 
 #[test]
 fn what_depends_on_memory_layout_or_surroundings_is_caught_by_comparison() {
-    for (build, mishap, reason) in [
-        (&TESTBED, "leak_heap_address", "a randomised address"),
-        (&TESTBED, "leak_address_order", "follows the order of heap addresses"),
-        (&TESTBED, "leak_stack_address", "where its stack"),
-        (&TESTBED, "leak_environment_list", "follows the process's environment"),
-        (&UNSAFE, "leak_processor_randomness", "the processor's randomness"),
+    let (unknown, surroundings) =
+        ("an unidentified source", "the process's environment or memory layout");
+    let order = "the order of heap addresses";
+    for (build, mishap, source, reason) in [
+        (&TESTBED, "leak_heap_address", unknown, "a randomised address"),
+        (&TESTBED, "leak_address_order", order, "follows the order of heap addresses"),
+        (&TESTBED, "leak_stack_address", surroundings, "where its stack"),
+        (&TESTBED, "leak_environment_list", surroundings, "follows the process's environment"),
+        (&UNSAFE, "leak_processor_randomness", unknown, "the processor's randomness"),
     ] {
         let failure = shows_both_sides(&mut runner(build), mishap);
-        assert_eq!(failure.symptom, "node handler of message Copy");
+        assert_eq!(failure.symptom, source);
+        assert_eq!(failure.handler.as_ref().unwrap().name(), "node handler of message Copy");
         assert!(failure.summary.contains(reason), "{mishap}: {failure:#?}");
     }
 }
@@ -158,7 +162,8 @@ fn an_intermittent_leak_is_located_every_time_that_it_shows() {
     let failures: Vec<Failure> = runs.filter_map(|run| run.failure).take(10).collect();
     assert_eq!(failures.len(), 10);
     for failure in failures {
-        assert_eq!(failure.symptom, "node handler of message Copy", "{failure:#?}");
+        assert_eq!(failure.symptom, "an unidentified source", "{failure:#?}");
+        assert_eq!(failure.handler.as_ref().unwrap().name(), "node handler of message Copy");
         assert!(failure.evidence.last().unwrap().starts_with("other side"), "{failure:#?}");
     }
 }
@@ -175,7 +180,8 @@ fn a_leak_that_only_reaches_a_log_line_is_caught_in_a_sample() {
     let profile = Some("settings.leak_into_log = 1");
     let check = |seed| runner.check(&Input::seed(Seed(seed), profile)).unwrap().failure;
     let failure = (0..20_000).find_map(check).unwrap();
-    assert_eq!(failure.symptom, "node handler of message Copy");
+    assert_eq!(failure.symptom, "the words of the trace");
+    assert_eq!(failure.handler.as_ref().unwrap().name(), "node handler of message Copy");
     assert!(failure.evidence.last().unwrap().contains("the ticket is at 0x"), "{failure:#?}");
 }
 

@@ -268,6 +268,10 @@ impl<'a> World<'a> {
             self.ignored.get_or_init(|| violation);
             return None;
         }
+        if let Some(Violation { property, symptom, .. }) = self.ignored.get() {
+            let note = format!("this may follow from `{property}: {symptom}`, which was ignored");
+            violation.evidence.push(note);
+        }
         report.selects(&violation).then_some(violation)
     }
 }
