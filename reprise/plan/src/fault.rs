@@ -67,13 +67,18 @@ pub enum Fate {
     Torn,
 }
 
-/// A moment inside the system's code.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A moment inside the system's code, given by either a probe or a role.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trigger {
     /// The probe whose first hit, on any node, sets the fault off.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub probe: String,
-    /// Strike only once the node that hit it has made this many more host or disk calls.
+    /// The fault strikes when a node gains this role, and that node is its `prober`. Of the faults
+    /// that wait for one role, each gain sets off only those with the earliest `at`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<String>,
+    /// Strike only once the node that hit the probe has made this many more host or disk calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub after_calls: u32,
     /// Then wait this much longer.
@@ -91,7 +96,7 @@ pub enum Target {
     Nodes(Vec<NodeId>),
     /// One node that has this role, as the system names it. If none has, nothing happens.
     Role(String),
-    /// The node that hit the trigger's probe.
+    /// The node that hit the trigger's probe, or gained its role.
     Prober,
     /// Every node that any of these names.
     AnyOf(Vec<Target>),

@@ -162,7 +162,13 @@ impl FaultCheck<'_> {
     fn all(&self) -> Checked {
         span("lasts", self.fault.lasts)?;
         if let Some(trigger) = &self.fault.on {
-            site("on.probe", &trigger.probe, &self.catalog.probes)?;
+            match &trigger.role {
+                None => site("on.probe", &trigger.probe, &self.catalog.probes)?,
+                Some(role) if trigger.probe.is_empty() => {
+                    named("on.role", role, &self.catalog.roles)?
+                }
+                Some(_) => return Err(PlanError::new("on", "give a probe or a role, not both")),
+            }
             span("on.delay", trigger.delay)?;
         }
         self.target("target", &self.fault.target)?;

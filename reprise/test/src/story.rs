@@ -157,7 +157,7 @@ impl Story {
     /// Makes the next fault wait until a node hits this `sometimes!` probe. [`Target::Prober`] is
     /// that node. The story does not wait with it, so the fault ends as much later as it began.
     pub fn when(mut self, probe: &str) -> Story {
-        self.trigger = Some(Trigger { probe: probe.into(), after_calls: 0, delay: Span::ZERO });
+        self.trigger = Some(Trigger { probe: probe.into(), ..Trigger::default() });
         self
     }
 

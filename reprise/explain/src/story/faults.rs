@@ -54,8 +54,11 @@ fn tell_one(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
     let lasts = roughly(until.saturating_sub(start));
     let mut notes = Vec::new();
     if let Some(trigger) = &fault.on {
-        let mut note = format!("set off by probe {}", site(&case.catalog.probes, &trigger.probe));
-        if trigger.after_calls > 0 {
+        let mut note = match &trigger.role {
+            Some(role) => format!("set off by a node becoming {role}"),
+            None => format!("set off by probe {}", site(&case.catalog.probes, &trigger.probe)),
+        };
+        if trigger.after_calls > 0 && trigger.role.is_none() {
             note += &format!(", {} later", count(trigger.after_calls as usize, "host call"));
         }
         if trigger.delay > Span::ZERO {

@@ -38,6 +38,11 @@ pub trait Watcher {
         false
     }
 
+    /// Called with each line that a node logs through its host. The answer is as for a probe.
+    fn logged(&mut self, _node: NodeId, _line: std::fmt::Arguments<'_>) -> bool {
+        false
+    }
+
     /// Called between handlers: after each fault and boot, and otherwise now and then.
     fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
 

@@ -4,13 +4,13 @@
 //! sites, and draws its own rates for the rest, since a bug often needs something *not* to happen.
 
 mod actions;
-mod breed;
 mod load;
+mod mutate;
 mod rolling_upgrade;
 mod schedule;
 mod siege;
 
-pub(crate) use breed::{Breeder, Moment, Style, beat};
+pub(crate) use mutate::{Moment, Mutator, is_event, reaction_time};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};

@@ -112,7 +112,7 @@ impl Expansion<'_> {
         let probe = dice.pick(&self.catalog.probes)?.name.clone();
         let after_calls = if dice.percent(25) { 0 } else { dice.log_uniform(1, 40) as u32 };
         let delay = if dice.percent(75) { 0 } else { dice.log_uniform(100, 500_000) };
-        Some(Trigger { probe, after_calls, delay: rounded(Span::micros(delay)) })
+        Some(Trigger { probe, role: None, after_calls, delay: rounded(Span::micros(delay)) })
     }
 
     /// A node, by role or by number.

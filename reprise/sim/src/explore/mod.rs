@@ -4,13 +4,15 @@
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
 
-mod archive;
+mod feature_map;
+mod features;
 mod fingerprint;
-mod gauges;
-mod hearsay;
 mod repair;
-mod scout;
+mod shares;
+mod specialists;
 mod strategy;
+
+pub(crate) use specialists::SPECIALISTS;
 
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;

@@ -36,8 +36,14 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     rules.aim.patterns.check("aim.patterns", 0, MAX_COUNT)?;
     percent("siege.percent", rules.siege.percent)?;
     span("siege.lasts", rules.siege.lasts)?;
-    percent("guided.fresh_percent", rules.guided.fresh_percent)?;
-    percent("guided.pointed_percent", rules.guided.pointed_percent)?;
+    percent("guided.read_after_write_percent", rules.guided.read_after_write_percent)?;
+    percent("guided.fresh_percent", rules.guided.fresh_percent.unwrap_or(0))?;
+    percent("guided.pointed_percent", rules.guided.pointed_percent.unwrap_or(0))?;
+    for (name, &share) in &rules.guided.shares {
+        let field = format!("guided.shares.{name}");
+        one_of(&field, name, crate::explore::SPECIALISTS.iter().map(|it| it.name))?;
+        percent(&field, share)?;
+    }
     for (name, rule) in &rules.settings {
         let limits = setting(name, catalog)?;
         rule.range.check(format_args!("settings.{name}"), limits.min, limits.max)?;

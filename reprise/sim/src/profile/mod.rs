@@ -113,29 +113,46 @@ pub(crate) struct GuidedRules {
     /// Old profiles give the length of a search here. A search now lasts as long as its hunt.
     #[serde(default, rename = "events")]
     _events: serde::de::IgnoredAny,
-    pub fresh_percent: u32,
-    pub pointed_percent: u32,
+    pub read_after_write_percent: u32,
     pub signals: Vec<Signal>,
+    /// Replaces the usual share of each specialist that it names.
+    pub shares: BTreeMap<String, u32>,
+    /// Older names for `shares.random` and `shares.targeted_faults`.
+    pub fresh_percent: Option<u32>,
+    pub pointed_percent: Option<u32>,
 }
 
-/// A way in which a moment of a run can be new.
+/// A kind of feature: one way in which a moment of a run can be new.
+///
+/// Several are made of *markers*. A marker is a probe, the shape of a log line, a kind of message,
+/// a role that was gained or a boot, when it comes on a node that has not had it lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Signal {
-    /// A node hit a probe, or got a stale message of some kind.
+    /// A node had a marker for the first or second time, or got a stale message of some kind.
     Probes,
-    /// On one node, one such thing, a fault or a sync came straight after another.
+    /// On one node, one marker or fault came straight after another.
     Sequences,
-    /// A node began a job on a disk that a power loss had harmed in some way.
-    Disks,
     /// The nodes had some combination of roles, absences and damage.
     States,
-    /// A node hit a probe while it was behind so many others, by some number in its description.
-    Standings,
-    /// A node hit a probe when it, and so many others, had not heard that roles had changed.
-    Ignorance,
-    /// A node was the second, the third or a later one to hit a probe in quick succession.
-    Echoes,
+    /// A node had a marker while so many others were ahead of it, by a number in its description.
+    #[serde(alias = "standings")]
+    CounterOrder,
+    /// A node had a marker when it, and so many others, had not heard that roles had changed.
+    #[serde(alias = "ignorance")]
+    StaleView,
+    /// A node was the second, the third or a later one to have a marker in quick succession.
+    #[serde(alias = "echoes")]
+    SameProbeAcrossNodes,
+    /// A node with some roles handled a kind of message from a node with some roles.
+    Messages,
+    /// A node reached some disk call with certain changes unsynced.
+    #[serde(alias = "disks")]
+    CrashPoints,
+    /// A write was acknowledged soon after a marker, when so many nodes had synced since it was sent.
+    Acknowledgements,
+    /// A run came within some distance of breaking a rule.
+    Margins,
 }
 
 impl Rules {

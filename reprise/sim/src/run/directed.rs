@@ -1,4 +1,4 @@
-//! Connects the [`Director`](crate::world::Director) to the system's roles and clients.
+//! Tells the world of changes of role, and gives clients the operations that it directs.
 
 use super::Simulation;
 use crate::world::{Power, Step};
@@ -9,11 +9,11 @@ use reprise_plan::{Actor, EventKind};
 impl Simulation<'_, '_> {
     #[inline]
     pub(super) fn watch_roles(&mut self, node: NodeId, has_restarted: bool) {
-        if self.world.director.is_some() && self.world.machine(node).power == Power::Running {
+        if self.world.roles.is_needed && self.world.machine(node).power == Power::Running {
             let roles = self.world.vocabulary.spec.roles.iter().zip(0..u32::BITS);
             let held = roles.filter(|(role, _)| self.processes.has_role(node, role));
             let held = held.map(|(_, bit)| 1 << bit).sum();
-            self.world.direct_after_handler(node, held, has_restarted);
+            self.world.note_roles(node, held, has_restarted);
         }
     }
 

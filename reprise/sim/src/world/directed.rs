@@ -28,8 +28,6 @@ pub(crate) enum Step {
 pub(crate) struct Director {
     load: ReadAfterWrite,
     draws: Draws,
-    /// A bit for each role that each node had after its last handler.
-    roles: [u32; 16],
     /// The node that acknowledged the latest write, and that write's key.
     latest: (NodeId, u32),
     /// Until when periodic writes go on, unless they have stopped.
@@ -44,7 +42,6 @@ impl Director {
         Director {
             load,
             draws: Draws::default(),
-            roles: [0; 16],
             latest: (NodeId(0), 0),
             writes_until: None,
             is_polling: false,
@@ -97,11 +94,9 @@ impl World<'_> {
         }
     }
 
-    /// Takes a node's roles after one of its handlers, or after its boot.
-    pub fn direct_after_handler(&mut self, node: NodeId, roles: u32, has_restarted: bool) {
-        let Some(director) = &mut self.director else { return };
-        let before = std::mem::replace(&mut director.roles[node.index()], roles);
-        if has_restarted || roles & !before != 0 {
+    /// A node has gained a role, or has restarted.
+    pub(super) fn direct_after_change(&mut self, node: NodeId) {
+        if let Some(director) = &mut self.director {
             director.owes_read_all = director.load.read_all;
             self.read_through(node);
             self.write_through(node);

@@ -46,10 +46,11 @@ impl<'a> FaultState<'a> {
         let message_kind = fault.action.pick().and_then(|pick| {
             catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
         });
+        let on_probe = fault.on.as_ref().filter(|trigger| trigger.role.is_none());
         FaultState {
             fault,
             key: mix(hash_bytes(family.as_bytes()), fault.salt.into()),
-            probe: fault.on.as_ref().map(|trigger| site_number(&catalog.probes, &trigger.probe)),
+            probe: on_probe.map(|trigger| site_number(&catalog.probes, &trigger.probe)),
             site,
             message_kind: message_kind.map(|kind| kind as u16),
             prober: None,

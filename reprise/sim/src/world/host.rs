@@ -374,6 +374,9 @@ impl Instruments for Context<'_, '_> {
     /// Not a point at which faults fall, so that adding a log line leaves a failure as it was.
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
         if self.settle(Boundary::None) {
+            if self.world.is_surveyed() && self.world.recorder.watcher.logged(self.node, message) {
+                self.world.survey_soon();
+            }
             let prefix = if level == Level::Warn { "warning: " } else { "" };
             self.world.recorder.note(|| Effect::Log(format!("{prefix}{message}")));
         }

@@ -15,6 +15,7 @@ mod machine;
 mod network;
 mod queue;
 mod recorder;
+mod roles;
 mod sites;
 mod survey;
 mod targets;
@@ -60,6 +61,7 @@ pub(crate) struct World<'a> {
     /// When the watcher is next told how the nodes stand: [`NEVER`], unless it asked.
     pub next_survey: u64,
     margins: std::cell::RefCell<Vec<(&'static str, u64)>>,
+    pub roles: roles::RoleWatch,
     /// Present if the plan asks for reads after writes.
     pub director: Option<Box<Director>>,
 
@@ -169,6 +171,7 @@ impl<'a> World<'a> {
             queue: queue::Queue::default(),
             next_survey: if watcher.surveys() { 0 } else { NEVER },
             recorder: recorder::Recorder::new(watcher),
+            roles: roles::RoleWatch::new(plan),
             margins: Default::default(),
             director: plan.workload.read_after_write.map(|load| Box::new(Director::new(load))),
             running: None,

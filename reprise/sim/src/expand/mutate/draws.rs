@@ -1,32 +1,32 @@
 //! The small choices of a short plan: how long, whom, and what.
 
-use super::{Breeder, Moment, is_event};
+use super::{Moment, Mutator, is_event};
 use crate::expand::rounded;
 use crate::profile::{FaultRule, Range};
-use reprise_plan::{Action, Burst, Chance, Fault, NodeId, Span, Target, Trigger};
+use reprise_plan::{Action, Burst, Chance, CrashPoint, Fault, NodeId, Span, Target, Trigger};
 
-impl<'a> Breeder<'a> {
-    /// A time between these hundredths of a beat.
-    pub(super) fn beats(&mut self, low: u64, high: u64) -> Span {
-        let (low, high) = (self.beat() * low / 100, self.beat() * high / 100);
+impl<'a> Mutator<'a> {
+    /// A time between these hundredths of the reaction time.
+    pub fn reaction_times(&mut self, low: u64, high: u64) -> Span {
+        let (low, high) = (self.reaction_time() * low / 100, self.reaction_time() * high / 100);
         rounded(Range { low, high }.log_uniform(&mut self.dice))
     }
 
     /// A uniform share of `span`, between these hundredths.
-    pub(super) fn share_of(&mut self, span: Span, low: u64, high: u64) -> Span {
+    pub fn share_of(&mut self, span: Span, low: u64, high: u64) -> Span {
         rounded(span * self.dice.between(low, high) / 100)
     }
 
-    pub(super) fn salt(&mut self) -> u32 {
+    pub fn salt(&mut self) -> u32 {
         1 + self.dice.below(9_999) as u32
     }
 
     /// Adds a timed fault, within the profile's limits for its kind.
-    pub(super) fn add(&mut self, at: Span, lasts: Span, target: Target, action: Action) {
+    pub fn add(&mut self, at: Span, lasts: Span, target: Target, action: Action) {
         self.add_on(at, None, lasts, target, action);
     }
 
-    pub(super) fn add_on(
+    pub fn add_on(
         &mut self,
         at: Span,
         on: Option<Trigger>,
@@ -42,8 +42,20 @@ impl<'a> Breeder<'a> {
         self.plan.faults.push(Fault { at, on, lasts, target, action, salt, crash_point: None });
     }
 
+    /// Adds a crash or a power loss that strikes at an exact point.
+    pub fn add_at_crash_point(
+        &mut self,
+        (at, lasts): (Span, Span),
+        target: Target,
+        action: Action,
+        point: CrashPoint,
+    ) {
+        self.add(at, lasts, target, action);
+        self.plan.faults.last_mut().expect("it was just added").crash_point = Some(point);
+    }
+
     /// Adds a fault on the moment's node, within a few calls of its probe if it has one.
-    pub(super) fn add_at_moment(&mut self, moment: &Moment, lasts: Span, action: Action) {
+    pub fn add_at_moment(&mut self, moment: &Moment, lasts: Span, action: Action) {
         let on = moment.probe.and_then(|probe| self.trigger(Some(probe)));
         let target = if on.is_some() { Target::Prober } else { Target::Nodes(vec![moment.node]) };
         // A probe of the calm will now be hit at another time, so it is awaited early.
@@ -51,7 +63,7 @@ impl<'a> Breeder<'a> {
     }
 
     /// Has most of the timed faults that began before `at`, and held after `since`, end at `end`.
-    pub(super) fn hand_over(&mut self, since: Span, at: Span, end: Span) {
+    pub fn hand_over(&mut self, since: Span, at: Span, end: Span) {
         for fault in self.plan.faults.iter_mut().filter(|it| is_event(it) && it.on.is_none()) {
             if fault.at < at && since < fault.at + fault.lasts && self.dice.percent(72) {
                 let rule = &self.swarm.rules.faults[fault.action.kind()];
@@ -60,8 +72,8 @@ impl<'a> Breeder<'a> {
         }
     }
 
-    /// Perhaps adds a brief burst or a spell of load that covers `at`, `odds` times as readily as usual.
-    pub(super) fn add_load(&mut self, at: Span, odds: u32) {
+    /// Perhaps adds a brief burst or a longer window of load that covers `at`, `odds` times as readily as usual.
+    pub fn add_load(&mut self, at: Span, odds: u32) {
         let (bursts, spells) = (&self.swarm.rules.bursts, &self.swarm.rules.spells);
         if bursts.count.high > 0 && self.dice.percent(12 * odds) {
             let brief = Range { low: bursts.lasts.low / 50, high: bursts.lasts.high / 4 };
@@ -80,13 +92,13 @@ impl<'a> Breeder<'a> {
     }
 
     /// A trigger on this probe, or on any.
-    pub(super) fn trigger(&mut self, probe: Option<usize>) -> Option<Trigger> {
+    pub fn trigger(&mut self, probe: Option<usize>) -> Option<Trigger> {
         let Some(probe) = probe else { return self.swarm.trigger(&mut self.dice) };
         let probe = self.swarm.catalog.probes[probe].name.clone();
-        Some(Trigger { probe, after_calls: self.calls(), delay: Span::ZERO })
+        Some(Trigger { probe, role: None, after_calls: self.calls(), delay: Span::ZERO })
     }
 
-    pub(super) fn calls(&mut self) -> u32 {
+    pub fn calls(&mut self) -> u32 {
         match self.dice.below(4) {
             0 => 0,
             1 => self.dice.between(1, 30) as u32,
@@ -94,12 +106,16 @@ impl<'a> Breeder<'a> {
         }
     }
 
-    pub(super) fn any_node(&mut self) -> NodeId {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.swarm.catalog.nodes).map(NodeId)
+    }
+
+    pub fn any_node(&mut self) -> NodeId {
         NodeId(self.dice.below(self.swarm.catalog.nodes.into()) as u8)
     }
 
     /// One node or a few that have something in common: what was done to them, or a role.
-    pub(super) fn victims(&mut self, moment: &Moment, single_percent: u32) -> Vec<NodeId> {
+    pub fn victims(&mut self, moment: &Moment, single_percent: u32) -> Vec<NodeId> {
         let (catalog, dice) = (self.swarm.catalog, &mut self.dice);
         let everyone = || (0..catalog.nodes).map(NodeId);
         let struck: Vec<_> = (self.plan.faults.iter())
@@ -132,18 +148,18 @@ impl<'a> Breeder<'a> {
     }
 
     /// Victims that are most often one node.
-    pub(super) fn target(&mut self, moment: &Moment) -> Target {
+    pub fn target(&mut self, moment: &Moment) -> Target {
         Target::Nodes(self.victims(moment, 70))
     }
 
     /// One of these kinds, if any may be used. A kind that is listed twice is twice as likely.
-    pub(super) fn one_of(&mut self, kinds: &[&'static str]) -> Option<&'static str> {
+    pub fn one_of(&mut self, kinds: &[&'static str]) -> Option<&'static str> {
         let usable: Vec<_> = kinds.iter().filter(|kind| self.kinds.contains(kind)).collect();
         self.dice.pick(&usable).map(|&&kind| kind)
     }
 
     /// An action of one of these kinds, in the form that strikes just its target.
-    pub(super) fn plain(&mut self, kinds: &[&'static str]) -> Option<Action> {
+    pub fn plain(&mut self, kinds: &[&'static str]) -> Option<Action> {
         Some(match self.one_of(kinds)? {
             "partition" => Action::Partition { from: None, one_way: false, clients: false },
             kind => {
@@ -154,7 +170,7 @@ impl<'a> Breeder<'a> {
     }
 
     /// A disk is best rolled back to just before something happened.
-    pub(super) fn aim_rollback(&mut self, action: &mut Action, at: Span) {
+    pub fn aim_rollback(&mut self, action: &mut Action, at: Span) {
         let earlier = |fault: &&Fault| Span::ZERO < fault.at && fault.at < at;
         let earlier: Vec<_> = self.plan.faults.iter().filter(earlier).collect();
         if let Action::Rollback { by } = action
@@ -165,7 +181,7 @@ impl<'a> Breeder<'a> {
     }
 
     /// Any fault that concerns `victims`, and how long it lasts.
-    pub(super) fn any_fault(&mut self, victims: Target) -> Option<(Span, Target, Action)> {
+    pub fn any_fault(&mut self, victims: Target) -> Option<(Span, Target, Action)> {
         if self.dice.percent(10)
             && let Some(action) = self.buggify()
         {
@@ -193,13 +209,15 @@ impl<'a> Breeder<'a> {
         if dice.percent(30) { 1 } else { (usual.isqrt() + 1) * (100 << dice.below(4)) }
     }
 
-    pub(super) fn lasts(&mut self, kind: &str) -> Span {
-        let Some(rule) = self.swarm.rules.faults.get(kind) else { return self.beats(10, 400) };
-        let range = Range { high: rule.lasts.clamp(self.beat() * 4), ..rule.lasts };
+    pub fn lasts(&mut self, kind: &str) -> Span {
+        let Some(rule) = self.swarm.rules.faults.get(kind) else {
+            return self.reaction_times(10, 400);
+        };
+        let range = Range { high: rule.lasts.clamp(self.reaction_time() * 4), ..rule.lasts };
         rounded(self.swarm.length(range, &mut self.dice))
     }
 
-    pub(super) fn buggify(&mut self) -> Option<Action> {
+    pub fn buggify(&mut self) -> Option<Action> {
         let (rules, sites) = (&self.swarm.rules.buggify, &self.swarm.catalog.buggify_sites);
         let site = self.dice.pick(sites).filter(|_| self.kinds.contains(&"buggify"))?.name.clone();
         let chances = rules.sites.get(&site).unwrap_or(&rules.per_million);

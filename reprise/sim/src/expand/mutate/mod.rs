@@ -1,24 +1,33 @@
-//! Short plans that are dense with faults, for a guided search.
+//! Makes the short plans of a guided search, which are dense with faults.
 //!
-//! `patterns` and `schism` have the figures that they are made of, `mutation` makes a plan's
-//! children, and `draws` has the small choices. All times are shares of a *beat*, the profile's
-//! longest gap within an episode, which stands for the time that the system takes to react to a fault.
+//! `patterns` and `quorum_shift` add groups of related faults, `mutation` changes an existing plan,
+//! and `draws` has the small choices. All times are multiples of the system's *reaction time*: how
+//! long it takes to react to a fault, as given by the high end of the profile's `aim.episode_gap`.
 
 mod draws;
 mod mutation;
 mod patterns;
-mod schism;
+mod quorum_shift;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};
+use crate::validate::MIN_DIRECTED_INTERVAL;
 use crate::{Condition, Dice};
-use reprise_plan::{Action, Catalog, Fault, NodeId, Plan, Seed, Span, Target, Workload};
+use reprise_plan::{
+    Action, Catalog, Fault, NodeId, Plan, ReadAfterWrite, Seed, Span, Target, Workload,
+};
 
 /// The most nodes that a system may have.
 const NODES_MAX: usize = 16;
-/// The share of patterns that are schisms. They are long, and on a branch would crowd out the rest.
-const SCHISMS_IN_FRESH_PERCENT: u32 = 15;
-const SCHISMS_IN_BRANCH_PERCENT: u32 = 5;
+/// The share of patterns that are quorum shifts. They are long, and in a mutation would crowd out
+/// the rest.
+const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
+const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
+const FRESH_FAULTS_MAX: u32 = 40;
+/// Among the plans that read their writes back, the shares that have each optional part.
+const REPEATED_WRITES_PERCENT: u32 = 50;
+const POLLS_PERCENT: u32 = 40;
+const READ_ALL_PERCENT: u32 = 60;
 
 /// A point in a run, around which faults are placed.
 #[derive(Clone, Copy)]
@@ -28,52 +37,33 @@ pub(crate) struct Moment {
     pub node: NodeId,
     /// The probe that it hit, if that is what happened.
     pub probe: Option<usize>,
-    /// Whether it was about to run a job, or to finish a sync.
-    pub on_disk: bool,
     pub conditions: [Condition; NODES_MAX],
 }
 
 impl Moment {
     /// A moment at which nothing in particular is known to happen.
     pub fn plain(at: Span, node: NodeId) -> Moment {
-        let conditions = Default::default();
-        Moment { at, node, probe: None, on_disk: false, conditions }
+        Moment { at, node, probe: None, conditions: Default::default() }
     }
 }
 
-/// How an expedition makes its plans. Each style finds some bugs several times sooner than the other.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Style {
-    /// Many faults of all kinds, loosely around the moment.
-    Broad,
-    /// Also blows at the very moment and the smallest sizes, with more of the parent kept.
-    Pointed,
-}
-
 /// Makes one plan.
-pub(crate) struct Breeder<'a> {
+pub(crate) struct Mutator<'a> {
     swarm: Expansion<'a>,
-    dice: Dice,
-    style: Style,
     /// The kinds of fault that it may use.
     kinds: Vec<&'a str>,
-    plan: Plan,
+    pub dice: Dice,
+    pub plan: Plan,
 }
 
 /// The time that the system is taken to need to react to a fault.
-pub(crate) fn beat(rules: &Rules) -> Span {
+pub(crate) fn reaction_time(rules: &Rules) -> Span {
     rules.aim.episode_gap.high.clamp(Span::millis(10), Span::secs(3_600))
 }
 
-impl<'a> Breeder<'a> {
-    /// Starts from `parent`, or from new settings and a new workload.
-    pub fn new(
-        rules: &'a Rules,
-        catalog: &'a Catalog,
-        seed: Seed,
-        style: Style,
-        parent: Option<&Plan>,
-    ) -> Self {
+impl<'a> Mutator<'a> {
+    /// Starts from `parent`, or from new settings, a new workload and no faults.
+    pub fn new(rules: &'a Rules, catalog: &'a Catalog, seed: Seed, parent: Option<&Plan>) -> Self {
         let swarm = Expansion { rules, catalog, seed };
         let allowed = |kind: &str, percent| match &rules.only_faults {
             Some(kinds) => kinds.iter().any(|only| only == kind),
@@ -81,64 +71,74 @@ impl<'a> Breeder<'a> {
         };
         let kinds = swarm.kinds_where(allowed);
         let plan = parent.cloned().unwrap_or_else(|| swarm.empty_plan());
-        let mut breeder = Breeder { dice: swarm.dice("breed", ""), swarm, style, kinds, plan };
+        let mut mutator = Mutator { dice: swarm.dice("mutate", ""), swarm, kinds, plan };
         if parent.is_none() {
-            rules.settings.keys().for_each(|name| breeder.vary_setting(name));
+            rules.settings.keys().for_each(|name| mutator.vary_setting(name));
+            mutator.vary_read_after_write();
         }
-        breeder
+        mutator
     }
 
-    /// A plan that owes nothing to any other.
+    pub fn rules(&self) -> &'a Rules {
+        self.swarm.rules
+    }
+
+    /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
         // The very first start is a state that never comes back.
-        let at = if self.dice.percent(4) { self.beats(0, 40) } else { self.beats(40, 120) };
-        let moment = Moment::plain(at, self.any_node());
-        if self.if_pointed(15) {
-            self.use_smallest_sizes();
-        }
-        let count = self.dice.log_uniform(4, 40);
-        self.add_patterns(&moment, count, SCHISMS_IN_FRESH_PERCENT);
+        let (low, high) = if self.dice.percent(4) { (0, 40) } else { (40, 120) };
+        let moment = Moment::plain(self.reaction_times(low, high), self.any_node());
+        let count = self.dice.log_uniform(4, FRESH_FAULTS_MAX.into());
+        self.add_patterns(&moment, count, QUORUM_SHIFTS_IN_FRESH_PERCENT);
         let sites = if self.dice.percent(35) { self.dice.log_uniform(1, 8) } else { 0 };
         for _ in 0..sites {
             if let Some(action) = self.buggify() {
-                self.add(Span::ZERO, self.beat() * 100, Target::All, action);
+                self.add(Span::ZERO, self.reaction_time() * 100, Target::All, action);
             }
         }
-        self.close(at)
+        self.close(moment.at)
     }
 
     /// Ends the faults a little after the last has begun, and not before `earliest`.
-    fn close(mut self, earliest: Span) -> Plan {
+    pub fn close(mut self, earliest: Span) -> Plan {
         self.plan.faults.sort_by_key(|fault| fault.at);
         let latest = self.plan.faults.last().map_or(earliest, |fault| fault.at.max(earliest));
-        self.plan.calm_at = latest + self.beats(25, 100);
+        self.plan.calm_at = latest + self.reaction_times(25, 100);
         self.plan
     }
 
-    /// True with this chance in a hundred, but only in the pointed style.
-    fn if_pointed(&mut self, percent: u32) -> bool {
-        self.style == Style::Pointed && self.dice.percent(percent)
+    pub fn reaction_time(&self) -> Span {
+        reaction_time(self.swarm.rules)
     }
 
-    fn beat(&self) -> Span {
-        beat(self.swarm.rules)
-    }
-
-    /// Some paths are taken in a short run only if several sizes are tiny at once.
-    fn use_smallest_sizes(&mut self) {
-        let settings = self.swarm.rules.settings.iter();
-        let smallest = settings.filter_map(|(name, rule)| Some((name.clone(), rule.guided?.low)));
-        self.plan.settings.extend(smallest);
-    }
-
-    /// Sets a setting afresh. Limits are where bugs live, so nearly half of the draws are at one.
-    fn vary_setting(&mut self, name: &str) {
+    /// Sets a setting afresh. Many bugs need a setting at a limit, so nearly half of the draws are.
+    pub fn vary_setting(&mut self, name: &str) {
         let (rule, dice) = (&self.swarm.rules.settings[name], &mut self.dice);
         let range = rule.guided.unwrap_or(rule.range);
         self.plan.settings.remove(name);
         if dice.percent(rule.percent.unwrap_or(100)) {
             let value = if dice.percent(20) { range.low } else { range.often_high(25, dice) };
             self.plan.settings.insert(name.into(), value);
+        }
+    }
+
+    /// Draws afresh whether the plan reads its writes back through every node, and how densely.
+    fn vary_read_after_write(&mut self) {
+        let is_on = self.dice.percent(self.swarm.rules.guided.read_after_write_percent);
+        self.plan.workload.read_after_write = is_on.then(|| ReadAfterWrite {
+            keys: self.dice.log_uniform(1, 64) as u32,
+            write_every: self.perhaps_interval(REPEATED_WRITES_PERCENT, 4, 30),
+            writes_for: self.reaction_times(25, 100),
+            poll_every: self.perhaps_interval(POLLS_PERCENT, 1, 10),
+            read_all: self.dice.percent(READ_ALL_PERCENT),
+        });
+    }
+
+    /// With this chance an interval for directed load, in hundredths of the reaction time; else zero.
+    pub fn perhaps_interval(&mut self, percent: u32, low: u64, high: u64) -> Span {
+        match self.dice.percent(percent) {
+            true => self.reaction_times(low, high).max(MIN_DIRECTED_INTERVAL),
+            false => Span::ZERO,
         }
     }
 }
@@ -154,13 +154,12 @@ impl<'a> Expansion<'a> {
         let kinds = self.kinds_where(|kind, percent| self.uses(kind, percent));
         for _ in 0..rules.aim.patterns.uniform(&mut dice) {
             let (swarm, kinds, dice) = (*self, kinds.clone(), Dice::new(dice.roll()));
-            let mut breeder =
-                Breeder { swarm, dice, style: Style::Broad, kinds, plan: self.empty_plan() };
+            let mut mutator = Mutator { swarm, dice, kinds, plan: self.empty_plan() };
             let last = rules.duration.as_micros() - 1;
-            let at = super::rounded(Span::micros(breeder.dice.between(last / 100, last)));
-            let moment = Moment::plain(at, breeder.any_node());
-            breeder.add_long_pattern(&moment);
-            let Plan { faults, workload, .. } = breeder.plan;
+            let at = super::rounded(Span::micros(mutator.dice.between(last / 100, last)));
+            let moment = Moment::plain(at, mutator.any_node());
+            mutator.add_long_pattern(&moment);
+            let Plan { faults, workload, .. } = mutator.plan;
             plan.faults.extend(faults.into_iter().filter(|fault| fault.at < rules.duration));
             plan.workload.bursts.extend(workload.bursts.iter().filter(|it| it.at < rules.duration));
         }
@@ -200,7 +199,7 @@ impl<'a> Expansion<'a> {
     }
 }
 
-/// Buggify windows colour a run, and are not events in it.
-fn is_event(fault: &Fault) -> bool {
+/// A buggify window changes how code behaves for a long time, and is not an event in the run.
+pub(crate) fn is_event(fault: &Fault) -> bool {
     !matches!(fault.action, Action::Buggify { .. })
 }

@@ -1,37 +1,37 @@
 //! The pattern that tests whether quorums overlap. A minority is cut off in the middle of something,
 //! and the rest move on. Then some of those forget it, and cross over before anybody can remind them.
 //!
-//! Each cut begins at the instant when the last one ends, since one heartbeat in between would give
-//! the news away. For the same reason, a node that is frozen is cut off as well.
+//! Each cut begins at the instant when the last one ends, since one heartbeat in between would tell
+//! the minority what it missed. For the same reason, a node that is frozen is cut off as well.
 
-use super::{Breeder, Moment};
+use super::{Moment, Mutator};
 use reprise_plan::{Action, NodeId, Span, Target};
 
-const LAPSES: [&str; 7] =
+const RESTARTS: [&str; 7] =
     ["crash", "power_loss", "wipe", "wipe", "rollback", "rollback", "rollback"];
 const CUT: Action = Action::Partition { from: None, one_way: false, clients: false };
 
-impl Breeder<'_> {
-    pub(super) fn can_divide(&self) -> bool {
+impl Mutator<'_> {
+    pub fn can_shift_quorum(&self) -> bool {
         self.swarm.catalog.nodes >= 3 && self.kinds.contains(&"partition")
     }
 
     /// Returns when the last crossing is.
-    pub(super) fn add_schism(&mut self, moment: &Moment) -> Span {
+    pub fn add_quorum_shift(&mut self, moment: &Moment) -> Span {
         let mut nodes: Vec<_> = (0..self.swarm.catalog.nodes).map(NodeId).collect();
         self.dice.shuffle(&mut nodes);
         let principal = self.principal(moment);
         nodes.sort_by_key(|&node| node != principal);
 
-        let delay = if self.dice.percent(30) { self.beats(0, 1) } else { Span::ZERO };
+        let delay = if self.dice.percent(30) { self.reaction_times(0, 1) } else { Span::ZERO };
         let mut at = moment.at + Span::micros(1) + delay;
         self.hand_over(at, at, at);
         let mut apart = (nodes.len() - 1) / 2;
         let mut lasts = self.cut_off(&nodes[..apart], at);
         let freezes = ["pause", "suspend", "suspend"];
         if let Some(action) = self.plain(&freezes).filter(|_| self.dice.percent(60)) {
-            // It wakes among its new company, and carries on with what it was doing.
-            let lasts = lasts + self.beats(1, 25);
+            // It wakes on the new side of the partition, and carries on with what it was doing.
+            let lasts = lasts + self.reaction_times(1, 25);
             self.add(at, lasts, Target::Nodes(vec![principal]), action);
         }
         loop {
@@ -51,7 +51,7 @@ impl Breeder<'_> {
     }
 
     /// The moment's node, or one that alone has some role then, as a leader or a candidate does.
-    fn principal(&mut self, moment: &Moment) -> NodeId {
+    pub fn principal(&mut self, moment: &Moment) -> NodeId {
         let conditions = &moment.conditions[..self.swarm.catalog.nodes.into()];
         let is_alone = |&node: &usize| {
             let others = conditions.iter().enumerate().filter(|&(other, _)| other != node);
@@ -63,10 +63,10 @@ impl Breeder<'_> {
     }
 
     /// Returns for how long.
-    fn cut_off(&mut self, nodes: &[NodeId], at: Span) -> Span {
+    pub fn cut_off(&mut self, nodes: &[NodeId], at: Span) -> Span {
         let mut nodes = nodes.to_vec();
         nodes.sort();
-        let lasts = self.swarm.rules.faults[CUT.kind()].lasts.clamp(self.beats(40, 150));
+        let lasts = self.swarm.rules.faults[CUT.kind()].lasts.clamp(self.reaction_times(40, 150));
         self.add(at, lasts, Target::Nodes(nodes), CUT);
         self.add_load(at, 1);
         lasts
@@ -74,14 +74,14 @@ impl Breeder<'_> {
 
     /// A restart, most often with a disk that knows nothing of the last `interval`.
     fn perhaps_forget(&mut self, node: NodeId, at: Span, interval: Span) {
-        let Some(mut action) = self.plain(&LAPSES).filter(|_| self.dice.percent(90)) else {
+        let Some(mut action) = self.plain(&RESTARTS).filter(|_| self.dice.percent(90)) else {
             return;
         };
         match &mut action {
             Action::Rollback { by } if self.dice.percent(70) => *by = interval,
             action => self.aim_rollback(action, at),
         }
-        let lasts = self.beats(0, 2);
+        let lasts = self.reaction_times(0, 2);
         self.add(at, lasts, Target::Nodes(vec![node]), action);
     }
 }

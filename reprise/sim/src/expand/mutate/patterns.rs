@@ -1,27 +1,32 @@
-//! Figures of several faults. Each is a way in which distributed systems are known to go wrong, and
+//! Groups of related faults. Each is a way in which distributed systems are known to go wrong, and
 //! which independent faults would take millions of tries to form.
 
-use super::{Breeder, Moment, is_event};
+use super::{Moment, Mutator, is_event};
 use crate::expand::rounded;
 use reprise_plan::{Action, Chance, Fault, NodeId, Pick, Span, Target};
 
-impl Breeder<'_> {
+/// Each pattern is tried in turn with its chance. What is left over makes an episode.
+const DELAYED_MESSAGES_PERCENT: u32 = 25;
+const ROLLING_OUTAGE_PERCENT: u32 = 40;
+const REPEATED_CRASH_PERCENT: u32 = 10;
+
+impl Mutator<'_> {
     /// Adds patterns, one after another, until there are about `count` more faults.
-    pub(super) fn add_patterns(&mut self, moment: &Moment, count: u64, schism_percent: u32) {
+    pub fn add_patterns(&mut self, moment: &Moment, count: u64, quorum_shift_percent: u32) {
         let (mut moment, enough) = (*moment, self.plan.faults.len() as u64 + count);
         for _ in 0..count {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
-            } else if self.can_divide() && self.dice.percent(schism_percent) {
-                self.add_schism(&moment)
-            } else if self.dice.percent(25) {
-                self.add_hold(&moment)
-            } else if self.dice.percent(40) {
+            } else if self.can_shift_quorum() && self.dice.percent(quorum_shift_percent) {
+                self.add_quorum_shift(&moment)
+            } else if self.dice.percent(DELAYED_MESSAGES_PERCENT) {
+                self.add_delayed_messages(&moment)
+            } else if self.dice.percent(ROLLING_OUTAGE_PERCENT) {
                 let rounds = self.dice.between(1, left.min(4));
-                self.add_rounds(&moment, rounds)
-            } else if moment.probe.is_some() && self.dice.percent(10) {
-                self.add_volley(&moment)
+                self.add_rolling_outage(&moment, rounds)
+            } else if moment.probe.is_some() && self.dice.percent(REPEATED_CRASH_PERCENT) {
+                self.add_repeated_crash(&moment)
             } else {
                 let count = self.dice.between(1, left.min(5));
                 self.add_episode(&moment, count)
@@ -31,22 +36,22 @@ impl Breeder<'_> {
     }
 
     /// Adds one of the patterns that a seed's own episodes do not form.
-    pub(super) fn add_long_pattern(&mut self, moment: &Moment) {
+    pub fn add_long_pattern(&mut self, moment: &Moment) {
         if self.dice.percent(40) {
-            self.add_hold(moment);
+            self.add_delayed_messages(moment);
         } else {
             let rounds = self.dice.between(2, 3);
-            self.add_rounds(moment, rounds);
+            self.add_rolling_outage(moment, rounds);
         }
     }
 
     /// Rounds, in each of which other nodes are away. Between two, everything changes at once and
     /// some of the rest restart, so that a quorum is left to those who know least.
-    fn add_rounds(&mut self, moment: &Moment, rounds: u64) -> Span {
-        let mut next = moment.at + self.beats(0, 25);
+    pub fn add_rolling_outage(&mut self, moment: &Moment, rounds: u64) -> Span {
+        let mut next = moment.at + self.reaction_times(0, 25);
         let mut at = next;
         for _ in 0..rounds {
-            let lasts = self.beats(40, 150);
+            let lasts = self.reaction_times(40, 150);
             (at, next) = (next, next + lasts);
             self.hand_over(at, at, at);
             let away = self.victims(moment, 35);
@@ -63,7 +68,7 @@ impl Breeder<'_> {
                 && let Some((node, mut action)) = rest.pop().zip(self.plain(&restarts))
             {
                 self.aim_rollback(&mut action, at);
-                let lasts = self.beats(0, 20);
+                let lasts = self.reaction_times(0, 20);
                 self.add(at, lasts, Target::Nodes(vec![node]), action);
             }
             self.add_load(at, 1);
@@ -72,7 +77,7 @@ impl Breeder<'_> {
     }
 
     /// Holds messages back, and changes the world before they arrive.
-    fn add_hold(&mut self, moment: &Moment) -> Span {
+    fn add_delayed_messages(&mut self, moment: &Moment) -> Span {
         let (kinds, node) = (&self.swarm.catalog.message_kinds, self.target(moment));
         let kind = self.dice.pick(kinds).filter(|_| self.dice.percent(40));
         let (from, to) = match self.dice.below(5) {
@@ -82,7 +87,8 @@ impl Breeder<'_> {
         };
         let pick = Pick { per_million: Chance::CERTAIN, to, kind: kind.cloned() };
         let Some(action) = self.on_messages(pick) else { return moment.at };
-        let (at, lasts) = (moment.at.saturating_sub(self.beats(1, 10)), self.beats(5, 200));
+        let (at, lasts) =
+            (moment.at.saturating_sub(self.reaction_times(1, 10)), self.reaction_times(5, 200));
         self.add(at, lasts, from, action);
         self.add_load(at, 1);
 
@@ -100,63 +106,36 @@ impl Breeder<'_> {
         latest
     }
 
-    fn on_messages(&mut self, pick: Pick) -> Option<Action> {
+    pub fn on_messages(&mut self, pick: Pick) -> Option<Action> {
         Some(
             match self.one_of(&["clog", "duplicate", "loss", "reorder", "reorder", "reorder"])? {
                 "clog" => Action::Clog(pick),
                 "duplicate" => Action::Duplicate(pick),
                 "loss" => Action::Loss(pick),
-                _ => Action::Reorder { pick, by: self.beats(5, 200) },
+                _ => Action::Reorder { pick, by: self.reaction_times(5, 200) },
             },
         )
     }
 
-    /// The same blow at the same place in the code, again and again, for harm that builds up.
-    fn add_volley(&mut self, moment: &Moment) -> Span {
+    /// The same crash at the same place in the code, again and again, for damage that builds up.
+    fn add_repeated_crash(&mut self, moment: &Moment) -> Span {
         let Some(action) = self.plain(&["power_loss", "power_loss", "crash"]) else {
             return moment.at;
         };
         let (on, mut at) = (self.trigger(moment.probe), moment.at.min(self.plan.calm_at));
         for _ in 0..self.dice.between(2, 6) {
-            let lasts = self.beats(0, 5);
+            let lasts = self.reaction_times(0, 5);
             self.add_on(at, on.clone(), lasts, Target::Prober, action.clone());
-            at += self.beats(1, 50);
+            at += self.reaction_times(1, 50);
         }
         at
     }
 
-    /// Kills a node in the middle of the disk work that it was about to do.
-    pub(super) fn add_ambush(&mut self, moment: &Moment) {
-        if let Some(action) = self.plain(&["power_loss", "power_loss", "power_loss", "crash"]) {
-            let (at, lasts) = (moment.at.saturating_sub(Span::micros(1)), self.beats(0, 10));
-            self.add(at, lasts, Target::Nodes(vec![moment.node]), action);
-            self.add_load(at + lasts, 2);
-        }
-    }
-
-    /// Stops the moment's node in its tracks.
-    pub(super) fn add_blow(&mut self, moment: &Moment) {
-        let kinds = [
-            "power_loss",
-            "power_loss",
-            "power_loss",
-            "crash",
-            "crash",
-            "pause",
-            "suspend",
-            "partition",
-        ];
-        let Some(action) = self.plain(&kinds) else { return };
-        let lasts = self.time_away(&action);
-        self.add_at_moment(moment, lasts, action);
-        self.add_load(moment.at, 1);
-    }
-
     /// A node that is killed may as well be back at once. Any other must be away for long enough to be missed.
-    fn time_away(&mut self, action: &Action) -> Span {
+    pub fn time_away(&mut self, action: &Action) -> Span {
         match action {
-            Action::Crash | Action::PowerLoss => self.beats(0, 50),
-            _ => self.beats(20, 150),
+            Action::Crash | Action::PowerLoss => self.reaction_times(0, 50),
+            _ => self.reaction_times(20, 150),
         }
     }
 
@@ -171,7 +150,7 @@ impl Breeder<'_> {
                     // A probe of the calm will now be hit at another time, so it is awaited early.
                     (at, on) = (at.min(self.plan.calm_at), self.trigger(moment.probe));
                 } else if number == 0 && self.dice.percent(15) {
-                    at = at.saturating_sub(self.beats(0, 25));
+                    at = at.saturating_sub(self.reaction_times(0, 25));
                 } else if self.dice.percent(35) {
                     on = self.trigger(None);
                 } else {
@@ -179,8 +158,8 @@ impl Breeder<'_> {
                 }
                 if on.is_none() && self.dice.percent(30) {
                     let overlap =
-                        if self.dice.percent(50) { self.beats(0, 50) } else { Span::ZERO };
-                    self.hand_over(at.saturating_sub(self.beat() / 2), at, at + overlap);
+                        if self.dice.percent(50) { self.reaction_times(0, 50) } else { Span::ZERO };
+                    self.hand_over(at.saturating_sub(self.reaction_time() / 2), at, at + overlap);
                 }
                 self.add_load(at, 1);
             }
@@ -204,7 +183,8 @@ impl Breeder<'_> {
     fn soon_after(&mut self, at: Span) -> Span {
         let begun = self.plan.faults.iter().filter(|fault| fault.at <= at);
         let ends = begun.map(|fault| fault.at + fault.lasts);
-        let ends: Vec<_> = ends.filter(|end| (at..at + self.beat() * 2).contains(end)).collect();
+        let ends: Vec<_> =
+            ends.filter(|end| (at..at + self.reaction_time() * 2).contains(end)).collect();
         let from = self.dice.pick(&ends).filter(|_| self.dice.percent(25)).map_or(at, |&end| end);
         from + rounded(self.swarm.length(self.swarm.rules.aim.episode_gap, &mut self.dice))
     }

@@ -9,20 +9,20 @@ use crate::luck::mix;
 use reprise_plan::{NodeId, Span};
 
 /// Any more of a description's numbers are ignored.
-const GAUGES_MAX: usize = 32;
+const COUNTERS_MAX: usize = 32;
 
 /// The first number of a line, or of a part of it between commas, named by that part's first word.
 #[derive(Clone, Copy)]
-struct Gauge {
+struct Counter {
     name: u64,
     value: u64,
     /// It was higher when last read.
     fell: bool,
 }
 
-/// How a node stands among the others by one gauge.
+/// How a node stands among the others by one counter.
 #[derive(Debug, PartialEq)]
-pub(super) struct Standing {
+pub(super) struct Rank {
     name: u64,
     /// How many nodes are ahead of it, and whether any is behind.
     ahead: usize,
@@ -30,7 +30,7 @@ pub(super) struct Standing {
     fell: bool,
 }
 
-impl Standing {
+impl Rank {
     pub fn key(&self) -> u64 {
         mix(
             self.name,
@@ -39,12 +39,12 @@ impl Standing {
     }
 }
 
-/// Each node's gauges, and when they were read. A node that is down keeps its last.
-pub(super) struct Gauges(Vec<(Span, Vec<Gauge>)>);
+/// Each node's counters, and when they were read. A node that is down keeps its last.
+pub(super) struct Counters(Vec<(Span, Vec<Counter>)>);
 
-impl Gauges {
-    pub fn new(nodes: u8) -> Gauges {
-        Gauges(vec![(Span::ZERO, Vec::new()); nodes.into()])
+impl Counters {
+    pub fn new(nodes: u8) -> Counters {
+        Counters(vec![(Span::ZERO, Vec::new()); nodes.into()])
     }
 
     pub fn read_at(&self, node: NodeId) -> Span {
@@ -53,65 +53,66 @@ impl Gauges {
 
     pub fn read(&mut self, node: NodeId, at: Span, description: &str) {
         let before = &self.0[node.index()].1;
-        let gauge = |clause: &str| {
+        let counter = |clause: &str| {
             let (words, rest) = clause.split_at(clause.find(|it: char| it.is_ascii_digit())?);
             let name = hash_bytes(words.trim_start().split([' ', ':']).next()?.as_bytes());
             let value = rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()?;
-            Some(Gauge { name, value, fell: value_of(before, name) > Some(value) })
+            Some(Counter { name, value, fell: value_of(before, name) > Some(value) })
         };
-        let gauges = description.split(['\n', ',']).filter_map(gauge).take(GAUGES_MAX).collect();
-        self.0[node.index()] = (at, gauges);
+        let counters =
+            description.split(['\n', ',']).filter_map(counter).take(COUNTERS_MAX).collect();
+        self.0[node.index()] = (at, counters);
     }
 
-    pub fn standings(&self, node: NodeId) -> Vec<Standing> {
-        let standing = |&Gauge { name, value, fell }| {
-            let mut values = self.0.iter().filter_map(|(_, gauges)| value_of(gauges, name));
+    pub fn ranks(&self, node: NodeId) -> Vec<Rank> {
+        let rank = |&Counter { name, value, fell }| {
+            let mut values = self.0.iter().filter_map(|(_, counters)| value_of(counters, name));
             let ahead = values.clone().filter(|&other| other > value).count();
-            Standing { name, ahead, leads_any: values.any(|other| other < value), fell }
+            Rank { name, ahead, leads_any: values.any(|other| other < value), fell }
         };
-        self.0[node.index()].1.iter().map(standing).collect()
+        self.0[node.index()].1.iter().map(rank).collect()
     }
 }
 
-fn value_of(gauges: &[Gauge], name: u64) -> Option<u64> {
-    gauges.iter().find(|gauge| gauge.name == name).map(|gauge| gauge.value)
+fn value_of(counters: &[Counter], name: u64) -> Option<u64> {
+    counters.iter().find(|counter| counter.name == name).map(|counter| counter.value)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn read(descriptions: &[(u8, &str)]) -> Gauges {
-        let mut gauges = Gauges::new(3);
-        descriptions.iter().for_each(|&(node, it)| gauges.read(NodeId(node), Span::ZERO, it));
-        gauges
+    fn read(descriptions: &[(u8, &str)]) -> Counters {
+        let mut counters = Counters::new(3);
+        descriptions.iter().for_each(|&(node, it)| counters.read(NodeId(node), Span::ZERO, it));
+        counters
     }
 
-    fn standing(name: &str, ahead: usize, leads_any: bool, fell: bool) -> Standing {
-        Standing { name: hash_bytes(name.as_bytes()), ahead, leads_any, fell }
+    fn rank(name: &str, ahead: usize, leads_any: bool, fell: bool) -> Rank {
+        Rank { name: hash_bytes(name.as_bytes()), ahead, leads_any, fell }
     }
 
     #[test]
     fn a_deposed_leader_has_the_oldest_term_and_the_longest_log() {
-        let gauges = read(&[
+        let counters = read(&[
             (0, "role: Leader in term 2\nlog: 90, synced 80"),
             (1, "role: Leader in term 11\nlog: 85, synced 85"),
             (2, "role: Follower in term 11\nlog: 85, synced 70"),
         ]);
         let expected = [("role", 2, false), ("log", 0, true), ("synced", 1, true)];
-        let expected = expected.map(|(name, ahead, leads)| standing(name, ahead, leads, false));
-        assert_eq!(gauges.standings(NodeId(0)), expected);
+        let expected = expected.map(|(name, ahead, leads)| rank(name, ahead, leads, false));
+        assert_eq!(counters.ranks(NodeId(0)), expected);
     }
 
     #[test]
     fn a_number_that_goes_down_is_noticed() {
-        let gauges = read(&[(0, "promised: e7.3fa0"), (0, "promised: e5.9b21")]);
-        assert_eq!(gauges.standings(NodeId(0)), [standing("promised", 0, false, true)]);
+        let counters = read(&[(0, "promised: e7.3fa0"), (0, "promised: e5.9b21")]);
+        assert_eq!(counters.ranks(NodeId(0)), [rank("promised", 0, false, true)]);
     }
 
     #[test]
-    fn words_and_huge_numbers_are_no_gauges() {
-        let gauges = read(&[(0, "chain: none\nnonce: 99999999999999999999999\né,\n")]);
-        assert_eq!(gauges.standings(NodeId(0)), []);
+    fn words_and_huge_numbers_are_no_counters() {
+        let counters = read(&[(0, "chain: none\nnonce: 99999999999999999999999\né,\n")]);
+        assert_eq!(counters.ranks(NodeId(0)), []);
     }
 }

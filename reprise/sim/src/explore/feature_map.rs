@@ -1,0 +1,117 @@
+//! Every feature that this search has seen, each with a plan that shows it.
+
+use super::features::{Detail, Hit};
+use crate::Dice;
+use crate::expand::Moment;
+use crate::luck::mix;
+use crate::profile::Signal;
+use reprise_plan::Plan;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+/// What a run costs apart from its events, in events.
+pub(super) const OVERHEAD: u64 = 1_000;
+/// Beyond this many features of one signal, new ones are ignored. It bounds the memory.
+const ENTRIES_MAX: usize = 20_000;
+
+/// One feature.
+#[derive(Clone)]
+pub(super) struct Entry {
+    /// A plan that shows it, where it does, and after how many events.
+    pub plan: Rc<Plan>,
+    pub moment: Moment,
+    pub detail: Detail,
+    events: u64,
+    /// How many runs have shown it.
+    runs: u64,
+    /// How many plans have been made from it.
+    pub mutations: u64,
+}
+
+#[derive(Default)]
+pub(super) struct FeatureMap {
+    entries: BTreeMap<Signal, Vec<Entry>>,
+    /// From a feature's ID to its place among the entries of its signal.
+    places: FxHashMap<u64, usize>,
+    /// For each measure of near misses, the places of its entries by distance.
+    margins: BTreeMap<u64, BTreeMap<u64, usize>>,
+}
+
+/// The corpus tells kinds of feature apart by the top byte of their IDs.
+fn id(signal: Signal, feature: u64) -> u64 {
+    (signal as u64) << 56 | mix(feature, 0) >> 8
+}
+
+impl FeatureMap {
+    /// Takes the distinct features of one run. Returns those that were new, with their IDs.
+    pub fn add(&mut self, plan: Plan, hits: Vec<Hit>, dice: &mut Dice) -> Vec<(Signal, u64)> {
+        let (plan, mut new) = (Rc::new(plan), Vec::new());
+        for Hit { signal, feature, moment, detail, events } in hits {
+            let (id, entries) = (id(signal, feature), self.entries.entry(signal).or_default());
+            if let Some(&place) = self.places.get(&id) {
+                let entry = &mut entries[place];
+                entry.runs += 1;
+                // A quicker plan always wins. A slower one sometimes does, or the first settings
+                // and workload to get there would be the only ones ever tried.
+                let known = entry.events;
+                if events < known || dice.below(2 * events * events) < known * known {
+                    *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
+                }
+            } else if entries.len() < ENTRIES_MAX {
+                if let Detail::Margin { measure, distance } = detail {
+                    self.margins.entry(measure).or_default().insert(distance, entries.len());
+                }
+                self.places.insert(id, entries.len());
+                let plan = plan.clone();
+                entries.push(Entry { plan, moment, detail, events, runs: 1, mutations: 0 });
+                new.push((signal, id));
+            }
+        }
+        new
+    }
+
+    /// How many features of this signal are known.
+    pub fn count(&self, signal: Signal) -> usize {
+        self.entries.get(&signal).map_or(0, Vec::len)
+    }
+
+    /// Of `draws` features drawn at random, the one that is rarest and cheapest to get back to.
+    pub fn rare(&mut self, signal: Signal, draws: usize, dice: &mut Dice) -> Option<Entry> {
+        self.least(signal, draws, dice, |it| (it.runs + it.mutations) * (OVERHEAD + it.events))
+    }
+
+    /// Of `draws` features drawn at random, the one that has been mutated least, however common.
+    pub fn least_tried(&mut self, signal: Signal, draws: usize, dice: &mut Dice) -> Option<Entry> {
+        self.least(signal, draws, dice, |it| (1 + it.mutations) * (OVERHEAD + it.events))
+    }
+
+    /// One of the closest near misses by some measure. Each is half as likely as the one before.
+    pub fn near_miss(&mut self, dice: &mut Dice) -> Option<Entry> {
+        let measure = self.margins.values().nth(dice.below(self.margins.len() as u64) as usize)?;
+        let rank = dice.roll().trailing_zeros() as usize % measure.len();
+        let place = *measure.values().nth(rank)?;
+        self.take(Signal::Margins, place)
+    }
+
+    fn least(
+        &mut self,
+        signal: Signal,
+        draws: usize,
+        dice: &mut Dice,
+        cost: impl Fn(&Entry) -> u64,
+    ) -> Option<Entry> {
+        let entries = self.entries.get(&signal)?;
+        let drawn = (0..draws).map(|_| dice.below(entries.len() as u64) as usize);
+        let place = drawn.min_by_key(|&place| cost(&entries[place]))?;
+        self.take(signal, place)
+    }
+
+    /// Gives an entry as it was, and counts one more mutation of it.
+    fn take(&mut self, signal: Signal, place: usize) -> Option<Entry> {
+        let entry = self.entries.get_mut(&signal)?.get_mut(place)?;
+        let taken = entry.clone();
+        entry.mutations += 1;
+        Some(taken)
+    }
+}

@@ -1,0 +1,378 @@
+//! Follows one run, and lists the features that it shows.
+
+use super::causality::CausalTracker;
+use super::counters::Counters;
+use super::line_shape::line_shape;
+use super::margins::Margins;
+use super::{Detail, Hit};
+use crate::digest::hash_bytes;
+use crate::expand::Moment;
+use crate::luck::mix;
+use crate::profile::Signal;
+use crate::{Answer, Condition, Describe, DiskPoint, Handler, StandIn, Survival, Watcher};
+use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The senders of so many events are remembered. It bounds the memory.
+const EVENTS_MAX: u64 = 1 << 17;
+const MESSAGE_MARKERS_PERCENT: u32 = 100;
+const LOG_MARKERS_PERCENT: u32 = 100;
+
+#[derive(Clone, Default)]
+struct Node {
+    /// Others took new roles while it was away, and it has taken none since.
+    missed_a_change: bool,
+    /// The event that started its process.
+    booted: u64,
+    /// Its latest marker or fault.
+    latest: u64,
+    /// For each marker, when it will next count, and how often it has.
+    markers: FxHashMap<u64, (Span, u32)>,
+}
+
+pub(in crate::explore) struct Extractor<'a> {
+    supervisor: &'a mut dyn Watcher,
+    /// A bit for each signal that is wanted.
+    signals: u32,
+    probe_names: Vec<u64>,
+    clients: u32,
+    calm_at: Span,
+    /// A marker counts again after this long without it, and a message is stale after one or two.
+    idle_gap: Span,
+
+    /// Rare states from which nothing can be learnt would otherwise get all the attention. So
+    /// nothing counts until a client has heard from a node, or once the system may stop serving.
+    is_serving: bool,
+    may_stop: bool,
+    present: Moment,
+    events: u64,
+    /// When each event was, and on which node.
+    history: Vec<(Span, NodeId)>,
+    /// The first events of the last idle gap and of this one, and when this one ends.
+    gaps: (u64, u64, Span),
+    nodes: Vec<Node>,
+    state: u64,
+    counters: Counters,
+    causality: CausalTracker,
+    margins: Margins,
+    /// For each marker, until when another node's counts as the same step, and how many have.
+    steps: FxHashMap<u64, (Span, u64)>,
+    /// The markers since the last survey. A node can be described only once its handler returns.
+    undescribed: Vec<(u64, Moment)>,
+    /// The latest marker on any node, if no write has been acknowledged since.
+    unacknowledged: Option<u64>,
+    /// The disk calls of the present handler.
+    disk_calls: Vec<u64>,
+    listed: FxHashSet<u64>,
+    pub hits: Vec<Hit>,
+}
+
+impl<'a> Extractor<'a> {
+    pub fn new(
+        supervisor: &'a mut dyn Watcher,
+        catalog: &Catalog,
+        signals: &[Signal],
+        plan: &Plan,
+        idle_gap: Span,
+    ) -> Extractor<'a> {
+        Extractor {
+            supervisor,
+            signals: signals.iter().fold(0, |bits, &signal| bits | 1 << signal as u32),
+            probe_names: catalog.probes.iter().map(|it| hash_bytes(it.name.as_bytes())).collect(),
+            clients: plan.workload.clients,
+            calm_at: plan.calm_at,
+            idle_gap,
+            is_serving: false,
+            may_stop: false,
+            present: Moment::plain(Span::ZERO, NodeId(0)),
+            events: 0,
+            history: Vec::new(),
+            gaps: (0, 0, Span::ZERO),
+            nodes: vec![Node::default(); catalog.nodes.into()],
+            state: 0,
+            counters: Counters::new(catalog.nodes),
+            causality: CausalTracker::new(catalog.nodes),
+            margins: Margins::new(catalog.nodes),
+            steps: FxHashMap::default(),
+            undescribed: Vec::new(),
+            unacknowledged: None,
+            disk_calls: Vec::new(),
+            listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
+            hits: Vec::new(),
+        }
+    }
+
+    fn counts(&self, signal: Signal) -> bool {
+        self.is_serving && !self.may_stop && self.signals & 1 << signal as u32 != 0
+    }
+
+    fn hit(&mut self, signal: Signal, feature: u64) {
+        self.hit_with(signal, feature, Detail::None);
+    }
+
+    fn hit_with(&mut self, signal: Signal, feature: u64, detail: Detail) {
+        if self.counts(signal) && self.listed.insert(mix(signal as u64, feature)) {
+            let (moment, events) = (self.present, self.events);
+            self.hits.push(Hit { signal, feature, moment, detail, events });
+        }
+    }
+
+    /// Distances within about a fifth of each other are one feature.
+    fn hit_margin(&mut self, measure: u64, distance: u64) {
+        let shift = distance.checked_ilog2().unwrap_or(0).saturating_sub(2);
+        let distance = distance >> shift << shift;
+        self.hit_with(
+            Signal::Margins,
+            mix(measure, distance),
+            Detail::Margin { measure, distance },
+        );
+    }
+
+    fn node(&mut self) -> &mut Node {
+        &mut self.nodes[self.present.node.index()]
+    }
+
+    fn condition(&self) -> Condition {
+        self.present.conditions[self.present.node.index()]
+    }
+
+    fn happened(&mut self, what: u64) {
+        let before = std::mem::replace(&mut self.node().latest, what);
+        self.hit(Signal::Sequences, mix(before, what));
+    }
+
+    /// Says whether the marker counts, which it does if its node has not had it lately.
+    fn mark(&mut self, marker: u64) -> bool {
+        let (now, idle_gap) = (self.present.at, self.idle_gap);
+        let (counts_from, count) = self.node().markers.entry(marker).or_default();
+        if std::mem::replace(counts_from, now + idle_gap) > now {
+            return false;
+        }
+        *count += 1;
+        // A node that has been somewhere before is in another position from one that has not.
+        if let count @ ..=2 = *count {
+            self.hit(Signal::Probes, mix(marker, count.into()));
+        }
+        if let Some(view) = self.causality.stale_view(self.present.node) {
+            self.hit(Signal::StaleView, mix(marker, view.key()));
+        }
+        self.count_step(marker);
+        self.happened(marker);
+        self.unacknowledged = Some(marker);
+        if self.counts(Signal::CounterOrder) {
+            self.undescribed.push((marker, self.present));
+        }
+        true
+    }
+
+    /// When a step is going round the nodes, some have taken it and the others have not.
+    fn count_step(&mut self, marker: u64) {
+        let (until, nodes) = self.steps.entry(marker).or_default();
+        if self.present.at >= *until {
+            (*until, *nodes) = (self.present.at + self.idle_gap / 8, 0);
+        }
+        *nodes += 1;
+        if let nodes @ 2.. = *nodes {
+            self.hit(Signal::SameProbeAcrossNodes, mix(marker, nodes));
+        }
+    }
+
+    fn receives(&mut self, handler: &Handler) {
+        let (sent, kind) = (handler.cause.unwrap_or(handler.number), handler.label);
+        let kind_hash = hash_bytes(kind.as_bytes());
+        self.margins.received_message(self.present.node, handler.at);
+        let outlived_a_process = sent < self.node().booted;
+        let is_stale = outlived_a_process || sent < self.gaps.0;
+        if let Some(&(sent_at, from)) = self.history.get(sent as usize) {
+            let sender = self.present.conditions[from.index()].roles;
+            let roles = u64::from(sender) << 32 | u64::from(self.condition().roles);
+            let feature = mix(kind_hash ^ u64::from(is_stale), roles);
+            self.hit_with(Signal::Messages, feature, Detail::Message { from, kind, sent_at });
+        }
+        if is_stale {
+            self.mark(mix(kind_hash, outlived_a_process.into()));
+        } else if MESSAGE_MARKERS_PERCENT > 0 {
+            self.mark(kind_hash);
+        }
+    }
+
+    /// The same code is another matter on a node that is behind the others, or ahead of them.
+    fn compare_nodes(&mut self, conditions: &[Condition], describe: Describe<'_>) {
+        let (markers, present) = (std::mem::take(&mut self.undescribed), self.present);
+        if markers.is_empty() {
+            return;
+        }
+        for node in (0..conditions.len() as u8).map(NodeId) {
+            let is_due = markers.iter().any(|(_, moment)| moment.node == node)
+                || self.counters.read_at(node) + self.idle_gap <= present.at;
+            if is_due
+                && !conditions[node.index()].down
+                && let Some(description) = describe(node)
+            {
+                self.counters.read(node, present.at, &description);
+            }
+        }
+        for (marker, moment) in markers.into_iter().filter(|it| !conditions[it.1.node.index()].down)
+        {
+            self.present = moment;
+            for rank in self.counters.ranks(moment.node) {
+                self.hit(Signal::CounterOrder, mix(marker, rank.key()));
+            }
+        }
+        self.present = present;
+    }
+
+    /// A node's abstract state. What one that is away believes makes no difference to the others.
+    fn key(&self, node: usize) -> u64 {
+        let condition @ Condition { roles, damage, .. } = self.present.conditions[node];
+        let damage = damage.map_or(0, |kind| 1 + kind as u64);
+        let roles = if condition.is_away() { u64::MAX } else { roles.into() };
+        mix(roles, damage << 1 | u64::from(self.nodes[node].missed_a_change))
+    }
+}
+
+impl Watcher for Extractor<'_> {
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+        self.supervisor.stand_in()
+    }
+
+    fn entering(&mut self, handler: &Handler) {
+        self.supervisor.entering(handler);
+        if self.signals == 0 {
+            return;
+        }
+        (self.events, self.present.at) = (handler.number, handler.at);
+        self.disk_calls.clear();
+        if handler.at >= self.gaps.2 {
+            self.gaps = (self.gaps.1, handler.number, handler.at + self.idle_gap);
+            self.causality.idle_gap_passed();
+        }
+        if let Actor::Node(node) = handler.actor {
+            self.present.node = node;
+        }
+        if handler.number < EVENTS_MAX {
+            self.history.push((handler.at, self.present.node));
+        }
+        let node = match handler.actor {
+            Actor::Node(node) => node,
+            Actor::Client(client) if client < self.clients => {
+                return self.is_serving |= handler.kind == EventKind::Connection;
+            }
+            _ => return,
+        };
+        let sent_in = handler.cause.filter(|_| handler.kind == EventKind::Message);
+        self.causality.handles(node, handler.number, sent_in);
+        match handler.kind {
+            EventKind::Boot => {
+                self.node().booted = handler.number;
+                self.margins.booted(node);
+                self.mark(hash_bytes(handler.label.as_bytes()));
+            }
+            EventKind::Fault => {
+                if matches!(handler.label, "wipe" | "rollback") {
+                    self.causality.forgets(node);
+                }
+                self.happened(hash_bytes(handler.label.as_bytes()));
+            }
+            EventKind::Message => self.receives(handler),
+            _ => {}
+        }
+    }
+
+    fn surveys(&self) -> bool {
+        self.signals != 0
+    }
+
+    fn probed(&mut self, _node: NodeId, probe: usize) -> bool {
+        self.present.probe = Some(probe);
+        let counts = self.mark(self.probe_names[probe]);
+        self.present.probe = None;
+        counts
+    }
+
+    fn logged(&mut self, _node: NodeId, line: std::fmt::Arguments<'_>) -> bool {
+        LOG_MARKERS_PERCENT > 0 && self.mark(line_shape(line))
+    }
+
+    fn reached(&mut self, node: NodeId, point: DiskPoint) {
+        if point.is_sync {
+            self.margins.synced(node, point.at);
+        }
+        let name = point.call.as_ref().map_or(0, |call| hash_bytes(call.as_bytes()));
+        let skip = self.disk_calls.iter().filter(|&&earlier| earlier == name).count() as u32;
+        self.disk_calls.push(name);
+        if point.at >= self.calm_at {
+            return;
+        }
+        (self.present.at, self.present.node) = (point.at, node);
+        // Recovery is other code, and a disk that a power loss has harmed is another disk.
+        let is_booting = self.node().booted == self.events;
+        let feature =
+            mix(point.shape, u64::from(self.condition().scar) << 1 | u64::from(is_booting));
+        let detail = Detail::Disk { before: point.call, skip, unsynced: point.unsynced };
+        self.hit_with(Signal::CrashPoints, feature, detail);
+    }
+
+    fn answered(&mut self, answer: Answer) {
+        self.is_serving = true;
+        if !answer.is_write {
+            return self.margins.answered_read(answer);
+        }
+        self.present.node = answer.node;
+        let copies = self.margins.synced_copies(answer) as u64;
+        let marker = self.unacknowledged.take().unwrap_or(0);
+        if self.present.at < self.calm_at {
+            self.hit(Signal::Acknowledgements, mix(marker, copies));
+        }
+        for node in (0..self.nodes.len() as u8).map(NodeId) {
+            self.present.node = node;
+            let condition @ Condition { stopped, cut_off, .. } = self.condition();
+            if condition.is_away()
+                && let Some(margin) = self.margins.stale_read_margin(node, answer, self.present.at)
+                && !condition.down
+            {
+                self.hit_margin(u64::from(stopped) << 1 | u64::from(cut_off), margin.as_micros());
+            }
+        }
+    }
+
+    fn margin(&mut self, name: &'static str, value: u64) {
+        self.hit_margin(hash_bytes(name.as_bytes()), value);
+    }
+
+    fn surveyed(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
+        self.may_stop |= survival != Survival::Everything;
+        let before = self.present.conditions;
+        let changed = (0..conditions.len()).find(|&node| before[node] != conditions[node]);
+        if let Some(changed) = changed {
+            self.present.conditions[..conditions.len()].copy_from_slice(conditions);
+            self.note_role_changes(&before, conditions);
+            // A sum is the same whichever node is which.
+            let state = (0..conditions.len()).fold(0u64, |sum, it| sum.wrapping_add(self.key(it)));
+            if std::mem::replace(&mut self.state, state) != state {
+                self.present.node = NodeId(changed as u8);
+                self.hit(Signal::States, state);
+            }
+        }
+        self.compare_nodes(conditions, describe);
+    }
+}
+
+impl Extractor<'_> {
+    fn note_role_changes(&mut self, before: &[Condition], now: &[Condition]) {
+        let gained = |node: usize| match before[node].down || now[node].is_away() {
+            true => 0,
+            false => now[node].roles & !before[node].roles,
+        };
+        let any_gained = (0..now.len()).any(|node| gained(node) != 0);
+        for (index, condition) in now.iter().enumerate() {
+            self.nodes[index].missed_a_change |= any_gained && condition.is_away();
+            if gained(index) != 0 {
+                self.present.node = NodeId(index as u8);
+                self.node().missed_a_change = false;
+                self.causality.took_a_role(self.present.node);
+                self.mark(gained(index).into());
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Turns a run into *features*: hashes of things that happened, free of times and node numbers, by
+//! which runs can be compared. [`Signal`] lists the kinds.
+//!
+//! `extractor` follows the run. It compares nodes with `counters`, tells who could know what with
+//! `causality`, measures near misses with `margins`, and reads log lines with `line_shape`.
+
+mod causality;
+mod counters;
+mod extractor;
+mod line_shape;
+mod margins;
+
+pub(super) use extractor::Extractor;
+
+use crate::expand::Moment;
+use crate::profile::Signal;
+use reprise_plan::{NodeId, Span};
+
+/// A feature, and where a run showed it.
+pub(super) struct Hit {
+    pub signal: Signal,
+    /// It is made from names, so it means the same in every build.
+    pub feature: u64,
+    pub moment: Moment,
+    pub detail: Detail,
+    /// The events that it took to get there.
+    pub events: u64,
+}
+
+/// What a specialist needs to know of a feature, besides its moment.
+#[derive(Clone)]
+pub(super) enum Detail {
+    None,
+    /// The moment's node handled this message.
+    Message {
+        from: NodeId,
+        kind: &'static str,
+        sent_at: Span,
+    },
+    /// The first two are as in a [`CrashPoint`](reprise_plan::CrashPoint).
+    Disk {
+        before: Option<String>,
+        skip: u32,
+        unsynced: usize,
+    },
+    /// How near the run came to breaking the rule that `measure` is the hash of.
+    Margin {
+        measure: u64,
+        distance: u64,
+    },
+}

@@ -1,0 +1,82 @@
+//! Cuts the power at every distinct point in the system's sequences of disk calls. Each visit to a
+//! point lets another subset of its unsynced changes survive, until the small subsets are used up.
+//!
+//! A point reached during recovery, or on a disk that an earlier cut has harmed, is another point.
+
+use super::Context;
+use crate::expand::Moment;
+use crate::explore::features::Detail;
+use crate::profile::Signal;
+use reprise_plan::{Action, CrashPoint, Fate, Plan, Span, Target};
+
+/// Up to so many unsynced changes, every subset is tried.
+const SMALL: usize = 3;
+/// Healthy replicas would hide one node's loss. So in this share of plans every node dies, each
+/// when it reaches the point.
+const EVERY_NODE_PERCENT: u32 = 35;
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    let entry = context.features.least_tried(Signal::CrashPoints, 8, context.dice)?;
+    let Detail::Disk { before, skip, unsynced } = entry.detail.clone() else { return None };
+    let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
+    let at = moment.at.saturating_sub(Span::micros(1));
+    mutator.keep_until(at);
+
+    let listed = outcomes(unsynced).into_iter().nth(entry.mutations as usize);
+    // A process that is only killed leaves its changes in the cache, for a later cut to lose.
+    let action = mutator.plain(match listed {
+        Some(_) => &["power_loss"],
+        None => &["power_loss", "power_loss", "power_loss", "crash", "sync_failure"],
+    })?;
+    let target = match mutator.dice.percent(EVERY_NODE_PERCENT) {
+        true => Target::All,
+        false => Target::Nodes(vec![moment.node]),
+    };
+    let down_for = mutator.reaction_times(0, 10);
+    if action == Action::SyncFailure {
+        mutator.add(at, Span::ZERO, target, action);
+    } else {
+        let point = CrashPoint { before, skip, unsynced: listed.unwrap_or_default() };
+        mutator.add_at_crash_point((at, down_for), target, action, point);
+    }
+
+    // Damage often shows only once the node has written more, and restarted again or taken over.
+    let back = Moment { at: at + down_for + mutator.reaction_times(5, 50), ..moment };
+    mutator.add_load(back.at, 3);
+    if mutator.dice.percent(40) {
+        super::lost_writes::fail_over(&mut mutator, &back);
+    }
+    Some(mutator.close(back.at))
+}
+
+/// What to try at a point with so many unsynced changes.
+fn outcomes(unsynced: usize) -> Vec<Vec<Fate>> {
+    use Fate::{Dropped, Kept, Torn};
+    let one = |place, fate, others| {
+        (0..unsynced).map(|it| if it == place { fate } else { others }).collect()
+    };
+    if unsynced <= SMALL {
+        let fate = |subset: usize, place| if subset >> place & 1 == 1 { Kept } else { Dropped };
+        let subsets = (0..1 << unsynced).map(|set| (0..unsynced).map(|it| fate(set, it)).collect());
+        return (0..unsynced).map(|place| one(place, Torn, Kept)).chain(subsets).collect();
+    }
+    // A commit record or a header is usually written first or last.
+    let alone = [(Torn, Kept), (Dropped, Kept), (Kept, Dropped)];
+    let ends = alone
+        .into_iter()
+        .flat_map(|(fate, others)| [unsynced - 1, 0].map(|it| one(it, fate, others)));
+    [vec![Dropped], vec![Kept]].into_iter().chain(ends).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Fate::{Dropped, Kept, Torn};
+    use super::outcomes;
+
+    #[test]
+    fn two_changes_are_torn_alone_and_survive_in_every_subset() {
+        let torn = [[Torn, Kept], [Kept, Torn]];
+        let subsets = [[Dropped, Dropped], [Kept, Dropped], [Dropped, Kept], [Kept, Kept]];
+        assert_eq!(outcomes(2), [&torn[..], &subsets[..]].concat());
+    }
+}

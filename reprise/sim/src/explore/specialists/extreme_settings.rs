@@ -1,0 +1,48 @@
+//! Most settings at a limit at once. Some code runs only when several sizes are tiny together, such
+//! as a lookup that overlaps a checkpoint, and independent draws seldom give that.
+
+use super::Context;
+use crate::expand::Mutator;
+use reprise_plan::Plan;
+
+/// The share of plans that keep the faults of a plan with a rare feature.
+const FROM_RARE_FEATURE_PERCENT: u32 = 25;
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    if context.dice.percent(FROM_RARE_FEATURE_PERCENT)
+        && let Some((_, entry)) = context.rare_feature()
+    {
+        let mut mutator = context.mutate(&entry);
+        move_to_limits(&mut mutator, 30);
+        mutator.add_load(entry.moment.at, 4);
+        return Some(mutator.close(entry.moment.at));
+    }
+    let mut mutator = context.new_plan();
+    move_to_limits(&mut mutator, 75);
+    Some(mutator.fresh())
+}
+
+/// Puts this share of the settings, and of the workload's sizes, at a limit.
+fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
+    let (rules, dice) = (mutator.rules(), &mut mutator.dice);
+    for (name, rule) in rules.settings.iter().filter(|(_, rule)| rule.percent != Some(0)) {
+        // A setting with a range of its own for short runs is a size, which is best small.
+        let low_percent = if rule.guided.is_some() { 90 } else { 55 };
+        let range = rule.guided.unwrap_or(rule.range);
+        // A range of one value is a switch, whose other position is the default.
+        if range.low < range.high && dice.percent(percent) {
+            let value = if dice.percent(low_percent) { range.low } else { range.high };
+            mutator.plan.settings.insert(name.clone(), value);
+        }
+    }
+    let (limits, load) = (&rules.workload, &mut mutator.plan.workload);
+    if dice.percent(percent / 2) {
+        load.keys = limits.keys.low;
+    }
+    if dice.percent(percent) {
+        load.value_bytes_max = limits.value_bytes_max.high.max(load.value_bytes_min);
+    }
+    if dice.percent(percent) {
+        load.rate = limits.rate.high;
+    }
+}

@@ -1,0 +1,81 @@
+//! Makes a hidden loss visible to clients. A replica that has lost a write, or applied a wrong one,
+//! harms nobody while healthy replicas answer for it. So this specialist takes the healthy ones
+//! away, and reads every key back.
+
+use super::Context;
+use crate::expand::{Moment, Mutator};
+use crate::profile::Signal;
+use reprise_plan::{CrashPoint, Fate, NodeId, Plan, Span, Target};
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    let is_after_write = context.dice.percent(35);
+    let entry = match is_after_write {
+        true => context.features.rare(Signal::Acknowledgements, 8, context.dice)?,
+        false => context.rare_feature()?.1,
+    };
+    let (mut mutator, mut moment) = (context.mutate(&entry), entry.moment);
+    if is_after_write {
+        mutator.keep_until(moment.at);
+        moment.at += Span::micros(1);
+        cut_power(&mut mutator, &moment)?;
+    } else if mutator.dice.percent(40) {
+        // Whatever the node promises while its syncs are held up is lost with the power.
+        mutator.keep_until(moment.at);
+        let (stall, lasts) = (mutator.plain(&["disk_stall"])?, mutator.reaction_times(1, 50));
+        let target = match mutator.dice.percent(50) {
+            true => Target::Nodes(vec![moment.node]),
+            false => Target::All,
+        };
+        mutator.add(moment.at, lasts + Span::micros(1), target, stall);
+        moment.at += lasts;
+        cut_power(&mut mutator, &moment)?;
+    } else {
+        moment.at += mutator.reaction_times(1, 100);
+        mutator.keep_until(moment.at);
+        moment.at = fail_over(&mut mutator, &moment);
+    }
+    Some(mutator.close(moment.at))
+}
+
+/// Cuts the power of every node or of a majority, and drops all that they had not synced. A minority
+/// stays away afterwards, so that the rest must recover without it.
+fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
+    let action = mutator.plain(&["power_loss"])?;
+    let (away, rest) = minority_without(mutator, moment.node);
+    mutator.hand_over(moment.at, moment.at, moment.at);
+    let target = if mutator.dice.percent(60) { Target::All } else { Target::Nodes(rest) };
+    let (down_for, point) = (
+        mutator.reaction_times(0, 5),
+        CrashPoint { unsynced: vec![Fate::Dropped], ..CrashPoint::default() },
+    );
+    mutator.add_at_crash_point((moment.at, down_for), target, action, point);
+    let stays_away = mutator.can_shift_quorum() && mutator.dice.percent(50);
+    Some(if stays_away { mutator.cut_off(&away, moment.at) } else { down_for })
+}
+
+/// Makes other nodes serve, the moment's among them. Returns when the last failover begins.
+pub(super) fn fail_over(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
+    let (mut at, mut next) = (moment.at, moment.at);
+    if mutator.dice.percent(50) {
+        // After a restart, only what is on the disks can answer.
+        next += cut_power(mutator, moment).unwrap_or_default();
+    }
+    let rounds = if mutator.can_shift_quorum() { mutator.dice.between(1, 2) } else { 0 };
+    for _ in 0..rounds {
+        at = next;
+        mutator.hand_over(at, at, at);
+        let (away, _) = minority_without(mutator, moment.node);
+        next += mutator.cut_off(&away, at);
+    }
+    at
+}
+
+/// The largest minority that leaves out `node`, and the other nodes.
+fn minority_without(mutator: &mut Mutator<'_>, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
+    let mut nodes: Vec<NodeId> = mutator.nodes().collect();
+    mutator.dice.shuffle(&mut nodes);
+    nodes.sort_by_key(|&other| other == node);
+    let mut rest = nodes.split_off((nodes.len() - 1) / 2);
+    rest.sort();
+    (nodes, rest)
+}

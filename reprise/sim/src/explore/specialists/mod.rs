@@ -1,0 +1,82 @@
+//! A *specialist* is one way of making the next plan, aimed at one kind of bug. Each run comes from
+//! one specialist, and all of them learn from every run through the shared [`FeatureMap`].
+//!
+//! To add one, write a file with a `propose` function (`targeted_faults.rs` is a short example) and
+//! add its line below. A profile can then set its share, or switch it off, under `[guided.shares]`.
+
+use super::feature_map::{Entry, FeatureMap};
+use crate::Dice;
+use crate::expand::Mutator;
+use crate::profile::{Rules, Signal};
+use reprise_plan::{Catalog, Plan, Seed};
+
+/// Declares each specialist's module, and lists it with its base share of the CPU.
+macro_rules! specialists {
+    ($($name:ident: $share:literal,)*) => {
+        $(mod $name;)*
+        pub(crate) const SPECIALISTS: &[Specialist] =
+            &[$(Specialist { name: stringify!($name), share: $share, propose: $name::propose }),*];
+    };
+}
+
+specialists! {
+    random: 15,
+    extreme_settings: 12,
+    rare_features: 25,
+    targeted_faults: 7,
+    role_changes: 10,
+    message_races: 10,
+    stale_reads: 9,
+    near_misses: 5,
+    crash_points: 9,
+    lost_writes: 8,
+}
+
+pub(crate) struct Specialist {
+    pub name: &'static str,
+    pub(super) share: u32,
+    /// Makes a plan, unless it has nothing to work on.
+    pub(super) propose: fn(&mut Context<'_>) -> Option<Plan>,
+}
+
+/// What a specialist works with.
+pub(super) struct Context<'a> {
+    pub rules: &'a Rules,
+    pub catalog: &'a Catalog,
+    pub features: &'a mut FeatureMap,
+    pub dice: &'a mut Dice,
+}
+
+/// The signals whose rare features are worth going back to: how often each is chosen, and from how
+/// many features the rarest is taken.
+const RARE_SIGNALS: [(Signal, usize, usize); 6] = [
+    (Signal::Probes, 4, 16),
+    (Signal::Sequences, 3, 16),
+    (Signal::States, 1, 16),
+    (Signal::CounterOrder, 4, 16),
+    // There are few of these, and the next step from one takes hundreds of mutations.
+    (Signal::StaleView, 4, 64),
+    // A step that only some nodes have taken is a good place for a partition, however common.
+    (Signal::SameProbeAcrossNodes, 2, 1),
+];
+
+impl<'a> Context<'a> {
+    /// Begins a plan with new settings, a new workload and no faults.
+    pub fn new_plan(&mut self) -> Mutator<'a> {
+        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), None)
+    }
+
+    /// Begins a plan as a copy of the one that shows a feature.
+    pub fn mutate(&mut self, entry: &Entry) -> Mutator<'a> {
+        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), Some(&entry.plan))
+    }
+
+    /// A feature that few runs have shown. Signals take turns, so that one with countless features
+    /// cannot crowd out the rest.
+    pub fn rare_feature(&mut self) -> Option<(Signal, Entry)> {
+        let known = RARE_SIGNALS.iter().filter(|(signal, ..)| self.features.count(*signal) > 0);
+        let turns: Vec<_> = known.flat_map(|it| std::iter::repeat_n(it, it.1)).collect();
+        let &&(signal, _, draws) = self.dice.pick(&turns)?;
+        Some((signal, self.features.rare(signal, draws, self.dice)?))
+    }
+}

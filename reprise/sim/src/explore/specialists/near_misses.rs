@@ -1,0 +1,64 @@
+//! Takes the plans that came closest to breaking a rule, and makes small changes to get closer. The
+//! measures are those of `features::margins`, and any that the system reports with `margin!`.
+
+use super::Context;
+use crate::expand::{Moment, Mutator, is_event};
+use reprise_plan::{LuckChange, Plan, Seed, Span, Target};
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    let entry = context.features.near_miss(context.dice)?;
+    let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
+    mutator.keep_until(moment.at);
+    for _ in 0..mutator.dice.log_uniform(1, 3) {
+        change_a_little(&mut mutator, &moment);
+    }
+    Some(mutator.close(moment.at))
+}
+
+fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
+    let earlier = moment.at.saturating_sub(mutator.reaction_times(5, 100));
+    match mutator.dice.below(8) {
+        0..=2 => shift_a_late_fault(mutator),
+        3 => {
+            let names: Vec<_> = mutator.rules().settings.keys().collect();
+            mutator.dice.pick(&names).into_iter().for_each(|name| mutator.vary_setting(name));
+        }
+        4 => {
+            let luck = Seed(mutator.dice.roll());
+            mutator.plan.luck_changes.retain(|change| change.at < earlier);
+            mutator.plan.luck_changes.push(LuckChange { at: earlier, luck });
+        }
+        5 => {
+            // A margin that polling measures is no finer than the polling.
+            let every = mutator.perhaps_interval(100, 0, 3).max(mutator.reaction_time() / 400);
+            mutator.plan.workload.read_after_write.iter_mut().for_each(|it| it.poll_every = every);
+        }
+        6 => {
+            let target = match mutator.dice.percent(60) {
+                true => Target::Nodes(vec![moment.node]),
+                false => mutator.target(moment),
+            };
+            if let Some((lasts, target, action)) = mutator.any_fault(target) {
+                mutator.add(earlier, lasts, target, action);
+            }
+        }
+        _ => mutator.tweak(moment),
+    }
+}
+
+/// Moves the start or the end of one of the last few faults.
+fn shift_a_late_fault(mutator: &mut Mutator<'_>) {
+    let (back, shift) = (mutator.dice.log_uniform(0, 4) as usize, mutator.reaction_times(0, 10));
+    let (is_later, moves_start) = (mutator.dice.percent(50), mutator.dice.percent(60));
+    let shifted = |time: Span| if is_later { time + shift } else { time.saturating_sub(shift) };
+    let rules = mutator.rules();
+    let Some(fault) = mutator.plan.faults.iter_mut().rev().filter(|it| is_event(it)).nth(back)
+    else {
+        return;
+    };
+    if moves_start {
+        fault.at = shifted(fault.at);
+    } else if let Some(rule) = rules.faults.get(fault.action.kind()) {
+        fault.lasts = rule.lasts.clamp(shifted(fault.lasts));
+    }
+}

@@ -1,0 +1,80 @@
+//! Cuts off a node that may be serving reads, and keeps reading through it while the others move on
+//! and take writes. Its clock may be wrong, and its last messages from the others may come late.
+
+use super::Context;
+use crate::expand::{Moment, Mutator};
+use reprise_plan::{Chance, NodeId, Pick, Plan, ReadAfterWrite, Span, Target};
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    let (_, entry) = context.rare_feature()?;
+    let mut mutator = context.mutate(&entry);
+    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 50) };
+    let moment = Moment { at: entry.moment.at + Span::micros(1) + delay, ..entry.moment };
+    mutator.keep_until(moment.at);
+    mutator.hand_over(moment.at, moment.at, moment.at);
+    read_densely(&mut mutator);
+
+    let reader = mutator.principal(&moment);
+    let mut side = vec![reader];
+    while side.len() < mutator.nodes().count() / 2 && mutator.dice.percent(35) {
+        let node = mutator.any_node();
+        side.extend((!side.contains(&node)).then_some(node));
+    }
+    let lasts = mutator.reaction_times(60, 150);
+    let away = mutator.plain(&["partition"])?;
+    mutator.add(moment.at, lasts, Target::Nodes(side), away);
+    while mutator.dice.percent(50) {
+        mislead(&mut mutator, reader, &moment, lasts);
+    }
+    Some(mutator.close(moment.at + lasts / 2))
+}
+
+/// Adding this load to a plan changes its run, so a plan that has it keeps its keys and its writes.
+fn read_densely(mutator: &mut Mutator<'_>) {
+    let load = mutator.plan.workload.read_after_write.unwrap_or_else(|| ReadAfterWrite {
+        keys: 4,
+        write_every: mutator.perhaps_interval(100, 2, 10),
+        writes_for: mutator.reaction_time(),
+        poll_every: mutator.perhaps_interval(100, 1, 5),
+        read_all: false,
+    });
+    mutator.plan.workload.read_after_write = Some(load);
+}
+
+/// Adds a fault that lets the reader overrate how fresh it is, or that hurries the others.
+fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Span) {
+    let (at, only_reader) = (moment.at, Target::Nodes(vec![reader]));
+    let before = at.saturating_sub(mutator.reaction_times(0, 25));
+    match mutator.dice.below(4) {
+        0 => {
+            let Some(action) = mutator.plain(&["pause", "suspend", "suspend"]) else { return };
+            let frozen_for = mutator.share_of(lasts, 30, 100);
+            mutator.add(at, frozen_for, only_reader, action);
+        }
+        1 => {
+            let kinds = ["clock_offset", "clock_drift", "clock_break"];
+            let Some(action) = mutator.plain(&kinds) else { return };
+            let from =
+                if mutator.dice.percent(50) { before } else { at + mutator.share_of(lasts, 0, 50) };
+            let target =
+                if mutator.dice.percent(65) { only_reader } else { mutator.target(moment) };
+            mutator.add(from, lasts * 2, target, action);
+        }
+        2 => {
+            let pick = Pick { per_million: Chance::CERTAIN, to: Some(only_reader), kind: None };
+            let Some(action) = mutator.on_messages(pick) else { return };
+            let held_for = at - before + mutator.share_of(lasts, 0, 120);
+            mutator.add(before, held_for, Target::All, action);
+        }
+        _ => {
+            // A node that restarts may forget what it had promised the reader.
+            let Some(action) = mutator.plain(&["crash", "power_loss"]) else { return };
+            let mut nodes = mutator.victims(moment, 50);
+            nodes.retain(|&node| node != reader);
+            let (after, down_for) = (mutator.reaction_times(0, 30), mutator.reaction_times(0, 5));
+            if !nodes.is_empty() {
+                mutator.add(at + after, down_for, Target::Nodes(nodes), action);
+            }
+        }
+    }
+}
