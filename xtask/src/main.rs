@@ -6,6 +6,7 @@ mod bench_shrink;
 mod bench_verify;
 mod driver;
 mod pinned_zoo;
+mod search_cost;
 
 use clap::Parser;
 
@@ -17,11 +18,15 @@ enum Command {
     BenchShrink(bench_shrink::Args),
     /// Verify each planted bug after its real fix, and after an edit that only shifts the schedule
     BenchVerify(bench_verify::Args),
+    /// Measure what a hunt pays to find each of some planted bugs
+    #[command(subcommand)]
+    SearchCost(search_cost::Command),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::BenchShrink(args) => bench_shrink::run(&args),
         Command::BenchVerify(args) => bench_verify::run(&args),
+        Command::SearchCost(command) => search_cost::run(&command),
     }
 }
