@@ -1,4 +1,4 @@
-"""Turns the rows of scripts/search-cost into a table and a plot."""
+"""Turns the recorded rows of docs/measured/search-cost.tsv into a table and a plot."""
 
 import csv
 import math

@@ -1,6 +1,6 @@
 //! What a well-formed request may hold. A build can make a worker say almost anything.
 
-use crate::{End, Exchange, NewToken, Piece, Submission};
+use crate::{CorpusPart, End, Exchange, NewToken, Piece, Submission};
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, Tally};
 use reprise_triage::Class;
@@ -16,6 +16,8 @@ pub const BUILD_BYTES_MAX: usize = 64 << 20;
 pub const EXECUTABLE_BYTES_MAX: u64 = 512 << 20;
 /// The most pieces in one exchange.
 pub const PIECES_MAX: usize = 1024;
+/// The most entries in one [`CorpusPart`]. Even the largest fit in a request.
+pub const CORPUS_PART_ENTRIES_MAX: usize = 200;
 
 const CORES_MAX: u32 = 1024;
 const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -55,6 +57,15 @@ impl Submission {
     }
 }
 
+impl CorpusPart {
+    /// Says what is wrong with it, if anything. A corpus passes over entries that are too large.
+    pub fn check(&self) -> Result<(), String> {
+        name("name", &self.name)?;
+        within(16 << 10, "a corpus's shares", &self.shares)?;
+        require(self.entries.len() <= CORPUS_PART_ENTRIES_MAX, "`entries` may have at most 200")
+    }
+}
+
 impl Exchange {
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<(), String> {
@@ -76,6 +87,7 @@ impl Piece {
     pub fn check(&self) -> Result<(), String> {
         check_results(&self.batch)?;
         check_tally(&self.batch.tally)?;
+        self.corpus.iter().try_for_each(CorpusPart::check)?;
         require(self.batch.examinations.len() <= 1, "a piece may have one examination")?;
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
         self.batch.examinations.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;

@@ -2,8 +2,8 @@
 
 use crate::transport::{Load, Transport};
 use crate::{
-    Audit, BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, Error, Exchange, FarmId, NewToken, Orders,
-    Overview, Results, Status, Submission, TokenInfo,
+    Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, FarmId, NewToken,
+    Orders, Overview, Results, Status, Submission, TokenInfo,
 };
 use reprise_campaign::Import;
 use reprise_plan::Seed;
@@ -100,6 +100,16 @@ impl Client {
     /// Whether every seed of a campaign is accounted for, exactly once.
     pub fn audit(&self, campaign: FarmId) -> Result<Audit, Error> {
         self.get(&format!("/campaigns/{campaign}/audit"), Load::Bulk)
+    }
+
+    /// Adds plans to one of the farm's corpora.
+    pub fn upload_corpus(&self, part: &CorpusPart) -> Result<(), Error> {
+        self.post("/corpora", part)
+    }
+
+    /// The whole of the corpus with this name.
+    pub fn download_corpus(&self, name: &str) -> Result<CorpusPart, Error> {
+        self.get(&format!("/corpora/{name}"), Load::Bulk)
     }
 
     /// The whole farm at a glance.

@@ -16,6 +16,8 @@
 //! | `GET /v1/campaigns/ID/export` | user | | [`Import`](reprise_campaign::Import) |
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
+//! | `POST /v1/corpora` | user | [`CorpusPart`] | |
+//! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
 //! | `GET /v1/overview` | user | | [`Overview`] |
 //! | `POST /v1/exchange` | worker | [`Exchange`] | [`Orders`] |
 //! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
@@ -32,7 +34,9 @@ mod token;
 mod transport;
 mod work;
 
-pub use bounds::{BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, PIECES_MAX, REQUEST_BYTES_MAX};
+pub use bounds::{
+    BUILD_BYTES_MAX, CORPUS_PART_ENTRIES_MAX, EXECUTABLE_BYTES_MAX, PIECES_MAX, REQUEST_BYTES_MAX,
+};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
@@ -41,4 +45,4 @@ pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use overview::{Canary, Interval, Overview, Standing, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
 pub use transport::{Error, Problem, cryptography};
-pub use work::{Assignment, End, Exchange, Orders, Piece, Repetition, Task, Witness};
+pub use work::{Assignment, CorpusPart, End, Exchange, Orders, Piece, Repetition, Task, Witness};

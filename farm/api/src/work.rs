@@ -5,8 +5,9 @@
 //! ended, a seed has failed or a core is about to idle.
 
 use crate::{FarmId, Key, LeaseId};
+use reprise_campaign::guided::Entry;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
-use reprise_plan::{Failure, Plan, Seed, TraceHash};
+use reprise_plan::{Failure, Plan, Seed, Shares, TraceHash};
 use reprise_runner::{BuildId, Clue, Limits};
 use reprise_triage::Class;
 use serde::{Deserialize, Serialize};
@@ -70,8 +71,32 @@ pub struct Assignment {
     /// If the task is to shrink a failure that is not one of the goal's seeds, its plan.
     #[serde(default)]
     pub plan: Option<Box<Plan>>,
+    /// Some of the farm's corpus, if the task is seeds and the goal shares a corpus.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub corpus: Option<CorpusPart>,
+    /// How many entries may travel with this lease, each way. The larger the farm, the fewer.
+    #[serde(default)]
+    pub corpus_room: usize,
     /// How long that should take, so that the next lease can be asked for in time.
     pub expected: Duration,
+}
+
+/// Some entries of a corpus, on their way to or from a farm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorpusPart {
+    /// The corpus's [name](Goal::corpus_name).
+    pub name: String,
+    /// What the search's specialists had earned.
+    pub shares: Shares,
+    /// The entries.
+    pub entries: Vec<Entry>,
+}
+
+impl CorpusPart {
+    /// An empty part.
+    pub fn new(name: String) -> CorpusPart {
+        CorpusPart { name, shares: Shares::new(), entries: Vec::new() }
+    }
 }
 
 /// The work of a lease.
@@ -126,6 +151,9 @@ pub struct Piece {
     pub plans: BTreeMap<Seed, Plan>,
     /// One of the batch's passes, if it has any, which may be repeated on another machine.
     pub witness: Option<Witness>,
+    /// What the lease's search has to add to the farm's corpus. It may be lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub corpus: Option<CorpusPart>,
     /// How the lease ends, if this is its last piece.
     pub end: Option<End>,
 }
@@ -139,7 +167,7 @@ impl Piece {
     /// A piece with nothing in it yet.
     pub fn new(lease: LeaseId, number: u32) -> Piece {
         let (batch, plans) = Default::default();
-        Piece { lease, number, batch, plans, witness: None, end: None }
+        Piece { lease, number, batch, plans, witness: None, corpus: None, end: None }
     }
 }
 

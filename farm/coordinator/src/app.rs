@@ -6,7 +6,7 @@ use crate::refusal::Refusal;
 use crate::shelf::Shelf;
 use crate::turns::Turns;
 use reprise_farm_api::Overview;
-use reprise_farm_record::{Error, Record, Tokens};
+use reprise_farm_record::{Corpora, Error, Record, Tokens};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -20,6 +20,7 @@ const OVERVIEW_AGE_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct App {
     pub record: Record,
+    pub corpora: Arc<Corpora>,
     pub turns: Turns,
     pub shelf: Shelf,
     pub tokens: Recent<Tokens>,
@@ -42,8 +43,10 @@ pub(crate) enum Lane {
 
 impl App {
     pub fn new(record: Record) -> Arc<App> {
+        let corpora = Arc::new(Corpora::new(record.clone()));
         Arc::new(App {
             turns: Turns::start(record.clone()),
+            corpora,
             record,
             shelf: Shelf::default(),
             tokens: Recent::default(),

@@ -8,11 +8,12 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 /// A thread for each chore, so that a slow one holds up no other. They end when this is dropped.
-pub(crate) struct Chores(#[expect(dead_code, reason = "held to be dropped")] [Sender<()>; 3]);
+pub(crate) struct Chores(#[expect(dead_code, reason = "held to be dropped")] [Sender<()>; 4]);
 
 impl Chores {
     pub fn start(app: &Arc<App>) -> Chores {
         let (record, app) = (app.record.clone(), Arc::clone(app));
+        let corpora = Arc::clone(&app.corpora);
         let mut grouper = Grouper::new(record.clone());
         let sweep = move || {
             app.record.sweep()?;
@@ -22,6 +23,7 @@ impl Chores {
         Chores([
             repeat("sweep", Duration::from_secs(1), sweep),
             repeat("group", Duration::from_millis(300), move || grouper.step()),
+            repeat("corpus", Duration::from_millis(300), move || corpora.step()),
             repeat("tidy", Duration::from_secs(3), move || record.tidy()),
         ])
     }

@@ -6,7 +6,7 @@
 use crate::app::in_time;
 use crate::body::Message;
 use crate::refusal::Refusal;
-use reprise_farm_api::{Exchange, Orders};
+use reprise_farm_api::{CorpusPart, Exchange, Orders};
 use reprise_farm_record::{Error, Record};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -28,8 +28,11 @@ pub(crate) struct Turns(Sender<Waiting>);
 struct Waiting {
     token: u32,
     message: Message,
-    answer: oneshot::Sender<Result<Orders, Refusal>>,
+    answer: oneshot::Sender<Result<Served, Refusal>>,
 }
+
+/// A worker's orders, and what its exchange offered for the corpora.
+pub(crate) type Served = (Orders, Vec<CorpusPart>);
 
 impl Turns {
     /// The thread ends when this is dropped.
@@ -40,7 +43,7 @@ impl Turns {
     }
 
     /// The answer comes only once the transaction has committed.
-    pub async fn exchange(&self, token: u32, message: Message) -> Result<Orders, Refusal> {
+    pub async fn exchange(&self, token: u32, message: Message) -> Result<Served, Refusal> {
         let (answer, answered) = oneshot::channel();
         self.0.send(Waiting { token, message, answer }).expect("the thread lives");
         in_time(async { answered.await.expect("everyone is answered") }).await
@@ -86,8 +89,9 @@ fn serve(record: &Record, mut all: Vec<(Waiting, Exchange)>) -> Duration {
         Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
     };
     let pause = answers.iter().flatten().next().map(|orders| orders.again_in);
-    for ((waiting, _), answer) in all.into_iter().zip(answers) {
-        let _ = waiting.answer.send(answer);
+    for ((waiting, exchange), answer) in all.into_iter().zip(answers) {
+        let offered = exchange.pieces.into_iter().filter_map(|piece| piece.corpus).collect();
+        let _ = waiting.answer.send(answer.map(|orders| (orders, offered)));
     }
     pause.unwrap_or_default()
 }

@@ -8,6 +8,7 @@
 //! Nothing here knows of HTTP, or runs a build. Every call blocks, and for a bounded time.
 
 mod builds;
+mod corpora;
 mod error;
 mod grouper;
 mod quota;
@@ -19,6 +20,7 @@ mod tokens;
 mod turn;
 mod upkeep;
 
+pub use corpora::Corpora;
 pub use error::Error;
 pub use grouper::Grouper;
 pub use settings::Settings;

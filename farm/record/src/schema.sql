@@ -192,3 +192,11 @@ CREATE TABLE throughput (
     failed  BIGINT NOT NULL,
     cpu     BIGINT NOT NULL
 );
+
+-- Each corpus as a whole, compressed. It can be recomputed, and is written outside of turns.
+CREATE TABLE corpora (
+    name     TEXT PRIMARY KEY,
+    version  BIGINT NOT NULL,
+    saved    BIGINT NOT NULL,
+    contents BYTEA NOT NULL
+);

@@ -178,6 +178,7 @@ impl Parcel {
         let examples = &self.piece.batch.examples;
         self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
         self.piece.witness = self.piece.witness.or(more.witness);
+        self.piece.corpus = more.corpus.or(self.piece.corpus.take());
         self.piece.end = more.end;
         self.bytes += bytes;
     }

@@ -2,6 +2,7 @@
 
 mod builds;
 mod campaigns;
+mod corpora;
 mod health;
 mod pages;
 mod sign_in;
@@ -38,6 +39,8 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/campaigns/{id}/export", get(campaigns::export))
         .route("/v1/campaigns/{id}/failing", get(campaigns::failing))
         .route("/v1/campaigns/{id}/results", get(campaigns::results))
+        .route("/v1/corpora", post(corpora::upload))
+        .route("/v1/corpora/{name}", get(corpora::download))
         .route("/v1/exchange", post(exchange))
         .route("/v1/overview", get(overview))
         .route("/v1/tokens", get(tokens::list).post(tokens::create))
@@ -54,7 +57,10 @@ fn no_such_request(status: StatusCode) -> Refusal {
 }
 
 async fn exchange(State(app): Shared, Worker(token): Worker, message: Message) -> Answer<Orders> {
-    app.turns.exchange(token.id, message).await.map(Json)
+    let (mut orders, offered) = app.turns.exchange(token.id, message).await?;
+    orders.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
+    offered.into_iter().for_each(|part| app.corpora.take(part));
+    Ok(Json(orders))
 }
 
 async fn overview(State(app): Shared, _: User) -> Result<Response, Refusal> {

@@ -6,13 +6,19 @@ use crate::Error;
 use crate::sql::{Json, Later, values};
 use crate::state::{Chore, Work, span};
 use reprise_campaign::{Goal, SeedRange};
-use reprise_farm_api::{Assignment, FarmId, LeaseId, Priority, Task};
+use reprise_farm_api::{
+    Assignment, CORPUS_PART_ENTRIES_MAX, CorpusPart, FarmId, LeaseId, Priority, Task,
+};
 use reprise_plan::Plan;
 use reprise_runner::{BuildId, Limits};
 use reprise_triage::Class;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// All open leases together carry about this many corpus entries, however large the farm is.
+const CORPUS_ENTRIES_UNDER_WAY: u64 = 6_400;
+const CORPUS_ROOM_MIN: usize = 4;
 
 /// What a turn knows of a lease without asking.
 struct Outline {
@@ -22,6 +28,8 @@ struct Outline {
     expected: Duration,
     work: Work,
     chore: Option<Chore>,
+    system: String,
+    corpus_room: usize,
 }
 
 pub(super) struct Asked {
@@ -85,7 +93,10 @@ impl Turn<'_> {
             Work::Job(job) => (span(lease.prepaid), Some(self.jobs[&job].chore.clone())),
         };
         let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
-        Outline { campaign, build_id, limits, expected, work, chore }
+        let corpus_room = (CORPUS_ENTRIES_UNDER_WAY / self.cores()) as usize;
+        let corpus_room = corpus_room.clamp(CORPUS_ROOM_MIN, CORPUS_PART_ENTRIES_MAX);
+        let system = progress.system.clone();
+        Outline { campaign, build_id, limits, expected, work, chore, system, corpus_room }
     }
 }
 
@@ -108,8 +119,16 @@ impl Asked {
 
 impl Briefs {
     pub fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {
-        let Outline { campaign, ref build_id, limits, expected, work, ref chore } =
-            self.outlines[&lease];
+        let Outline {
+            campaign,
+            ref build_id,
+            limits,
+            expected,
+            work,
+            ref chore,
+            ref system,
+            corpus_room,
+        } = self.outlines[&lease];
         let (goal, known) = &self.campaigns[&campaign];
         let task = match work {
             Work::Seeds { next, until, .. } => {
@@ -129,6 +148,8 @@ impl Briefs {
                 Chore::Diagram(_) => Task::Diagram(self.subject(job)?),
             },
         };
+        let corpus = matches!(task, Task::Seeds { .. }).then(|| goal.corpus_name(system));
+        let corpus = corpus.flatten().map(CorpusPart::new);
         let (build_id, goal) = (build_id.clone(), goal.clone());
         let plan = match (self.plans.get(&lease), work, &task) {
             (Some(plan), ..) => Some(Box::new(plan.clone())),
@@ -136,7 +157,18 @@ impl Briefs {
             (None, Work::Job(job), Task::Shrink(_)) => self.subject(job)?,
             (None, ..) => None,
         };
-        Ok(Assignment { lease, campaign, build_id, goal, limits, task, plan, expected })
+        Ok(Assignment {
+            lease,
+            campaign,
+            build_id,
+            goal,
+            limits,
+            task,
+            plan,
+            corpus,
+            corpus_room,
+            expected,
+        })
     }
 
     fn subject<T: DeserializeOwned>(&self, job: u64) -> Result<T, Error> {

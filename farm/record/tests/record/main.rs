@@ -3,6 +3,7 @@
 mod failover;
 mod farm;
 mod findings;
+mod guided;
 mod late;
 mod leases;
 mod shares;

@@ -3,7 +3,7 @@
 use super::process::{Report, Trouble, is_winding_up};
 use reprise_campaign::guided::{Searcher, Shared};
 use reprise_campaign::{Goal, Mode, SeedRange};
-use reprise_farm_api::{Assignment, FarmId, Witness};
+use reprise_farm_api::{Assignment, CorpusPart, FarmId, Witness};
 use reprise_plan::{Catalog, Failure, Seed};
 use reprise_runner::Runner;
 use reprise_triage::Class;
@@ -24,7 +24,7 @@ pub struct CampaignSearch {
 
 pub fn check(
     runner: &mut Runner,
-    Assignment { campaign, build_id, goal, .. }: &Assignment,
+    Assignment { campaign, build_id, goal, corpus, corpus_room, .. }: &Assignment,
     seeds: SeedRange,
     known: &[Class],
     search: &mut Option<CampaignSearch>,
@@ -37,6 +37,13 @@ pub fn check(
         let searcher = Searcher::new(shared, catalog.clone(), goal, Seed(seeds.numbers().start));
         CampaignSearch { campaign: *campaign, searcher }
     });
+    if let Some(CorpusPart { shares, entries, .. }) = corpus {
+        let own = &mut searcher.shared().corpus;
+        own.merge(entries.iter().cloned());
+        if own.shares.is_empty() {
+            own.shares = shares.clone();
+        }
+    }
     for seed in seeds.numbers().map(Seed).take_while(|_| !is_winding_up()) {
         let blame = |error: Trouble| format!("seed {seed}: {error}");
         let cpu = match goal.mode {
@@ -54,6 +61,10 @@ pub fn check(
             report.send_if_due()?;
         }
     }
+    report.piece.corpus = corpus.as_ref().map(|CorpusPart { name, .. }| {
+        let (name, shares) = (name.clone(), searcher.shared().corpus.shares.clone());
+        CorpusPart { name, shares, entries: searcher.take_news(*corpus_room) }
+    });
     Ok(())
 }
 

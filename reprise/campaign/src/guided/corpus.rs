@@ -13,7 +13,9 @@ pub const PLANS_MAX: usize = 4_096;
 /// Evicting sorts the whole corpus, so it waits until there are this many plans too many.
 const SURPLUS_MAX: usize = PLANS_MAX / 8;
 /// An entry lists at most this many features, so that it stays small enough to send to a farm.
-const FEATURES_MAX: usize = 2_000;
+const FEATURES_MAX: usize = 512;
+/// Nor is a plan kept whose text and fingerprint are longer than this, together.
+const TEXT_BYTES_MAX: usize = 18 << 10;
 /// Beyond this, the features of evicted plans are forgotten.
 const KNOWN_MAX: usize = 2_000_000;
 
@@ -120,6 +122,21 @@ impl Corpus {
         self.evict(SURPLUS_MAX);
     }
 
+    /// As [`Corpus::merge`], but an entry for a plan that it has already replaces what it knows of
+    /// that plan's run, so that the next build is compared with the latest.
+    pub fn merge_later(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        let mut new = Vec::new();
+        for entry in entries {
+            match self.entries.get_mut(&entry.id()) {
+                Some(kept) if entry.fingerprint.0.len() <= TEXT_BYTES_MAX => {
+                    *kept = Arc::new(Entry { features: kept.features.clone(), ..entry });
+                }
+                _ => new.push(entry),
+            }
+        }
+        self.merge(new);
+    }
+
     /// The entries that are worth keeping, the most valuable first.
     pub fn best(&self) -> Vec<Arc<Entry>> {
         let mut entries: Vec<_> = self.entries.values().cloned().collect();
@@ -146,7 +163,10 @@ impl Corpus {
 
     fn insert(&mut self, mut entry: Entry) -> Option<EntryId> {
         let id = entry.id();
-        if self.entries.contains_key(&id) || self.dropped.contains(&id) {
+        // A farm's worker may send anything, and an entry must stay one short line of a file.
+        let text = entry.plan.get();
+        let fits = text.len() + entry.fingerprint.0.len() <= TEXT_BYTES_MAX && !text.contains('\n');
+        if !fits || self.entries.contains_key(&id) || self.dropped.contains(&id) {
             return None;
         }
         entry.features.retain(|feature| !self.known.contains(feature));

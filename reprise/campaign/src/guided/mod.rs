@@ -119,9 +119,17 @@ impl Searcher {
         self.credit > 0.0
     }
 
-    /// The entries that other machines should hear of, since this was last asked.
-    pub fn take_news(&mut self) -> Vec<Arc<Entry>> {
-        std::mem::take(&mut self.news).into()
+    /// The entries that other machines should hear of, up to `count`: first those whose run this
+    /// build has changed, and then the most valuable. The rest wait for the next call.
+    pub fn take_news(&mut self, count: usize) -> Vec<Entry> {
+        let mut news = Vec::from(std::mem::take(&mut self.news));
+        let shared = self.shared();
+        let is_diverged = |entry: &Entry| matches!(entry.change, Change::Diverged(_));
+        news.sort_by_cached_key(|entry| (is_diverged(entry), shared.corpus.value(entry)));
+        drop(shared);
+        let best = news.split_off(news.len().saturating_sub(count));
+        self.news = news.into();
+        best.iter().rev().map(|entry| Entry::clone(entry)).collect()
     }
 
     /// Makes one short run, with any second runs that it needs.
@@ -140,7 +148,8 @@ impl Searcher {
         Ok(results)
     }
 
-    fn shared(&self) -> MutexGuard<'_, Shared> {
+    /// What it has in common with the hunt's other searchers.
+    pub fn shared(&self) -> MutexGuard<'_, Shared> {
         self.shared.lock().expect("no searcher panics while it holds the corpus")
     }
 

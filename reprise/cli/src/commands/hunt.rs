@@ -2,7 +2,7 @@
 
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
-use crate::farm::{Farm, FarmChoice, Follower, Stake};
+use crate::farm::{self, Farm, FarmChoice, Follower, Stake};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
@@ -123,19 +123,21 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
         format!("the results so far are kept for `{resume}`, but the hunt stopped")
     })?;
-    show::summary(cx, &state, &Report::read(&state, campaign.id)?, args.detail)
+    show::summary(cx, &state, &Report::read(&state, campaign.id)?, &args.detail)
 }
 
 fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
     if let Some(name) = &args.resume {
         let status = farm.campaign(name.as_deref())?;
-        return Follower::new(cx, farm, Stake::Watcher)?.follow(state, status, args.detail);
+        return Follower::new(cx, farm, Stake::Watcher)?.follow(state, status, &args.detail);
     }
     // A wrong address or token should not cost a compilation.
     farm.ask(Client::campaigns)?;
     let (goal, build, catalog) = prepare(cx, args)?;
     let build_id = farm.upload(&build)?;
     let priority = if args.background { Priority::Background } else { Priority::Normal };
+    let (corpus, directory) = (goal.corpus_name(&catalog.system), args.search.corpus.as_deref());
+    corpus.iter().for_each(|name| farm::corpus::upload(farm, directory, name));
     let submission = Submission { key: Key::random(), build_id, catalog, goal, priority };
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, Stake::Submitter)?;
@@ -143,7 +145,11 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     if args.detach || args.background {
         return Ok(show::farm::detached(cx, &farm.url, &status));
     }
-    follower.follow(state, status, args.detail)
+    let answer = follower.follow(state, status, &args.detail)?;
+    if let Some((name, directory)) = corpus.zip(directory) {
+        farm::corpus::download(farm, directory, &name, build.id());
+    }
+    Ok(answer)
 }
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {

@@ -37,7 +37,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Shows progress until the campaign is over, and then its report.
-    pub fn follow(mut self, state: &State, status: Status, detail: Detail) -> Result<Answer> {
+    pub fn follow(mut self, state: &State, status: Status, detail: &Detail) -> Result<Answer> {
         let (id, cx, farm) = (status.id, self.cx, self.farm);
         let copied = self.watch(status).and_then(|it| Ok((farm.copy(cx, state, &it)?, it)));
         let (campaign, status) = copied.with_context(|| {

@@ -2,6 +2,7 @@
 
 mod choice;
 mod connection;
+pub mod corpus;
 mod follower;
 
 pub use choice::FarmChoice;

@@ -3,6 +3,7 @@
 mod coverage;
 pub mod farm;
 mod finding;
+mod junit;
 mod progress;
 mod summary;
 mod table;

@@ -3,22 +3,27 @@
 use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
+use super::junit::junit;
 use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context};
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
     Campaign, CampaignId, Goal, GuidedTotals, Label, Mode, Report, State, Totals,
 };
 use serde_json::{Value, json};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// How much of a report to show.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Detail {
     /// Also show costs, the work done, and how often each fault kind, buggify site and probe fired
     #[arg(long)]
     full: bool,
+    /// Also write the report to this file as JUnit XML, for a CI system to show
+    #[arg(long, value_name = "FILE")]
+    junit: Option<PathBuf>,
 }
 
 /// Where a campaign stands.
@@ -43,8 +48,14 @@ pub fn profile_name(goal: &Goal) -> &str {
 }
 
 /// The report, both ways.
-pub fn summary(cx: &Context, state: &State, report: &Report, detail: Detail) -> Result<Answer> {
+pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) -> Result<Answer> {
     let status = status(state, &report.campaign);
+    if let Some(path) = &detail.junit {
+        let name = campaign_name(state, report.campaign.id);
+        std::fs::write(path, junit(cx, &name, report, status == "finished")).with_context(
+            || format!("--junit: {name} is on record, but {} cannot be written", path.display()),
+        )?;
+    }
     let mut text = overview(state, report);
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));

@@ -83,3 +83,27 @@ fn several_drivers_share_one_state_directory() {
         assert_eq!(failing(hunt)["failing"], failing(&hunts[0])["failing"]);
     }
 }
+
+#[test]
+fn a_clean_hunt_ends_with_about_ten_lines() {
+    let report = Desk::new().run("hunt --build CLEAN --budget 0.5 --jobs 1").text(0);
+    assert!(report.lines().count() <= 12, "{report}");
+    for words in ["checked", "short runs", "not reached", "No failure", "hunt --budget"] {
+        assert!(report.contains(words), "{words}: {report}");
+    }
+}
+
+#[test]
+fn a_junit_report_fails_for_each_finding_and_passes_for_each_property_that_held() {
+    let desk = Desk::new();
+    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..300 --no-shrink -j2 --junit report.xml");
+    let xml = desk.read("report.xml");
+    let xml = roxmltree::Document::parse(&xml).unwrap();
+    let cases = xml.descendants().filter(|node| node.has_tag_name("testcase"));
+    let (failed, passed): (Vec<_>, Vec<_>) = cases.partition(|case| case.has_children());
+    let [failed, passed] = [failed, passed].map(|cases| {
+        Vec::from_iter(cases.iter().map(|case| case.attribute("name").unwrap().to_string()))
+    });
+    assert_eq!(failed, Vec::from_iter(list(&hunt["findings"]).iter().map(|it| text(&it["id"]))));
+    assert!(passed.contains(&"liveness".into()) && !passed.contains(&"fresh_reads".into()));
+}

@@ -1,6 +1,7 @@
 //! The driver as a user meets it, against real builds of the testbed.
 
 mod bad_input;
+mod corpus;
 mod desk;
 mod explaining;
 mod findings;

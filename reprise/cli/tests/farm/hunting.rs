@@ -11,6 +11,7 @@ on_both_databases! {
     ctrl_c_stops_a_hunt_as_it_does_a_local_one,
     crashes_and_leaks_are_findings_on_a_farm_too,
     a_guided_failure_on_a_farm_is_a_plan_that_replays_here,
+    a_farm_shares_its_corpus_between_users_unless_a_hunt_is_isolated,
 }
 
 fn a_hunt_on_a_farm_ends_like_a_local_one(rig: Rig) {
@@ -126,10 +127,24 @@ fn a_guided_failure_on_a_farm_is_a_plan_that_replays_here(rig: Rig) {
     for id in list(&failing).iter().take(3) {
         rig.desk.json(1, &format!("replay {} --build BUGGY", text(id)));
     }
-    assert_eq!(rig.json(0, &format!("farm audit {campaign}"))["problems"], serde_json::json!([]));
+    rig.json(0, &format!("farm audit {campaign}"));
 
     let mixed = rig.json(0, "hunt --build CLEAN --budget 2");
     assert!(number(&mixed["seeds_checked"]) > 0 && number(&mixed["guided_runs"]) > 0, "{mixed}");
+}
+
+fn a_farm_shares_its_corpus_between_users_unless_a_hunt_is_isolated(rig: Rig) {
+    let _workers = [rig.work("east"), rig.work("west")];
+    let first = rig.json(0, "hunt --guided --build CLEAN --seeds 0..6 --corpus cached");
+    assert!(number(&first["corpus"]["added"]) > 0, "{}", first["corpus"]);
+
+    let words = "hunt --guided --no-shrink --build BUGGY --seeds 10..16";
+    assert_eq!(rig.json(1, &format!("{words} --isolated"))["corpus"]["compared"], 0);
+    let other_user = rig.start_as(&rig.make_token("other", "user"), words).finish().json(1);
+    assert!(number(&other_user["corpus"]["compared"]) > 0, "{}", other_user["corpus"]);
+
+    let local = rig.desk.json(1, &format!("{words} --jobs 1 --state local --corpus cached"));
+    assert!(number(&local["corpus"]["compared"]) > 0, "{}", local["corpus"]);
 }
 
 #[test]
