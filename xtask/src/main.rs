@@ -5,6 +5,7 @@
 mod bench_shrink;
 mod bench_verify;
 mod driver;
+mod grouping;
 mod pinned_zoo;
 mod search_cost;
 
@@ -21,6 +22,8 @@ enum Command {
     /// Measure what a hunt pays to find each of some planted bugs
     #[command(subcommand)]
     SearchCost(search_cost::Command),
+    /// Hunt builds with several planted bugs each, and compare the lists of findings with the truth
+    Grouping(grouping::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -28,5 +31,6 @@ fn main() -> anyhow::Result<()> {
         Command::BenchShrink(args) => bench_shrink::run(&args),
         Command::BenchVerify(args) => bench_verify::run(&args),
         Command::SearchCost(command) => search_cost::run(&command),
+        Command::Grouping(args) => grouping::run(&args),
     }
 }

@@ -19,7 +19,7 @@ const ZOOS: [Zoo; 2] = [
         client_properties: "linearizability",
     },
 ];
-const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
+pub const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
 const FAILURES_PER_BUG: usize = 4;
 /// Blind seeds are hunted in batches, until there are enough failures.
 const BLIND_BATCH: u64 = 150;
@@ -121,27 +121,32 @@ impl Choice {
         let commit = self.checks.commit();
         fs::create_dir_all(self.directory.join(commit))?;
         let directory = self.directory.join(commit).canonicalize()?;
-        let (tree, finder) = (directory.join("tree"), directory.join("base"));
-        if !finder.exists() {
-            let archive = directory.join("tree.tar");
-            fs::create_dir_all(&tree)?;
-            run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive))?;
-            run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&tree))?;
-            let compile = ["build", "--release", "--quiet", "--package", "reprise"];
-            run(Command::new("cargo").args(compile).current_dir(&tree))?;
-            fs::copy(tree.join("target/release/reprise"), &finder)?;
-        }
+        let finder = check_out(commit, &directory)?;
         fs::write(directory.join("shift-schedule.patch"), SHIFT)?;
 
-        let mut bugs = list_bugs(&tree)?;
+        let mut bugs = list_bugs(&finder.directory)?;
         for name in &self.only {
             ensure!(bugs.iter().any(|bug| bug.name == *name), "--only: there is no bug {name}");
         }
         bugs.retain(|bug| self.only.is_empty() || self.only.contains(&bug.name));
         bugs.retain(|bug| self.half.is_none_or(|half| half == bug.half));
-        let finder = Driver { path: finder, directory: tree };
         Ok(PinnedZoo { bugs, directory, finder, checks: self.checks, jobs: self.jobs.max(1) })
     }
+}
+
+/// Puts a commit's sources in `directory`, and returns its driver, compiled and set to run there.
+pub fn check_out(commit: &str, directory: &Path) -> Result<Driver> {
+    let (tree, finder) = (directory.join("tree"), directory.join("base"));
+    if !finder.exists() {
+        let archive = directory.join("tree.tar");
+        fs::create_dir_all(&tree)?;
+        run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive))?;
+        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&tree))?;
+        let compile = ["build", "--release", "--quiet", "--package", "reprise"];
+        run(Command::new("cargo").args(compile).current_dir(&tree))?;
+        fs::copy(tree.join("target/release/reprise"), &finder)?;
+    }
+    Ok(Driver { path: finder, directory: tree })
 }
 
 fn list_bugs(tree: &Path) -> Result<Vec<Bug>> {
@@ -274,7 +279,8 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn run(command: &mut Command) -> Result<()> {
+/// Runs a command that must succeed.
+pub fn run(command: &mut Command) -> Result<()> {
     ensure!(command.status()?.success(), "{command:?} failed");
     Ok(())
 }

@@ -59,6 +59,13 @@ pub fn same_run(run: &Run, traced: &Run) -> Result<()> {
     Ok(())
 }
 
+fn passed(run: &Run) -> String {
+    match run.outcome.as_ref().and_then(|outcome| outcome.ignored.as_ref()) {
+        Some(ignored) => format!("Passed, ignoring {}: {}.", ignored.property, ignored.symptom),
+        None => "Passed.".into(),
+    }
+}
+
 fn leaked(run: &Run) -> bool {
     run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
 }
@@ -76,7 +83,7 @@ fn answer(cx: &Context, subject: &Subject, run: &Run, recorded_hash: Option<Trac
     );
     text += &show::flow(stats.iter().map(|(name, &value)| format!("{name} {}", grouped(value))));
     text += &match &run.failure {
-        None => format!("\n{}\n", style("Passed.").green().bold()),
+        None => format!("\n{}\n", style(passed(run)).green().bold()),
         Some(failure) => format!(
             "\n{}\n  {}\n{}\n  {}\n",
             style(show::headline(failure)).red().bold(),
@@ -90,6 +97,7 @@ fn answer(cx: &Context, subject: &Subject, run: &Run, recorded_hash: Option<Trac
         "trace_hash": run.trace_hash,
         "recorded_trace_hash": recorded_hash,
         "violation": run.failure,
+        "ignored": run.outcome.as_ref().map(|outcome| &outcome.ignored),
         "events": run.events,
         "simulated_seconds": run.simulated.as_micros() as f64 / 1e6,
         "stats": stats,
