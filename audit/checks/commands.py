@@ -67,7 +67,7 @@ def fields_and_statuses(t):
         t.same(
             "property", t.reprise("replay", *subject, status=1)["violation"]["property"], "unique"
         )
-        t.require(t.reprise("explain", *subject, "--jobs=2", status=1)["story"], "no story")
+        t.require(t.reprise("explain", *subject, "--jobs=2", status=1)["report"], "no story")
     t.reprise("explain", seed, *clean, status=0)
     for reader in "findings", "campaigns", "report":
         t.reprise(reader, status=0)

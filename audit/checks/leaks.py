@@ -133,7 +133,7 @@ def in_odd_places(t):
         "explain", 1, *t.subjects.build("common"), "--profile", profile, "--no-shrink"
     )
     t.require(
-        story["exit"] == 2 or story["story"]["kind"] == "violation",
+        story["exit"] == 2 or story["report"]["kind"] == "violation",
         f"explain tells of {story!r:.300}",
     )
 

@@ -84,15 +84,15 @@ def explanations(t):
     """A story tells the promise and the fault, cites true events, and its page stands alone."""
     buggy = t.subjects.build("common")
     [found] = t.reprise("hunt", *buggy, "--seeds=0..100", "--jobs=2", status=1)["findings"]
-    story = t.reprise("explain", found["id"], "--html=page.html", "--jobs=2", status=1)["story"]
+    story = t.reprise("explain", found["id"], "--html=page.html", "--jobs=2", status=1)["report"]
     t.same("faults", [it["kind"] for it in story["faults"]], ["power_loss"])
     t.require("No ticket is handed out twice." in str(story), "the promise is not told")
     violation = t.reprise("replay", found["id"], "--trace=trace", status=1)["violation"]
     trace = {it["number"]: it for it in map(json.loads, open(t.directory / "trace"))}
     t.require(
-        set(violation["events"]) <= {it["event"] for it in story["moments"]}, "evidence is left out"
+        set(violation["events"]) <= {it["event"] for it in story["steps"]}, "evidence is left out"
     )
-    for moment in story["moments"]:
+    for moment in story["steps"]:
         t.same(f"the time of event {moment['event']}", moment["at"], trace[moment["event"]]["at"])
     page = (t.directory / "page.html").read_text()
     t.same(

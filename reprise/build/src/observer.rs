@@ -5,10 +5,13 @@ use crate::recorder::Recorder;
 use crate::{channel, logging, watchdog};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
-use reprise_sim::{Handler, LogSource, StandIn, Watcher};
+use reprise_sim::{Handler, LogSource, StackSource, StandIn, Watcher};
 
 /// The most events at one instant of simulated time.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
+
+/// Enough for the simulator's own calls, and the system's nearest ones.
+const STACK_FRAMES_MAX: usize = 24;
 
 /// A run's allowance of events is the sum of these three. A healthy run uses about a tenth of it.
 const EVENTS_PER_RUN: u64 = 2_000_000;
@@ -91,6 +94,10 @@ impl Watcher for Observer<'_> {
 
     fn log_source(&self) -> LogSource {
         logging::take_lines
+    }
+
+    fn stack_source(&self) -> StackSource {
+        || crate::sys::walk_stack(&mut [0; STACK_FRAMES_MAX]).to_vec()
     }
 
     fn traced(&mut self, event: TraceEvent) {

@@ -5,11 +5,14 @@ use crate::build_choice::BuildChoice;
 use crate::show::note;
 use crate::subject::Subject;
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_explain::{States, list_event};
+use reprise_explain::{States, list_event, list_files};
 use reprise_plan::EventKind::{Connection, JobDone, Message, Synced, Timer};
-use reprise_plan::{Actor, NodeId, Span, TraceEvent, TraceOptions, Window};
+use reprise_plan::{Actor, Effect, FileState, NodeId, Span, TraceEvent, TraceOptions, Window};
 use reprise_runner::{Build, Input, Mode, Run, Runner, Source};
+use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -35,6 +38,12 @@ pub struct View {
     /// Print the nodes' states just after this event, or at this time
     #[arg(long, value_name = "EVENT|TIME")]
     state_at: Option<Point>,
+    /// List the nodes' files just after this event, with what is not synced
+    #[arg(long, value_name = "EVENT", value_parser = parse_event)]
+    disk_at: Option<u64>,
+    /// With --disk-at, also write each node's files into a new folder, as DIR/n0 and so on
+    #[arg(long, value_name = "DIR", requires = "disk_at")]
+    export: Option<PathBuf>,
     /// Run under gdb, and stop at the start of this event's handler
     #[arg(long, value_name = "EVENT", value_parser = parse_event, conflicts_with = "json")]
     debug_at: Option<u64>,
@@ -78,17 +87,17 @@ impl View {
         };
         ensure!(window.from < window.until, "--until: it must be later than --from");
         Ok(TraceOptions {
-            bytes: false,
             nodes: Some(self.nodes.clone()).filter(|nodes| !nodes.is_empty()),
             window: self.from.or(self.until).map(|_| window),
             states: self.states,
+            ..TraceOptions::default()
         })
     }
 
     /// Prints events and states, as asked. `filed` says that the filters went to a trace file.
     pub fn print(&self, runner: &mut Runner, input: &Input, run: &Run, filed: bool) -> Result<()> {
         let options = self.options(runner)?;
-        let by_node = !self.nodes.is_empty() && self.state_at.is_none();
+        let by_node = !self.nodes.is_empty() && self.state_at.is_none() && self.disk_at.is_none();
         let filtered = by_node || options.window.is_some() || self.states;
         let mut out = Out(Some(std::io::BufWriter::new(std::io::stdout())));
         if self.show || (filtered && !filed) {
@@ -111,6 +120,16 @@ impl View {
                 }
             })?;
             out.print(|| states.list(&self.nodes) + "\n");
+        }
+        if let Some(event) = self.disk_at {
+            exists("--disk-at", event, run)?;
+            let mut files = files_at(runner, input, event, self.export.is_some())?;
+            files.retain(|file| self.nodes.is_empty() || self.nodes.contains(&file.node));
+            out.print(|| list_files(&files) + "\n");
+            if let Some(folder) = &self.export {
+                export(&files, folder)
+                    .with_context(|| format!("--export: cannot write {}", folder.display()))?;
+            }
         }
         Ok(())
     }
@@ -136,6 +155,36 @@ impl View {
         status.context("--debug-at: cannot start gdb; is it installed?")?;
         Ok(())
     }
+}
+
+fn files_at(runner: &mut Runner, input: &Input, event: u64, bytes: bool) -> Result<Vec<FileState>> {
+    let options = TraceOptions { disks_at: vec![event], bytes, ..TraceOptions::default() };
+    let (mut files, mut has_ended) = (Vec::new(), false);
+    runner.trace(input, &options, |traced| {
+        has_ended |= traced.number == event;
+        files.extend(traced.effects.into_iter().filter_map(|effect| match effect {
+            Effect::File(file) => Some(file),
+            _ => None,
+        }));
+    })?;
+    ensure!(has_ended, "--disk-at: the run died in event {event}; give the one before it");
+    Ok(files)
+}
+
+fn export(files: &[FileState], folder: &Path) -> Result<()> {
+    let is_empty = std::fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "it has files in it; name a new folder");
+    for file in files {
+        // The name comes from the build, so it must not lead out of the folder.
+        let parts = Path::new(&file.name).components();
+        let name: PathBuf = parts.filter(|part| matches!(part, Component::Normal(_))).collect();
+        let path = folder.join(file.node.to_string()).join(name);
+        std::fs::create_dir_all(path.with_file_name(""))?;
+        let copy = File::create(path)?;
+        copy.set_len(file.size)?;
+        file.pages.iter().try_for_each(|(offset, bytes)| copy.write_all_at(bytes, *offset))?;
+    }
+    Ok(())
 }
 
 fn exists(option: &str, event: u64, run: &Run) -> Result<()> {

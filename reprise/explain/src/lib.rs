@@ -1,26 +1,35 @@
-//! Turns a run into a story that can be read in a minute, and a page on which to explore it.
+//! Explains a run: one screen for a terminal, a longer report, and a page on which to explore it.
 //!
 //! The run is traced twice, so that no more than a few bytes of each event are held at once:
 //!
-//! 1. `gather::survey` notes every causal link, and whatever stands out from the routine.
-//! 2. `story::plot` picks the moments worth telling.
-//! 3. `gather::excerpt` keeps those events whole, with their causes and neighbours.
+//! 1. `followed` takes the keys, values and files to follow from the words of the failure.
+//! 2. `gather::summary` notes every causal link, whatever stands out from the routine, and every
+//!    event that carries a followed text.
+//! 3. `experiments` runs variations of the plan, to find the unsynced changes that the failure
+//!    needs and the nearest run that passes.
+//! 4. `report::selection` picks the events worth showing, and `gather::excerpt` keeps those whole.
 //!
-//! `story` puts the result into words, `terminal` prints it, and `page` draws it. Nothing here does
-//! IO or knows any particular system, and all text from a build is treated as hostile.
+//! `report` puts the result into words, `terminal` prints it, and `page` draws it. Nothing here
+//! knows any particular system, and all text from a build is treated as hostile.
 
+mod experiments;
+mod followed;
 mod gather;
 mod listing;
 mod page;
-mod story;
+mod replayer;
+mod report;
 mod terminal;
 mod words;
 
-pub use listing::{States, list_event};
+pub use listing::{States, list_event, list_files};
+pub use replayer::{BuildReplayer, Replayer};
+pub use terminal::Length;
 
-use gather::{Excerpt, Survey};
-use reprise_plan::{Catalog, Failure, Odds, Outcome, Plan, TraceEvent};
-use story::{Plot, Story};
+use experiments::Experiments;
+use gather::{Excerpt, Summary};
+use report::{Report, Selection};
+use reprise_plan::{Catalog, Failure, Odds, Outcome, Plan, TraceOptions};
 
 /// A run to explain.
 #[derive(Clone, Copy, Debug)]
@@ -41,63 +50,74 @@ pub struct Case<'a> {
     pub replay: &'a str,
 }
 
-/// How much to tell.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The most moments in the story, not counting those of the evidence.
-    pub moments: usize,
+/// What to gather.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most steps in the full report, not counting those of the evidence.
+    pub steps: usize,
     /// The most events on the page.
     pub events: usize,
+    /// Keys, values or files to follow, besides those that the failure names.
+    pub follow: Vec<String>,
 }
 
-impl Default for Limits {
-    fn default() -> Limits {
-        Limits { moments: 36, events: 10_000 }
+impl Default for Options {
+    fn default() -> Options {
+        Options { steps: 40, events: 10_000, follow: Vec::new() }
     }
 }
 
 /// A run, explained.
 pub struct Explanation {
-    story: Story,
-    survey: Survey,
+    report: Report,
+    summary: Summary,
     excerpt: Excerpt,
 }
 
-/// Explains a run. `trace` is called twice, and must hand over every event, with nodes' states.
-pub fn explain<E>(
+/// Explains a run.
+pub fn explain<R: Replayer>(
     case: &Case<'_>,
-    limits: Limits,
-    mut trace: impl FnMut(&mut dyn FnMut(TraceEvent)) -> Result<(), E>,
-) -> Result<Explanation, E> {
-    let mut survey = Survey::new(case);
-    gather::read(case, &mut trace, |seen| survey.add(&seen))?;
-    survey.finish(case);
-    let plot = Plot::choose(case, &survey, limits.moments);
-    let mut excerpt = Excerpt::new(&survey, &plot.events(), limits.events);
-    gather::read(case, &mut trace, |seen| excerpt.add(seen))?;
-    let story = Story::tell(case, &survey, &plot, &excerpt);
-    Ok(Explanation { story, survey, excerpt })
+    options: &Options,
+    replayer: &mut R,
+) -> Result<Explanation, R::Error> {
+    let follow = followed::choose(case.failure, &options.follow);
+    let mut tracing = TraceOptions { states: true, follow, ..TraceOptions::default() };
+    let mut summary = Summary::new(case, &tracing.follow);
+    gather::read(case, &tracing, replayer, |seen| summary.add(&seen))?;
+    summary.finish(case);
+
+    let experiments = Experiments::run(case, &summary, replayer)?;
+    let selection = Selection::choose(case, &summary, &experiments, options.steps);
+    (tracing.stacks, tracing.disks_at) = (selection.events(), summary.disk_events());
+    let mut excerpt = Excerpt::new(&summary, &tracing.stacks, options.events);
+    gather::read(case, &tracing, replayer, |seen| excerpt.add(seen))?;
+    excerpt.find_callers(|addresses| replayer.callers(addresses));
+
+    let mut report = Report::new(case, &summary, &selection, &excerpt, &experiments);
+    report.histories = report::histories(&summary, options.follow.len());
+    report.sources = report::sources(&report, |file| replayer.source(file));
+    Ok(Explanation { report, summary, excerpt })
 }
 
 impl Explanation {
     /// Adds the plot of when the failure became inevitable.
     pub fn with_odds(mut self, odds: Option<Odds>) -> Explanation {
-        self.story.odds = odds;
+        self.report.odds = odds;
         self
     }
 
-    /// The story for a terminal of this many columns, with ANSI styles.
-    pub fn text(&self, width: usize) -> String {
-        terminal::print(&self.story, width)
+    /// The report for a terminal of this many columns, with ANSI styles.
+    pub fn text(&self, width: usize, length: Length) -> String {
+        terminal::print(&self.report, width, length)
     }
 
-    /// The story as data.
+    /// The report as data.
     pub fn json(&self) -> serde_json::Value {
-        serde_json::to_value(&self.story).expect("a story is plain data")
+        serde_json::to_value(&self.report).expect("a report is plain data")
     }
 
-    /// The story and a space-time diagram, as one HTML page that loads nothing else.
+    /// The report and a space-time diagram, as one HTML page that loads nothing else.
     pub fn html(&self) -> String {
-        page::render(&self.story, &self.survey, &self.excerpt)
+        page::render(&self.report, &self.summary, &self.excerpt)
     }
 }

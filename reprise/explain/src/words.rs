@@ -1,6 +1,6 @@
-//! Small pieces of wording shared by the story, the page and the listing.
+//! Small pieces of wording shared by the report, the page and the listing.
 
-use reprise_plan::{Effect, EventKind, Span, TraceEvent};
+use reprise_plan::{Effect, EventKind, Fate, FileState, Note, Span, TraceEvent, UnsyncedChange};
 use std::fmt::Display;
 
 /// A time of day in the run, with all six decimals so that columns line up.
@@ -80,9 +80,51 @@ pub fn trigger(event: &TraceEvent) -> String {
     }
 }
 
-/// The name by which stories refer to the plan's fault with this index.
+/// The name by which reports refer to the plan's fault with this index.
 pub fn fault_name(index: usize) -> String {
     format!("F{}", index + 1)
+}
+
+/// A disk call without the `#1a2b3c4d` of its contents, which serves only to compare two runs.
+pub fn without_digest(call: &str) -> String {
+    let is_digest = |hex: &str| hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+    match call.rsplit_once(" #") {
+        Some((start, rest)) if rest.get(..8).is_some_and(is_digest) => [start, &rest[8..]].concat(),
+        _ => call.into(),
+    }
+}
+
+/// The `file:line` places in a text, such as `src/log.rs:12`.
+pub fn places(text: &str) -> Vec<(&str, usize)> {
+    const SOURCES: [&str; 7] = ["rs", "c", "cc", "cpp", "h", "hpp", "go"];
+    let words = text.split(|c: char| c.is_whitespace() || "()[]`'\",".contains(c));
+    let places = words.filter_map(|word| {
+        let mut parts = word.split(':');
+        let (file, line) = (parts.next()?, parts.next()?.trim_end_matches('.').parse().ok()?);
+        (SOURCES.contains(&file.rsplit_once('.')?.1) && line > 0).then_some((file, line))
+    });
+    places.collect()
+}
+
+/// An unsynced change and what became of it.
+pub fn unsynced(change: &UnsyncedChange) -> String {
+    let fate = match change.fate {
+        Fate::Kept => "kept",
+        Fate::Dropped => "lost",
+        Fate::Torn => "torn",
+    };
+    format!("{fate}: {}", change.call)
+}
+
+/// How much of a file a power loss could take.
+pub fn durability(file: &FileState) -> String {
+    match (file.synced_size, file.unsynced_changes) {
+        (None, _) => "its name is not synced".into(),
+        (Some(_), 0) => "synced".into(),
+        (Some(size), changes) => {
+            format!("{}; {size} bytes synced", count(changes, "unsynced change"))
+        }
+    }
 }
 
 /// An effect as a short heading and the rest.
@@ -98,6 +140,10 @@ pub fn effect(effect: &Effect) -> (&'static str, String) {
         Effect::Fault { index, what } => ("fault", format!("{}: {what}", fault_name(*index))),
         Effect::FaultEnded(index) => ("fault", format!("{} ends", fault_name(*index))),
         Effect::Down(reason) => ("down", reason.clone()),
+        Effect::Note(Note::Source(place)) => ("", format!("at {place}")),
+        Effect::Note(_) | Effect::Stored { .. } => ("", String::new()),
+        Effect::Unsynced(change) => ("disk", unsynced(change)),
+        Effect::File(file) => ("file", format!("{} has {} bytes", file.name, file.size)),
     }
 }
 
@@ -109,6 +155,19 @@ mod tests {
     fn lengths_of_time_are_rounded_to_three_digits() {
         let rounded = [0, 7, 1_234, 2_999_600].map(|micros| roughly(Span::micros(micros)));
         assert_eq!(join(rounded, " "), "0s 7us 1.23ms 3s");
+    }
+
+    #[test]
+    fn a_disk_call_loses_its_digest_and_keeps_its_error() {
+        assert_eq!(without_digest("sync log #3052da8e"), "sync log");
+        assert_eq!(without_digest("write to log #24bb51e0: full"), "write to log: full");
+        assert_eq!(without_digest("begin to sync log #2"), "begin to sync log #2");
+    }
+
+    #[test]
+    fn places_in_the_source_are_found_in_any_text() {
+        let text = "panicked at src/log.rs:12:5, from (db/wal.cc:7). n0:3 at 10.0.0.1:80";
+        assert_eq!(places(text), [("src/log.rs", 12), ("db/wal.cc", 7)]);
     }
 
     #[test]

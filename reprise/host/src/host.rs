@@ -114,6 +114,7 @@ pub enum Level {
 /// [`announce!`](crate::announce). The defaults are what production does.
 pub trait Instruments {
     /// Records a line for operators, and for the trace.
+    #[track_caller]
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>);
 
     /// Counts a hit of a probe.

@@ -32,6 +32,10 @@ pub struct Fault {
     /// Places a timed `crash` or `power_loss` exactly. Other faults ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_point: Option<CrashPoint>,
+    /// The unsynced changes that survive a `power_loss` whatever else would befall them, by their
+    /// places in the list that `explain` gives, counting from zero.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keeps: Vec<u32>,
 }
 
 /// Where in its disk calls a process dies, and what becomes of the changes that it had not synced.

@@ -28,5 +28,7 @@ pub use plan::{LuckChange, Plan, PlanError, RecordedRun};
 pub use reporting::{IgnoredSymptom, Reporting};
 pub use reprise_host::{NodeId, Span};
 pub use seed::{ParseSeedError, Seed};
-pub use trace::{Actor, Effect, EventKind, TraceEvent, TraceOptions};
+pub use trace::{
+    Actor, Effect, EventKind, FileState, Note, TraceEvent, TraceOptions, UnsyncedChange,
+};
 pub use workload::{Burst, ReadAfterWrite, Window, Workload};

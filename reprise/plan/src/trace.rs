@@ -1,7 +1,7 @@
 //! Full traces, which are regenerated on replay and never stored by a hunt.
 
 use crate::fault::is_default;
-use crate::{NodeId, Span, TraceHash, Window};
+use crate::{Fate, NodeId, Span, TraceHash, Window};
 use serde::{Deserialize, Serialize};
 
 /// One handler's run: what set it off, and all that it did. A trace file has one on each line.
@@ -122,6 +122,62 @@ pub enum Effect {
     FaultEnded(usize),
     /// The process ended, for this reason. Nothing later in the handler had any effect.
     Down(String),
+    /// More about the effect before it.
+    Note(Note),
+    /// The node's files that hold a followed text have changed.
+    Stored {
+        /// The text's index in [`TraceOptions::follow`].
+        text: usize,
+        /// Each file that now holds it, and whether a power loss would leave it there.
+        files: Vec<(String, bool)>,
+    },
+    /// A power loss met a change that had not been synced.
+    Unsynced(UnsyncedChange),
+    /// A file as it is after this event, if [`TraceOptions::disks_at`] asks for it.
+    File(FileState),
+}
+
+/// An addition to an effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    /// The bytes that were sent, written or read hold these of [`TraceOptions::follow`], by index.
+    Carries(Vec<usize>),
+    /// The `file:line` that logged it.
+    Source(String),
+    /// The calls that led to it, innermost first, as addresses in the build's file.
+    Stack(Vec<u64>),
+}
+
+/// One change that was at risk when a node lost power.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsyncedChange {
+    /// The power loss's index in the plan.
+    pub fault: usize,
+    /// The file's latest name.
+    pub file: String,
+    /// The disk call that made the change, worded as in [`Effect::Disk`].
+    pub call: String,
+    /// What became of it.
+    pub fate: Fate,
+}
+
+/// A file on a node's disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileState {
+    /// Whose it is.
+    pub node: NodeId,
+    /// Its path.
+    pub name: String,
+    /// Its length, as the node reads it.
+    pub size: u64,
+    /// Its length if every unsynced change were lost, or `None` if its name would be lost too.
+    pub synced_size: Option<u64>,
+    /// How many of its writes and changes of length have not been synced.
+    pub unsynced_changes: usize,
+    /// Its pages that are not all zeros, by offset, if [`TraceOptions::bytes`] asks for them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pages: Vec<(u64, Vec<u8>)>,
 }
 
 /// Which events to trace, and in what depth. None of this changes the run.
@@ -136,4 +192,13 @@ pub struct TraceOptions {
     /// Include the bytes of all that is sent, since a description may leave some out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub bytes: bool,
+    /// Keys, values and other texts to look for in all bytes that are sent, written and read.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub follow: Vec<String>,
+    /// The events whose sends and disk calls come with a [`Note::Stack`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stacks: Vec<u64>,
+    /// The events after which every node's files are listed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disks_at: Vec<u64>,
 }

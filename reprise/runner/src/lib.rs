@@ -17,7 +17,7 @@
 mod build;
 mod run;
 
-pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Mode, Source};
+pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Source};
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub use run::{

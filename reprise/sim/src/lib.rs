@@ -7,6 +7,7 @@
 //!
 //! There is one thread, no floating point and no global state. Times are microseconds.
 
+mod annotate;
 mod api;
 mod arrivals;
 mod catalog;

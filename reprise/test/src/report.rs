@@ -3,14 +3,12 @@
 use crate::batch::Case;
 use crate::error::Error;
 use crate::project::Project;
-use reprise_explain::{Limits, explain};
-use reprise_plan::{FailureKind, TraceOptions};
+use reprise_explain::{BuildReplayer, Length, Options, explain};
+use reprise_plan::FailureKind;
 use reprise_runner::{Input, Run, Runner};
 use reprise_triage::{BuildOracle, TriageError, shrink};
 
 const WIDTH: usize = 110;
-/// Half of what `reprise explain` tells, since several tests may fail at once.
-const MOMENTS: usize = 18;
 
 /// Shrinks a failed case, saves its plan, and explains it.
 pub fn tell(project: &Project, jobs: usize, case: Case, mut run: Run) -> Result<String, Error> {
@@ -43,10 +41,7 @@ pub fn tell(project: &Project, jobs: usize, case: Case, mut run: Run) -> Result<
         origin: &origin,
         replay: &project.replay_command(&path),
     };
-    let options = TraceOptions { states: true, ..TraceOptions::default() };
-    let explanation = explain(&case, Limits { moments: MOMENTS, ..Limits::default() }, |each| {
-        runner.trace(&Input::Plan(&plan), &options, each).map(drop)
-    })?;
-    let text = explanation.text(WIDTH);
+    let explanation = explain(&case, &Options::default(), &mut BuildReplayer::new(&mut runner))?;
+    let text = explanation.text(WIDTH, Length::Screen);
     Ok(format!("{name} fails.\n\n{}", anstream::adapter::strip_str(&text)))
 }

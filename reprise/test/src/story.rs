@@ -144,6 +144,7 @@ impl Story {
             action,
             salt: 0,
             crash_point: None,
+            keeps: Vec::new(),
         });
         self
     }

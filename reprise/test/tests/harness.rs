@@ -36,7 +36,7 @@ fn a_correct_system_passes_and_its_outcomes_do_not_depend_on_the_cores() {
 #[test]
 fn a_failing_seed_is_shrunk_explained_and_fit_to_be_a_regression() {
     let report = complaint(|| testbed_with("bug_unsynced_directory").check_seeds(0..200));
-    assert!(report.contains("VIOLATION") && report.contains("What was done to it"), "{report}");
+    assert!(report.contains("VIOLATION") && report.contains("What happened"), "{report}");
     assert!(!report.contains('\x1b'), "{report}");
     let plan = saved_plan(&report);
     assert!(read(&plan).faults.len() <= 2, "{report}");

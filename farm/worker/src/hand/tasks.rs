@@ -3,9 +3,9 @@
 use super::process::{Report, Trouble};
 use super::seeds::{self, CampaignSearch, abridge};
 use reprise_campaign::{Examination, Finding, Goal, RecheckTask};
-use reprise_explain::{Case, Limits, explain};
+use reprise_explain::{BuildReplayer, Case, Options, explain};
 use reprise_farm_api::{Assignment, End, Repetition, Task, Witness};
-use reprise_plan::{Catalog, Plan, Seed, TraceOptions};
+use reprise_plan::{Catalog, Plan, Seed};
 use reprise_runner::{Input, Run, RunError, Runner};
 use reprise_triage::{Oracle, TriageError, examine};
 use std::sync::Mutex;
@@ -164,15 +164,12 @@ fn draw(
         origin: &format!("finding {} of {campaign}, on build {}", finding.id, build_id.short()),
         replay: &format!("reprise report {campaign} --farm URL; reprise replay {}", finding.id),
     };
-    let options = TraceOptions { states: true, ..TraceOptions::default() };
-    let mut limits = Limits::default();
+    let (mut options, mut replayer) = (Options::default(), BuildReplayer::new(runner));
     loop {
-        let trace = |each: &mut dyn FnMut(_)| {
-            runner.trace(&input, &options, each).map(|it| report.charge(it.cpu))
-        };
-        let page = explain(&case, limits, trace)?.html();
-        limits.events /= 8;
-        if page.len() <= PAGE_BYTES_MAX || limits.events < 100 {
+        let page = explain(&case, &options, &mut replayer)?.html();
+        report.charge(std::mem::take(&mut replayer.cpu));
+        options.events /= 8;
+        if page.len() <= PAGE_BYTES_MAX || options.events < 100 {
             return Ok(End::Drawn(page));
         }
     }

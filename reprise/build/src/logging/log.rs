@@ -18,7 +18,12 @@ impl Log for Logger {
 
     fn log(&self, record: &Record<'_>) {
         if super::is_traced() {
-            super::write(record.level().as_str(), record.target(), record.args());
+            super::write(
+                record.level().as_str(),
+                record.target(),
+                record.file().zip(record.line()),
+                record.args(),
+            );
         }
     }
 

@@ -7,6 +7,7 @@
 mod log;
 mod tracing;
 
+use reprise_plan::{Effect, Note};
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 
@@ -15,7 +16,7 @@ const LINES_MAX: usize = 10_000;
 
 thread_local! {
     static IS_TRACED: Cell<bool> = const { Cell::new(false) };
-    static LINES: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+    static LINES: RefCell<Vec<Effect>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Becomes the process's logger and subscriber.
@@ -32,7 +33,7 @@ pub fn begin_run(is_traced: bool) {
 }
 
 /// The lines since the last call.
-pub fn take_lines() -> Vec<String> {
+pub fn take_lines() -> Vec<Effect> {
     LINES.take()
 }
 
@@ -41,10 +42,12 @@ fn is_traced() -> bool {
 }
 
 #[cold]
-fn write(level: &str, target: &str, message: impl Display) {
+fn write(level: &str, target: &str, source: Option<(&str, u32)>, message: impl Display) {
     if LINES.with_borrow(Vec::len) < LINES_MAX {
         // Formatting may log too, so nothing is borrowed meanwhile.
         let line = format!("{level} {}{target}: {message}", tracing::entered_spans());
-        LINES.with_borrow_mut(|lines| lines.push(line));
+        let source =
+            source.map(|(file, line)| Effect::Note(Note::Source(format!("{file}:{line}"))));
+        LINES.with_borrow_mut(|lines| lines.extend([Effect::Log(line)].into_iter().chain(source)));
     }
 }

@@ -76,7 +76,12 @@ impl Subscriber for Listener {
         if is_traced() {
             let (mut text, metadata) = (String::new(), event.metadata());
             event.record(&mut append_to(&mut text));
-            super::write(metadata.level().as_str(), metadata.target(), text.trim_start());
+            super::write(
+                metadata.level().as_str(),
+                metadata.target(),
+                metadata.file().zip(metadata.line()),
+                text.trim_start(),
+            );
         }
     }
 

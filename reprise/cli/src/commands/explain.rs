@@ -6,8 +6,8 @@ use crate::show::{counted, quoted, spinner, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
-use reprise_explain::{Case, Limits, explain};
-use reprise_plan::{FailureKind, TraceOptions};
+use reprise_explain::{BuildReplayer, Case, Length, Options, explain};
+use reprise_plan::FailureKind;
 use reprise_runner::{Input, Run, Runner};
 use reprise_triage::{odds, shrink};
 use serde_json::json;
@@ -26,20 +26,28 @@ pub struct Args {
     /// Explain the run as it is. Otherwise a seed, or a plan of over 10 faults, is shrunk first
     #[arg(long)]
     no_shrink: bool,
-    /// Do not plot when the failure became inevitable, which takes some hundreds of short runs
+    /// Go on past one screen: more events, every unsynced change, and the source lines
+    #[arg(long)]
+    full: bool,
+    /// Also give the history of this key, value or file; may be repeated
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    follow: Vec<String>,
+    /// With --full or --html, do not plot when the failure became inevitable, which takes some
+    /// hundreds of short runs
     #[arg(long)]
     no_odds: bool,
-    /// Tell at most this many moments, besides the evidence
-    #[arg(long, value_name = "N", default_value_t = Limits::default().moments)]
-    moments: usize,
+    /// Show up to this many events besides the evidence; implies --full [default: 40]
+    #[arg(long, alias = "moments", value_name = "N")]
+    steps: Option<usize>,
     #[command(flatten)]
     jobs: Jobs,
 }
 
 /// As `reprise explain ID` would.
 pub(super) fn finding(cx: &Context, id: &str, jobs: Jobs) -> Result<Answer> {
-    let (subject, moments) = (SubjectChoice::plain(id), Limits::default().moments);
-    run(cx, Args { subject, html: None, no_shrink: false, no_odds: false, moments, jobs })
+    let (subject, follow) = (SubjectChoice::plain(id), Vec::new());
+    let (no_shrink, full, no_odds) = (false, false, false);
+    run(cx, Args { subject, html: None, no_shrink, full, follow, no_odds, steps: None, jobs })
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
@@ -65,32 +73,43 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         origin: &origin,
         replay: &cx.command(format_args!("replay {}", subject.arguments())),
     };
-    let limits = Limits { moments: args.moments, ..Limits::default() };
-    let options = TraceOptions { states: true, ..TraceOptions::default() };
-    let explanation = explain(&case, limits, |each| {
-        let traced = runner.trace(&Input::Plan(&subject.plan), &options, each)?;
-        super::replay::same_run(&run, &traced)
-    })?;
-    let odds = match args.no_odds {
+    let mut options = Options { follow: args.follow, ..Options::default() };
+    options.steps = args.steps.unwrap_or(options.steps);
+    let mut replayer = BuildReplayer::new(&mut runner);
+    replayer.folders = source_folders();
+    let explanation = explain(&case, &options, &mut replayer)?;
+    let traced = replayer.first_trace.take().expect("an explanation begins with a trace");
+    super::replay::same_run(&run, &traced)?;
+    let length = if args.full || args.steps.is_some() { Length::Full } else { Length::Screen };
+    let odds = match args.no_odds || length == Length::Screen && args.html.is_none() {
         true => None,
         false => odds(&args.jobs.oracle(&subject.build)?, &subject.plan, &run)?,
     };
     let explanation = explanation.with_odds(odds);
 
-    let mut text = styled(explanation.text(width()));
+    let mut text = styled(explanation.text(width(), length));
     if let Some(path) = &args.html {
         std::fs::write(path, explanation.html())
             .with_context(|| format!("--html: cannot write {}", path.display()))?;
-        text += &format!("\nThe diagram is in {}\n", quoted(path));
+        text += &format!("The page is in {}\n", quoted(path));
     }
     let json = json!({
         "build_id": subject.build.id(),
         "trace_hash": run.trace_hash,
         "violation": run.failure,
-        "story": explanation.json(),
+        "report": explanation.json(),
         "html": args.html,
     });
     Ok(Answer { found: run.failure.is_some(), text, json })
+}
+
+/// Where to find source files that a build does not carry: those of an unmodified executable, and
+/// those of the crates that cargo has downloaded.
+fn source_folders() -> Vec<PathBuf> {
+    let cargo = std::env::var_os("CARGO_HOME").map(PathBuf::from);
+    let cargo = cargo.or_else(|| Some(std::env::home_dir()?.join(".cargo"))).unwrap_or_default();
+    let registries = std::fs::read_dir(cargo.join("registry/src")).into_iter().flatten().flatten();
+    [".".into()].into_iter().chain(registries.map(|registry| registry.path())).collect()
 }
 
 /// Shrinks the subject, and saves the result so that it can be replayed.

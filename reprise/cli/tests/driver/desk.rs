@@ -14,6 +14,15 @@ pub static CLEAN: LazyLock<String> = LazyLock::new(|| compile(&[]));
 pub static BUGGY: LazyLock<String> =
     LazyLock::new(|| compile(&["--patch", "tests/patches/late-copy.patch"]));
 
+/// That of the raft example, acknowledging entries before it has synced them.
+pub static RAFT_REPLIES_EARLY: LazyLock<String> = LazyLock::new(|| {
+    let patch = "../../examples/raft/zoo/reply-before-sync.patch";
+    let mut command = Command::new(REPRISE);
+    command.args(["build", "--package", "raft-example", "--json", "--patch", patch, "--state"]);
+    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
+    text(&Reply(command.arg(state).output().unwrap()).json(0)["path"]).into()
+});
+
 fn compile(patch: &[&str]) -> String {
     let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
     text(&in_workspace(&state, "build", patch).json(0)["path"]).into()

@@ -1,6 +1,6 @@
-//! Stories of real runs, and looking inside a replay.
+//! Explanations of real runs, and looking inside a replay.
 
-use crate::desk::{Desk, list, number, text};
+use crate::desk::{Desk, RAFT_REPLIES_EARLY, list, number, text};
 use reprise_plan::TraceEvent;
 use std::os::unix::fs::symlink;
 
@@ -17,12 +17,12 @@ fn a_seed_is_shrunk_and_explained_and_its_replay_command_repeats_that_very_run()
     let seed = failing_seed(&desk, "bug_unsynced_directory");
     let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2");
     let shrunk = desk.json(1, &format!("{explain} --html page.html"));
-    let story = &shrunk["story"];
-    assert!(list(&story["moments"]).iter().any(|moment| moment["tone"] == "evidence"));
-    assert!(story["setting"].to_string().contains("bug_unsynced_directory=1 (default 0)"));
-    assert!(desk.read("page.html").contains(text(&story["promise"])));
+    let report = &shrunk["report"];
+    assert!(list(&report["steps"]).iter().any(|step| step["tone"] == "evidence"));
+    assert!(report["setting"].to_string().contains("bug_unsynced_directory=1 (default 0)"));
+    assert!(desk.read("page.html").contains(text(&report["promise"])));
 
-    let replay = text(&story["replay"]).strip_prefix("reprise ").unwrap();
+    let replay = text(&report["replay"]).strip_prefix("reprise ").unwrap();
     assert_eq!(desk.json(1, replay)["trace_hash"], shrunk["trace_hash"]);
     let whole = desk.json(1, &format!("{explain} --no-shrink"));
     let plain = desk.json(1, &format!("replay {seed} --profile bug.toml --build CLEAN"));
@@ -50,9 +50,9 @@ fn crashes_hangs_and_leaks_end_at_the_handler_to_blame() {
         let desk = Desk::new();
         let seed = failing_seed(&desk, switch);
         let explain = format!("explain {seed} --profile bug.toml --build CLEAN --no-shrink");
-        let story = desk.run(&explain).text(1);
-        assert!(story.starts_with(kind) && story.contains("\n► "), "{story}");
-        assert!(!story.contains('\u{1b}'), "a pipe gets no colours");
+        let report = desk.run(&explain).text(1);
+        assert!(report.starts_with(kind) && report.contains("\n► "), "{report}");
+        assert!(!report.contains('\u{1b}'), "a pipe gets no colours");
     }
 }
 
@@ -138,14 +138,72 @@ fn gdb_stops_in_the_chosen_events_handler() {
 fn a_failure_is_not_inevitable_until_the_fault_that_causes_it_has_struck() {
     let desk = Desk::new();
     let seed = failing_seed(&desk, "bug_unsynced_directory");
-    let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2");
-    let story = &desk.json(1, &explain)["story"];
+    let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2 --full");
+    let report = &desk.json(1, &explain)["report"];
     let time = |value| text(value).parse::<reprise_plan::Span>().unwrap();
-    let (odds, last_fault) = (&story["odds"], list(&story["faults"]).last().unwrap());
+    let (odds, last_fault) = (&report["odds"], list(&report["faults"]).last().unwrap());
     assert!(time(&odds["inevitable_from"]) > time(&last_fault["at"]), "{odds}");
     let [first, .., last] = list(&odds["points"]) else { panic!("{odds}") };
     assert_eq!((&first["left_alone"], &last["left_alone"]), (&0.into(), &odds["branches"]));
 
     assert!(desk.run(&explain).text(1).contains("When it became inevitable"));
-    assert!(desk.json(1, &format!("{explain} --no-odds"))["story"]["odds"].is_null());
+    assert!(desk.json(1, &format!("{explain} --no-odds"))["report"]["odds"].is_null());
+}
+
+#[test]
+fn a_power_cut_lists_its_unsynced_changes_and_says_which_the_failure_needs() {
+    let desk = Desk::new();
+    let seed = failing_seed(&desk, "bug_unsynced_directory");
+    let explain = format!("explain {seed} --profile bug.toml --build CLEAN -j2");
+    let report = &desk.json(1, &explain)["report"];
+    let mut changes = list(&report["faults"]).iter().flat_map(|fault| list(&fault["changes"]));
+    let needed = changes.find(|change| change["needed"] == true).expect("one change is to blame");
+    assert!(
+        text(&needed["call"]).starts_with("create ") && needed["fate"] == "dropped",
+        "{needed}"
+    );
+    assert!(text(&report["comparison"]["heading"]).contains("survives"), "{report}");
+
+    let screen = desk.run(&explain).text(1);
+    assert!(screen.lines().count() <= 50 && screen.contains("the failure needs this"), "{screen}");
+    // The desk has no source near, so these lines came with the build.
+    let full = desk.run(&format!("{explain} --full --no-odds")).text(1);
+    assert!(
+        full.lines().any(|line| line.starts_with("  >") && line.contains(".create(")),
+        "{full}"
+    );
+}
+
+#[test]
+fn a_disk_is_listed_and_exported_as_it_was_at_an_event() {
+    let desk = Desk::new();
+    let replay = "replay 1 --build CLEAN --node n0 --disk-at 200";
+    let listing = desk.run(&format!("{replay} --export disks")).text(0);
+    let mut words = listing.lines().nth(1).unwrap().split_whitespace();
+    let (size, name): (usize, _) = (words.next().unwrap().parse().unwrap(), words.next().unwrap());
+    let bytes = std::fs::read(desk.path("disks/n0").join(name)).unwrap();
+    assert!(bytes.len() == size && bytes.iter().any(|&byte| byte != 0), "{listing}");
+    assert!(!desk.path("disks/n1").exists());
+    desk.run(&format!("{replay} --export disks")).text(2);
+}
+
+#[test]
+fn a_lost_write_is_followed_through_messages_and_files_that_do_not_describe_it() {
+    let desk = Desk::new();
+    let build = &*RAFT_REPLIES_EARLY;
+    let plan =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/raft/zoo/reply-before-sync.plan.json");
+    desk.run(&format!("replay {plan} --build {build} --trace all")).text(1);
+    let trace = desk.read("all");
+    let value = &trace[trace.rfind(" = 7000").expect("a client wrote") + " = ".len()..][..9];
+
+    let report =
+        &desk.json(1, &format!("explain {plan} --build {build} --follow {value}"))["report"];
+    let history = &report["histories"][0];
+    let rows = history["rows"].to_string();
+    assert!(
+        rows.contains("Append from") && rows.contains("wrote log") && rows.contains("LOST"),
+        "{rows}"
+    );
+    assert!(text(&history["difference"]).contains("lost it at"), "{history}");
 }

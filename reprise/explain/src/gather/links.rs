@@ -1,6 +1,6 @@
-//! The skeleton of a whole run: who handled what, when, and because of which event.
+//! The outline of a whole run: who handled what, when, and because of which event.
 
-use reprise_plan::{Actor, EventKind, Span, TraceEvent};
+use reprise_plan::{Actor, EventKind, Span, TraceEvent, TraceHash};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -15,6 +15,8 @@ pub struct Link {
     pub kind: EventKind,
     pub label: Rc<str>,
     pub cause: Option<u64>,
+    /// The hash of the run up to here, by which two runs are compared.
+    pub hash: TraceHash,
 }
 
 /// Every event's [`Link`], in order.
@@ -31,8 +33,8 @@ impl Links {
             self.labels.insert(label.clone());
             label
         });
-        let TraceEvent { number, at, actor, kind, cause, .. } = *event;
-        self.all.push(Link { number, at, actor, kind, label, cause });
+        let TraceEvent { number, at, actor, kind, cause, hash, .. } = *event;
+        self.all.push(Link { number, at, actor, kind, label, cause, hash });
     }
 
     pub fn all(&self) -> &[Link] {

@@ -1,8 +1,9 @@
-//! The things in an event that a story might mention.
+//! The things in an event that a report might mention.
 
 use super::{Seen, field, fields};
 use crate::words::{fault_name, payload};
 use reprise_plan::{Effect, EventKind};
+use std::cell::Cell;
 use std::cmp::Ordering;
 
 /// What sort of thing a [`Mark`] is.
@@ -14,6 +15,8 @@ pub enum MarkKind {
     Down,
     Boot,
     Log,
+    /// A message arrived long after it was sent, and changed the node's state.
+    LateMessage,
     /// A field of the node's state changed. A counter that rises is routine, and is not marked.
     Change,
     /// A counter in the node's state went down.
@@ -28,22 +31,29 @@ pub struct Mark {
     /// What this has in common with its repetitions: a field's name, or a line without numbers.
     pub topic: String,
     pub text: String,
+    /// The `file:line` of a log line.
+    pub source: Option<String>,
 }
 
 impl Mark {
-    /// The marks of an event, in the order in which they happened. `strikes_messages` tells the
+    /// The marks of an event, in the order in which they happened. `hits_messages` tells the
     /// faults whose effects are about the message sent just before.
-    pub fn all(seen: &Seen, strikes_messages: impl Fn(usize) -> bool) -> Vec<Mark> {
+    pub fn all(seen: &Seen, hits_messages: impl Fn(usize) -> bool) -> Vec<Mark> {
         let mut marks = Vec::new();
-        let mut add = |kind, topic, text| marks.push(Mark { kind, topic, text });
+        let source = Cell::new(None);
+        let mut add =
+            |kind, topic, text| marks.push(Mark { kind, topic, text, source: source.take() });
         let event = &seen.event;
         if event.kind == EventKind::Boot {
             add(MarkKind::Boot, String::new(), "boots".into());
         }
         let mut previous = None;
-        for effect in &event.effects {
+        for (place, effect) in event.effects.iter().enumerate() {
             match effect {
-                Effect::Log(line) => add(MarkKind::Log, shape(line), line.clone()),
+                Effect::Log(line) => {
+                    source.set(seen.notes.get(&place).and_then(|notes| notes.source.clone()));
+                    add(MarkKind::Log, shape(line), line.clone());
+                }
                 Effect::Probe(name) => add(MarkKind::Probe, name.clone(), name.clone()),
                 Effect::Down(why) => add(MarkKind::Down, shape(why), format!("goes down: {why}")),
                 Effect::FaultEnded(index) => {
@@ -52,7 +62,7 @@ impl Mark {
                 }
                 Effect::Fault { index, what } => {
                     let (kind, text) = (MarkKind::Fault(*index), fault_name(*index) + ": " + what);
-                    match previous.filter(|_| strikes_messages(*index)) {
+                    match previous.filter(|_| hits_messages(*index)) {
                         Some(&Effect::Sent { to, ref label, ref detail, .. }) => {
                             let text =
                                 format!("{text} (sending to {to}: {})", payload(label, detail));
@@ -62,7 +72,7 @@ impl Mark {
                         _ => add(kind, shape(what), text),
                     }
                 }
-                Effect::Sent { .. } | Effect::Disk(_) | Effect::Call(_) => {}
+                _ => {}
             }
             previous = Some(effect);
         }

@@ -3,16 +3,19 @@
 mod excerpt;
 mod links;
 mod mark;
-mod survey;
+mod summary;
+mod trail;
 
 pub use excerpt::Excerpt;
 pub use links::{Link, Links};
 pub use mark::{Mark, MarkKind};
-pub use survey::{FaultTrack, Series, Sighting, Survey};
+pub use summary::{FaultTrack, Occurrence, Series, Summary};
+pub use trail::{Trail, Use, Verb};
 
-use crate::Case;
-use crate::words::{join, shorten};
-use reprise_plan::{Actor, Effect, HandlerInfo, TraceEvent, TraceHash};
+use crate::words::{join, shorten, shortened};
+use crate::{Case, Replayer};
+use reprise_plan::{Actor, Effect, HandlerInfo, Note, TraceEvent, TraceHash, TraceOptions};
+use reprise_runner::Frame;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -20,23 +23,48 @@ use std::rc::Rc;
 const TEXT_LIMIT: usize = 1_000;
 /// A state has several lines, so it may be longer.
 const STATE_LIMIT: usize = 4_000;
+/// The innermost caller is often a helper, so a few more are shown.
+const CALLERS_MAX: usize = 3;
 
 /// An event, with its actor's state on either side of it.
 pub struct Seen {
-    /// The event, less its `state`.
+    /// The event, less its `state` and its notes.
     pub event: TraceEvent,
+    /// The notes on its effects, by each effect's index.
+    pub notes: BTreeMap<usize, Notes>,
     pub before: Rc<str>,
     pub after: Rc<str>,
 }
 
+/// All the [`Note`]s on one effect.
+#[derive(Default)]
+pub struct Notes {
+    pub carries: Vec<usize>,
+    pub source: Option<String>,
+    pub stack: Vec<u64>,
+    /// The system's own calls on the stack, once they have been looked up.
+    pub callers: Vec<Frame>,
+}
+
+impl Notes {
+    /// Where in the source the effect happened, innermost call first.
+    pub fn places(&self) -> Vec<String> {
+        let callers = self.callers.iter().take(CALLERS_MAX);
+        let callers = callers.map(|it| format!("{} in {}", it.place(), it.function));
+        self.source.iter().cloned().chain(callers).collect()
+    }
+}
+
 /// Makes one pass. A handler that never returned is not in the trace, so it is added at the end.
-pub fn read<E>(
+pub fn read<R: Replayer>(
     case: &Case<'_>,
-    trace: &mut impl FnMut(&mut dyn FnMut(TraceEvent)) -> Result<(), E>,
+    options: &TraceOptions,
+    replayer: &mut R,
     mut each: impl FnMut(Seen),
-) -> Result<(), E> {
+) -> Result<(), R::Error> {
     let mut states: BTreeMap<Actor, Rc<str>> = BTreeMap::new();
     let mut take = |mut event: TraceEvent| {
+        let notes = take_notes(&mut event.effects);
         trim(&mut event);
         let state = states.entry(event.actor).or_default();
         let before = state.clone();
@@ -44,10 +72,10 @@ pub fn read<E>(
         if let Some(changed) = event.state.take().filter(|state| !state.is_empty()) {
             *state = changed.into();
         }
-        each(Seen { event, before, after: state.clone() });
+        each(Seen { event, notes, before, after: state.clone() });
     };
     let mut fatal = case.failure.and_then(|failure| failure.handler.as_ref()).map(unfinished);
-    trace(&mut |event| {
+    replayer.trace(case.plan, options, &mut |event| {
         fatal.take_if(|fatal| fatal.number <= event.number);
         if let Some(fatal) = fatal.as_mut().filter(|fatal| fatal.cause == Some(event.number)) {
             recover_payload(fatal, &event);
@@ -56,6 +84,23 @@ pub fn read<E>(
     })?;
     fatal.into_iter().for_each(take);
     Ok(())
+}
+
+fn take_notes(effects: &mut Vec<Effect>) -> BTreeMap<usize, Notes> {
+    let mut all: BTreeMap<usize, Notes> = BTreeMap::new();
+    for effect in std::mem::take(effects) {
+        let Effect::Note(note) = effect else {
+            effects.push(effect);
+            continue;
+        };
+        let notes = all.entry(effects.len().saturating_sub(1)).or_default();
+        match note {
+            Note::Carries(texts) => notes.carries = texts,
+            Note::Source(place) => notes.source = Some(shortened(&place, TEXT_LIMIT)),
+            Note::Stack(stack) => notes.stack = stack,
+        }
+    }
+    all
 }
 
 fn unfinished(handler: &HandlerInfo) -> TraceEvent {
@@ -103,7 +148,7 @@ fn trim(event: &mut TraceEvent) {
             | Effect::Log(text)
             | Effect::Probe(text)
             | Effect::Down(text) => shorten(text, TEXT_LIMIT),
-            Effect::FaultEnded(_) => {}
+            _ => {}
         }
     }
 }

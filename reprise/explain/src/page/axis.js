@@ -1,5 +1,5 @@
 // The horizontal axis. A message takes 100 µs and a fault takes seconds, so on a true scale a
-// story is a few vertical strokes. The elastic axis gives each step of the story some room.
+// report is a few vertical strokes. The elastic axis gives each step of the report some room.
 
 class Axis {
   /** `knots` are [time, position] pairs that rise in both. Between them the scale is even. */
@@ -12,7 +12,7 @@ class Axis {
   }
 
   static elastic() {
-    const steps = [...story.moments.map((moment) => moment.event), ...evidenceChains];
+    const steps = [...report.steps.map((step) => step.event), ...evidenceChains];
     const times = steps.map((number) => eventsByNumber.get(number)?.at ?? 0);
     const sorted = [...new Set([0, Math.max(run.end, 1), ...times])].sort((a, b) => a - b);
     let position = 0;

@@ -18,12 +18,12 @@ function frame(from, until) {
   draw();
 }
 
-/** Shows the story from its first fault or evidence on, or as much of its end as stays legible. */
-function frameStory() {
-  const opening = story.moments.findIndex((moment) => ["fault", "evidence"].includes(moment.tone));
-  const rest = story.moments.slice(Math.max(0, Math.min(opening, story.moments.length - 6)));
+/** Shows the report from its first fault or evidence on, or as much of its end as stays legible. */
+function frameReport() {
+  const opening = report.steps.findIndex((step) => ["fault", "evidence"].includes(step.tone));
+  const rest = report.steps.slice(Math.max(0, Math.min(opening, report.steps.length - 6)));
   const legible = rest.slice(-Math.max(8, Math.floor(innerWidth / 28)));
-  const causes = legible.flatMap((moment) => moment.chain.map((number) => eventsByNumber.get(number)));
+  const causes = legible.flatMap((step) => step.chain.map((number) => eventsByNumber.get(number)));
   const times = [...legible, ...causes.filter((event) => event && event.kind !== "boot")].map((step) => step.at);
   if (times.length < 2) frame(0, run.end);
   else frame(Math.min(...times), Math.max(...times));
@@ -59,7 +59,7 @@ function select(event) {
   view.selected = event;
   showEvent(event);
   reveal(event.at);
-  byId("moments").querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
+  byId("steps")?.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
 }
 
 /** The next event in the selected one's lane, forwards or backwards. */
@@ -81,17 +81,17 @@ function across(direction) {
 function onKey(press) {
   if (press.ctrlKey || press.metaKey || press.altKey || !view.selected) return;
   const number = view.selected.n;
-  const eventOf = (moment) => eventsByNumber.get(moment?.event);
+  const eventOf = (step) => eventsByNumber.get(step?.event);
   const actions = {
     ArrowLeft: () => (press.shiftKey ? pan(-120) : select(along(-1))),
     ArrowRight: () => (press.shiftKey ? pan(120) : select(along(1))),
     c: () => select(eventsByNumber.get(view.selected.cause?.n)),
     e: () => select(effectsOf(view.selected)[0]),
-    n: () => select(eventOf(story.moments.find((moment) => moment.event > number))),
-    p: () => select(eventOf(story.moments.findLast((moment) => moment.event < number))),
+    n: () => select(eventOf(report.steps.find((step) => step.event > number))),
+    p: () => select(eventOf(report.steps.findLast((step) => step.event < number))),
     t: () => useTrueScale(!byId("true-time").checked),
     a: () => frame(0, run.end),
-    0: frameStory,
+    0: frameReport,
     "+": () => zoom(1.6),
     "=": () => zoom(1.6),
     "-": () => zoom(1 / 1.6),
@@ -110,8 +110,8 @@ function showTooltip(event, x, y) {
   tooltip.hidden = !event;
   byId("diagram").classList.toggle("pointing", Boolean(event));
   if (!event) return;
-  const moment = story.moments.find((moment) => moment.event === event.n || moment.echoes.includes(event.n));
-  tooltip.textContent = `${clock(event.at)} ${event.who} ${clip(moment?.lines[0] ?? event.text, 200)}`;
+  const step = report.steps.find((step) => step.event === event.n || step.repeats.includes(event.n));
+  tooltip.textContent = `${clock(event.at)} ${event.who} ${clip(step?.lines[0]?.text ?? event.text, 200)}`;
   tooltip.style.left = "0";
   tooltip.style.left = `${Math.max(0, Math.min(x + 12, diagramWidth - tooltip.offsetWidth - 8))}px`;
   tooltip.style.top = `${byId("toolbar").offsetHeight + y + 16}px`;
@@ -150,21 +150,22 @@ function followPointer(diagram) {
 
 function start() {
   showVerdict();
-  showStory();
+  showReport();
   view.axis = Axis.elastic();
-  frameStory();
+  frameReport();
   // Open on what a node did wrong, rather than on the client that heard of it.
-  const evidence = story.moments.findLast((moment) => moment.chain.length)?.chain ?? [];
+  const evidence = report.steps.findLast((step) => step.chain.length)?.chain ?? [];
   const chain = evidence.map((number) => eventsByNumber.get(number)).filter(Boolean);
-  const last = eventsByNumber.get(story.moments.at(-1)?.event) ?? run.events.at(-1);
+  const last = eventsByNumber.get(report.steps.at(-1)?.event) ?? run.events.at(-1);
   select(chain.slice(0, 2).find((event) => laneOf(event.who).node) ?? chain[0] ?? last);
-  byId("story").scrollTop = 0;
+  startViews();
+  byId("report").scrollTop = 0;
   scrollTo(0, 0);
 
   followPointer(byId("diagram"));
   addEventListener("keydown", onKey);
   addEventListener("resize", draw);
-  byId("show-story").addEventListener("click", frameStory);
+  byId("show-report").addEventListener("click", frameReport);
   byId("show-all").addEventListener("click", () => frame(0, run.end));
   byId("zoom-in").addEventListener("click", () => zoom(1.6));
   byId("zoom-out").addEventListener("click", () => zoom(1 / 1.6));

@@ -1,9 +1,9 @@
 //! What the page's scripts are given. Times are in microseconds.
 
-use crate::gather::{Excerpt, Link, Seen, Survey};
-use crate::story::Story;
+use crate::gather::{Excerpt, Link, Notes, Seen, Summary};
+use crate::report::Report;
 use crate::words;
-use reprise_plan::{Actor, Effect, EventKind, NodeId, Span, TraceEvent};
+use reprise_plan::{Actor, Effect, EventKind, FileState, NodeId, Span};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -11,10 +11,12 @@ use std::collections::BTreeMap;
 const IN_FLIGHT: Span = Span::millis(100);
 /// A drifting clock has many samples of skew, which are thinned to about this many.
 const SKEW_SAMPLES: usize = 1_500;
+/// A listing of the disks has no more files than this.
+const FILES_MAX: usize = 400;
 
 #[derive(Serialize)]
 pub struct Page<'a> {
-    story: &'a Story,
+    report: &'a Report,
     /// The number of events in the whole run, and the time of the last.
     total: usize,
     end: u64,
@@ -24,6 +26,25 @@ pub struct Page<'a> {
     lines: Vec<&'a str>,
     /// Stretches whose events were left out: from, until, and how many.
     gaps: Vec<(u64, u64, usize)>,
+    disks: Vec<Listing<'a>>,
+}
+
+/// Every node's files after one event.
+#[derive(Serialize)]
+struct Listing<'a> {
+    event: u64,
+    /// The node that a fault stopped in that event, if one did, and the fault's kind.
+    who: Option<String>,
+    label: &'a str,
+    files: Vec<File<'a>>,
+}
+
+#[derive(Serialize)]
+struct File<'a> {
+    node: String,
+    name: &'a str,
+    size: u64,
+    state: String,
 }
 
 #[derive(Serialize)]
@@ -44,7 +65,7 @@ struct Event<'a> {
     skew: i64,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<Reference>,
-    effects: Vec<Deed>,
+    effects: Vec<PageEffect>,
     state: Vec<usize>,
     /// The lines of `state` that this event changed.
     changed: Vec<usize>,
@@ -59,7 +80,7 @@ struct Reference {
 }
 
 #[derive(Serialize)]
-struct Deed {
+struct PageEffect {
     verb: &'static str,
     text: String,
     /// The event that handled the message.
@@ -68,11 +89,14 @@ struct Deed {
     /// The node that never got it.
     #[serde(skip_serializing_if = "Option::is_none")]
     lost: Option<String>,
+    /// Where in the source it happened, innermost call first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    places: Vec<String>,
 }
 
 impl<'a> Page<'a> {
-    pub fn new(story: &'a Story, survey: &'a Survey, excerpt: &'a Excerpt) -> Page<'a> {
-        let links = survey.links.all();
+    pub fn new(report: &'a Report, summary: &'a Summary, excerpt: &'a Excerpt) -> Page<'a> {
+        let links = summary.links.all();
         let end = links.last().map_or(Span::ZERO, |link| link.at);
         let mut deliveries: BTreeMap<u64, Vec<&Link>> = BTreeMap::new();
         for link in links {
@@ -86,13 +110,13 @@ impl<'a> Page<'a> {
         for link in links.iter().filter(|link| link.at + IN_FLIGHT < end) {
             last_heard.insert(link.actor, link.at);
         }
-        for (node, track) in (0..).map(NodeId).zip(&survey.nodes) {
+        for (node, track) in (0..).map(NodeId).zip(&summary.nodes) {
             if track.outages.last().is_some_and(|outage| outage.2.is_none()) {
                 last_heard.insert(Actor::Node(node), end);
             }
         }
         let mut lines = Lines::default();
-        let events = excerpt.events.values().map(|Seen { event, before, after }| {
+        let events = excerpt.events.values().map(|seen @ Seen { event, before, after, .. }| {
             let changed = after.lines().filter(|line| !before.lines().any(|old| old == *line));
             Event {
                 n: event.number,
@@ -102,9 +126,9 @@ impl<'a> Page<'a> {
                 label: &event.label,
                 text: words::trigger(event),
                 skew: event.skew,
-                cause: event.cause.and_then(|cause| survey.links.get(cause)).map(Reference::to),
-                effects: deeds(
-                    event,
+                cause: event.cause.and_then(|cause| summary.links.get(cause)).map(Reference::to),
+                effects: effects_of(
+                    seen,
                     deliveries.remove(&event.number).unwrap_or_default(),
                     &last_heard,
                 ),
@@ -113,7 +137,7 @@ impl<'a> Page<'a> {
             }
         });
         let events = events.collect();
-        let nodes = survey.nodes.iter().map(|track| {
+        let nodes = summary.nodes.iter().map(|track| {
             let outages = track.outages.iter();
             let skew = track.skew.iter().step_by(track.skew.len() / SKEW_SAMPLES + 1);
             Node {
@@ -123,13 +147,14 @@ impl<'a> Page<'a> {
             }
         });
         Page {
-            story,
+            report,
             total: links.len(),
             end: end.as_micros(),
             nodes: nodes.collect(),
             events,
             lines: lines.list,
             gaps: gaps(links, excerpt),
+            disks: listings(summary, excerpt),
         }
     }
 }
@@ -141,17 +166,20 @@ impl Reference {
 }
 
 /// An event's effects, with each message matched to the event that handled it.
-fn deeds(
-    event: &TraceEvent,
+fn effects_of(
+    Seen { event, notes, .. }: &Seen,
     mut deliveries: Vec<&Link>,
     last_heard: &BTreeMap<Actor, Span>,
-) -> Vec<Deed> {
-    let told = event.effects.iter().map(words::effect);
-    let mut deeds: Vec<Deed> =
-        told.map(|(verb, text)| Deed { verb, text, arrives: None, lost: None }).collect();
+) -> Vec<PageEffect> {
+    let describe = |(index, effect)| {
+        let (verb, text) = words::effect(effect);
+        let places = notes.get(&index).map(Notes::places).unwrap_or_default();
+        PageEffect { verb, text: words::without_digest(&text), arrives: None, lost: None, places }
+    };
+    let mut effects: Vec<PageEffect> = event.effects.iter().enumerate().map(describe).collect();
     // Of two like messages of which one arrived, the one that a fault struck is the lost one.
     let struck = |index: usize| matches!(event.effects.get(index + 1), Some(Effect::Fault { .. }));
-    let mut order: Vec<usize> = (0..deeds.len()).collect();
+    let mut order: Vec<usize> = (0..effects.len()).collect();
     order.sort_by_key(|&index| struck(index));
     for index in order {
         let Effect::Sent { to, label, .. } = &event.effects[index] else { continue };
@@ -163,14 +191,34 @@ fn deeds(
         let corrupted = || deliveries.iter().position(|l| struck(index) && l.actor == *to);
         let overdue = last_heard.get(to).is_some_and(|&heard| event.at + IN_FLIGHT < heard);
         match found.or_else(corrupted) {
-            Some(found) => deeds[index].arrives = Some(Reference::to(deliveries.remove(found))),
+            Some(found) => effects[index].arrives = Some(Reference::to(deliveries.remove(found))),
             None if between_nodes && (struck(index) || overdue) => {
-                deeds[index].lost = Some(to.to_string());
+                effects[index].lost = Some(to.to_string());
             }
             None => {}
         }
     }
-    deeds
+    effects
+}
+
+fn listings<'a>(summary: &'a Summary, excerpt: &'a Excerpt) -> Vec<Listing<'a>> {
+    let file = |it: &'a FileState| File {
+        node: it.node.to_string(),
+        name: &it.name,
+        size: it.size,
+        state: words::durability(it),
+    };
+    let listing = |(&event, files): (&u64, &'a Vec<FileState>)| {
+        let link = summary.links.get(event)?;
+        let who = summary.stops.contains(&event).then(|| link.actor.to_string());
+        Some(Listing {
+            event,
+            who,
+            label: &link.label,
+            files: files.iter().take(FILES_MAX).map(file).collect(),
+        })
+    };
+    excerpt.disks.iter().filter_map(listing).collect()
 }
 
 fn gaps(links: &[Link], excerpt: &Excerpt) -> Vec<(u64, u64, usize)> {

@@ -191,23 +191,23 @@ function drawChains() {
 }
 
 function drawMoments() {
-  const badge = (moment, number) => {
+  const badge = (step, number) => {
     const event = eventsByNumber.get(number);
     if (!event || !inView(xOf(event.at))) return [];
-    const classes = `badge tone-${moment.tone} ${number === moment.event ? "" : "echo"}`;
+    const classes = `badge tone-${step.tone} ${number === step.event ? "" : "repeat"}`;
     const attributes = { class: classes, "data-event": number, transform: `translate(${pointOf(event)})` };
-    return svg("g", attributes, svg("circle", { r: 9 }), svg("text", { y: 3.5 }, `${moment.number}`));
+    return svg("g", attributes, svg("circle", { r: 9 }), svg("text", { y: 3.5 }, `${step.number}`));
   };
   return [
-    ...story.moments.flatMap((moment) => moment.echoes.flatMap((number) => badge(moment, number))),
-    ...story.moments.flatMap((moment) => badge(moment, moment.event)),
+    ...report.steps.flatMap((step) => step.repeats.flatMap((number) => badge(step, number))),
+    ...report.steps.flatMap((step) => badge(step, step.event)),
   ];
 }
 
 function drawMarkers() {
   const parts = [];
-  const crux = xOf(micros(story.crux_at));
-  if (story.kind && inView(crux)) parts.push(svg("path", { class: "crux", d: `M${crux},${AXIS_HEIGHT - 4}V${diagramHeight}` }));
+  const failure = xOf(micros(report.failed_at));
+  if (report.kind && inView(failure)) parts.push(svg("path", { class: "failure", d: `M${failure},${AXIS_HEIGHT - 4}V${diagramHeight}` }));
   if (view.selected && inView(xOf(view.selected.at))) {
     const [cx, cy] = pointOf(view.selected);
     parts.push(svg("circle", { class: "selected", cx, cy, r: 12 }));
@@ -243,7 +243,7 @@ function draw() {
   ));
 }
 
-/** The event drawn nearest to a point, if any is near. Those of the story win close calls. */
+/** The event drawn nearest to a point, if any is near. Those of the report win close calls. */
 function eventNear(x, y) {
   let [best, least] = [null, 12];
   for (const event of x < GUTTER ? [] : run.events) {

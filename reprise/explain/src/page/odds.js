@@ -1,4 +1,4 @@
-// The plot of how likely the failure was at each moment.
+// The plot of how likely the failure was at each step.
 
 function showOdds({ branches, points, inevitable_from }) {
   const [left, right, top, bottom] = [36, 592, 16, 76];
@@ -32,7 +32,7 @@ function showOdds({ branches, points, inevitable_from }) {
       curve("as_planned"), curve("left_alone"),
       label("all", left - 4, top + 4, "end"), label("none", left - 4, bottom + 2, "end"),
       label(clock(start), left, bottom + 13, "start"), label(clock(end), right, bottom + 13, "end")),
-    html("div", { class: "note" }, `How many of ${branches} reruns fail, given fresh luck from each moment: `,
+    html("div", { class: "note" }, `How many of ${branches} reruns fail, given fresh luck from each step: `,
       html("span", { class: "as_planned" }, "as planned"), ", and ",
       html("span", { class: "left_alone" }, "with no further fault"), "."));
 }

@@ -1,47 +1,71 @@
-// The words around the diagram: the verdict, the story and the selected event.
+// The words around the diagram: the verdict, the report and the selected event.
 
 const definitions = (pairs) => pairs.flatMap(([term, text]) => [html("dt", {}, term), html("dd", {}, text)]);
 const note = (text) => html("div", { class: "note" }, text);
 
 function showVerdict() {
-  document.title = `${story.title} · reprise`;
-  byId("kind").textContent = story.kind ?? "pass";
-  byId("kind").classList.toggle("pass", !story.kind);
-  byId("title").textContent = story.title;
-  byId("summary").textContent = story.summary;
-  byId("promise").textContent = story.promise && `Promised: ${story.promise}`;
-  byId("evidence").append(...story.evidence.map((line) => html("div", { role: "listitem" }, line)));
-  byId("replay").textContent = story.replay;
+  document.title = `${report.title} · reprise`;
+  byId("kind").textContent = report.kind ?? "pass";
+  byId("kind").classList.toggle("pass", !report.kind);
+  byId("title").textContent = report.title;
+  byId("summary").textContent = report.summary;
+  byId("promise").textContent = report.promise && `Promised: ${report.promise}`;
+  byId("evidence").append(...report.evidence.map((line) => html("div", { role: "listitem" }, line)));
+  byId("replay").textContent = report.replay;
   const counts = [run.events.length, run.total].map((count) => count.toLocaleString("en"));
   const shown = run.events.length < run.total ? counts.join(" of ") : counts[1];
-  byId("origin").textContent = `${story.system}, ${story.origin}; ${shown} events`;
+  byId("origin").textContent = `${report.system}, ${report.origin}; ${shown} events`;
 }
 
-function storyRow({ number, tone, event, at, who, lines, notes }) {
+/** The summary opens on this many steps, the heaviest. */
+const FIRST_STEPS = 12;
+
+function reportRow({ number, tone, event, at, who, lines }) {
   const click = () => (eventsByNumber.has(event) ? select(eventsByNumber.get(event)) : reveal(at));
   return html("button", { class: `row tone-${tone}`, "data-event": event, click },
     html("span", { class: "number" }, `${number}`),
     html("span", { class: "time" }, clock(at)),
     html("span", { class: "who" }, who.join(",").replaceAll(",n", ",")),
-    html("span", { class: "text" }, lines.map((line) => html("div", {}, line)), notes.map(note)));
+    html("span", { class: "text" }, lines.map((line) => (line.is_detail ? note(line.text) : html("div", {}, line.text)))));
 }
 
-function showStory() {
-  const faultRow = (fault) => storyRow({ ...fault, number: fault.name, tone: "fault", who: [], lines: [fault.text] });
-  byId("faults").append(...(faults.length ? faults.map(faultRow) : [note("No fault struck.")]));
-  if (story.odds) showOdds(story.odds);
-  byId("moments").append(...story.moments.map(storyRow));
-  if (story.untold) byId("moments").append(note(`${story.untold} lesser moments are left out.`));
-  byId("states-heading").textContent = `State at ${clock(micros(story.crux_at))}`;
-  byId("states").append(...definitions(story.states));
-  byId("states").append(...definitions(story.traffic.map((line, index) => [index ? "" : "traffic", line])));
-  byId("setting").append(...definitions(story.setting));
+function showSteps() {
+  const heaviest = report.steps.toSorted((a, b) => b.weight - a.weight).slice(0, FIRST_STEPS);
+  const rows = report.steps.map((step) => Object.assign(reportRow(step), { hidden: !heaviest.includes(step) }));
+  const [more, hidden] = [byId("more-steps"), report.steps.length - heaviest.length];
+  byId("steps").append(...rows);
+  Object.assign(more, { hidden: !hidden, textContent: `Show ${hidden} more` });
+  more.addEventListener("click", () => [...rows, more].forEach((row) => (row.hidden = row === more)));
+}
+
+function showComparison({ heading, only_failing, only_passing }) {
+  const rows = (name, lines) => lines.map(([line], index) => [index ? "" : name, line]);
+  const both = [...rows("only failing", only_failing), ...rows("only passing", only_passing)];
+  byId("comparison").append(html("p", {}, heading), html("dl", {}, definitions(both)));
+  byId("comparison").hidden = false;
+}
+
+function showReport() {
+  const faultRow = (fault) => {
+    const needed = fault.changes.filter((change) => change.needed);
+    const lines = [{ text: fault.text }, ...needed, ...fault.notes.map((text) => ({ text, is_detail: true }))];
+    return reportRow({ ...fault, number: fault.name, tone: "fault", who: [], lines });
+  };
+  byId("faults").append(...(faults.length ? faults.map(faultRow) : [note("No fault was injected.")]));
+  if (report.odds) showOdds(report.odds);
+  showSteps();
+  byId("afterwards").append(...definitions(report.afterwards.map((line, index) => [index ? "" : "just after", line])));
+  if (report.comparison) showComparison(report.comparison);
+  byId("states-heading").textContent = `State at ${clock(micros(report.failed_at))}`;
+  byId("states").append(...definitions(report.states));
+  byId("states").append(...definitions(report.traffic.map((line, index) => [index ? "" : "traffic", line])));
+  byId("setting").append(...definitions(report.setting));
 }
 
 /** A button that selects another event, or a plain mention if that is not on the page. */
-function linkTo(reference, text) {
+function linkTo(reference, text, otherwise = `#${reference.n} (left out of this page)`) {
   const event = eventsByNumber.get(reference.n);
-  if (!event) return html("span", { class: "note" }, `#${reference.n} (left out of this page)`);
+  if (!event) return html("span", { class: "note" }, otherwise);
   const click = () => {
     select(event);
     byId("inspector").focus();
@@ -54,6 +78,7 @@ function effectRows(event) {
     const rest = html("dd", { class: effect.verb }, effect.text, " ");
     if (effect.arrives) rest.append(linkTo(effect.arrives, `→ handled ${roughly(effect.arrives.at - event.at)} later`));
     if (effect.lost) rest.append(html("span", { class: "lost" }, "× never handled"));
+    rest.append(...(effect.places ?? []).map(placeOf));
     return [html("dt", {}, effect.verb), rest];
   });
 }
@@ -85,7 +110,7 @@ function showEvent(event) {
       section(`State of ${event.who} afterwards`, html("dl", { id: "state" }, stateRows(event)))),
   );
   byId("inspector").scrollTop = 0;
-  for (const row of byId("story").querySelectorAll(".row")) {
+  for (const row of byId("report").querySelectorAll(".row")) {
     if (Number(row.dataset.event) === event.n) row.setAttribute("aria-current", "true");
     else row.removeAttribute("aria-current");
   }

@@ -1,7 +1,7 @@
 // The run, indexed for drawing, and the few helpers that all parts share.
 
 const run = JSON.parse(document.getElementById("data").textContent);
-const story = run.story;
+const report = run.report;
 const eventsByNumber = new Map(run.events.map((event) => [event.n, event]));
 
 /** Microseconds from a span as Rust writes it, such as "1.5ms". */
@@ -49,16 +49,16 @@ const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS(byId("diagram").namespaceURI, tag), attributes, children);
 const byId = (id) => document.getElementById(id);
 
-story.moments.forEach((moment, index) => Object.assign(moment, { at: micros(moment.at), number: index + 1 }));
-const faults = story.faults
+report.steps.forEach((step, index) => Object.assign(step, { at: micros(step.at), number: index + 1 }));
+const faults = report.faults
   .filter((fault) => fault.at)
   .map((fault) => ({ ...fault, at: micros(fault.at), until: Math.min(micros(fault.until), run.end) }));
 
 /** The events of the evidence and all their causes. */
-const evidenceChains = new Set(story.moments.flatMap((moment) => moment.chain));
+const evidenceChains = new Set(report.steps.flatMap((step) => step.chain));
 
-/** Those, and the events of the story's moments. */
-const told = new Set([...story.moments.flatMap((moment) => [moment.event, ...moment.echoes]), ...evidenceChains]);
+/** Those, and the events of the report's steps. */
+const told = new Set([...report.steps.flatMap((step) => [step.event, ...step.repeats]), ...evidenceChains]);
 
 /** Nodes first. The clients in the evidence get a lane each, and the others share one. */
 const lanes = (() => {

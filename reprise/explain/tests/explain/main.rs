@@ -2,4 +2,4 @@
 
 mod page;
 mod script;
-mod stories;
+mod terminal;

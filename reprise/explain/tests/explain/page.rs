@@ -1,6 +1,6 @@
 //! The page, in a real browser.
 
-use crate::script::{Script, hostile, stale_read};
+use crate::script::{Script, hostile, lost_write, stale_read};
 use reprise_browser::Browser;
 use reprise_plan::Span;
 
@@ -11,13 +11,13 @@ fn drawn(script: &Script, label: &str) -> String {
 }
 
 #[test]
-fn a_reader_follows_the_story_with_the_mouse() {
+fn a_reader_follows_the_steps_with_the_mouse() {
     let script = stale_read(Span::secs(2));
     let mut page = Browser::open(&script.explain().html());
     page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-opening");
     assert_eq!(page.text("#title"), "freshness: stale read, on n0");
     assert_eq!(page.text("#payload"), "from c1: GET x", "it opens on the wrong answer");
-    for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".crux", 1), (".skew", 3)] {
+    for (part, expected) in [(".fault-bar", 2), (".outage", 1), (".failure", 1), (".skew", 3)] {
         assert_eq!(page.count(&format!("#diagram {part}")), expected, "{part}");
     }
     assert_ne!(page.eval("document.querySelector('.losses').getAttribute('d')"), "");
@@ -31,8 +31,35 @@ fn a_reader_follows_the_story_with_the_mouse() {
 
     page.click("#causes .link");
     assert_eq!(page.text("#payload"), "from c0: SET x 7");
-    page.click("#moments .tone-process");
+    page.click("#steps .tone-process");
     assert!(page.text("#effects").contains("recovered term 1"));
+}
+
+#[test]
+fn a_reader_looks_at_one_key_then_at_the_disk_and_then_at_the_source() {
+    let mut page = Browser::open(&lost_write().explain().html());
+    assert!(page.text("#comparison").contains("If `rename new to store` survives on n0"));
+
+    page.click("#views button:nth-child(2)");
+    page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-key");
+    assert!(page.text("#difference").contains("n0 lost it at 2.0"));
+    assert_eq!((page.count("#history .wrote"), page.count("#history .lost")), (1, 1));
+
+    page.click("#views button:nth-child(3)");
+    page.screenshot(env!("CARGO_TARGET_TMPDIR"), "explain-disk");
+    assert!(page.text("#unsynced .needed").contains("rename new to store"));
+    assert_eq!(page.text("#files .at-risk"), "5 B, its name is not synced");
+    page.click("#unsynced .needed .link");
+    assert_eq!(page.text("#payload"), "from c0: SET x v7001", "it leads to the event that renamed");
+    page.click("#effects .place summary");
+    assert!(page.text("#effects .source .named").contains("line 31 of"));
+    page.click("#disks button:nth-child(2)");
+    assert_eq!(page.count("#unsynced"), 0, "n1 kept its power");
+
+    page.click("#views button:nth-child(4)");
+    assert_eq!(page.text("#report h4"), "src/store.rs:31");
+    page.click("#views button:nth-child(1)");
+    assert!(page.text("#faults").contains("the failure needs this"));
 }
 
 #[test]
@@ -51,7 +78,7 @@ fn the_diagram_zooms_about_the_pointer_and_pans() {
     assert!((page.locate(&put).0 - (zoomed.0 - 200.0)).abs() < 3.0);
     assert_eq!(page.text("#payload"), "from c1: GET x", "a drag selects nothing");
 
-    page.click("#show-story");
+    page.click("#show-report");
     assert_eq!(page.locate(&put), before);
 }
 
@@ -82,6 +109,10 @@ fn a_builds_text_is_never_markup() {
     let mut page = Browser::open(&hostile(attack).explain().html());
     for _ in 0..12 {
         page.press("p");
+    }
+    for view in [2, 3, 4, 1] {
+        page.click(&format!("#views button:nth-child({view})"));
+        assert_eq!(page.count("img"), 0);
     }
     assert_eq!(page.eval("document.getElementById('summary').textContent"), attack);
     assert_eq!((page.count("img"), page.count("script")), (0, 2));

@@ -1,9 +1,9 @@
 //! Traces written by hand, of an imaginary register with a primary and two backups.
 
-use reprise_explain::{Case, Explanation, Limits, explain};
+use reprise_explain::{Case, Explanation, Length, Options, Replayer, explain};
 use reprise_plan::{
-    Actor, Catalog, Effect, EventKind, Failure, NodeId, Plan, Setting, SiteInfo, Span, TraceEvent,
-    TraceHash, Violation,
+    Actor, Catalog, Effect, EventKind, Failure, Fate, FileState, NodeId, Note, Plan, Setting,
+    SiteInfo, Span, TraceEvent, TraceHash, TraceOptions, UnsyncedChange, Violation,
 };
 use serde_json::json;
 use std::convert::Infallible;
@@ -133,18 +133,50 @@ impl Script {
             origin: "seed 1",
             replay: "reprise replay 1",
         };
-        let trace = |each: &mut dyn FnMut(TraceEvent)| {
-            self.events.iter().cloned().for_each(each);
-            Ok::<(), Infallible>(())
-        };
-        let Ok(explanation) = explain(&case, Limits::default(), trace);
+        let Ok(explanation) = explain(&case, &Options::default(), &mut &*self);
         explanation
     }
 
-    /// The story as it is printed to a pipe.
+    /// The report as it is printed to a pipe.
     pub fn text(&self) -> String {
-        anstream::adapter::strip_str(&self.explain().text(100)).to_string()
+        anstream::adapter::strip_str(&self.explain().text(100, Length::Full)).to_string()
     }
+}
+
+/// A script is one run, so every variation of its plan fails in the same way, except the one that
+/// keeps the rename of [`lost_write`].
+impl Replayer for &Script {
+    type Error = Infallible;
+
+    fn trace(
+        &mut self,
+        plan: &Plan,
+        _: &TraceOptions,
+        each: &mut dyn FnMut(TraceEvent),
+    ) -> Result<(), Infallible> {
+        for mut event in self.events.iter().cloned() {
+            if keeps_rename(plan) && event.effects == [Effect::Log("found no store".into())] {
+                (event.effects, event.hash) = (vec![Effect::Log("found x".into())], TraceHash(1));
+            }
+            if keeps_rename(plan) || *plan == self.plan {
+                each(event);
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, Infallible> {
+        Ok(self.failure.clone().filter(|_| !keeps_rename(plan)))
+    }
+
+    fn source(&self, file: &str) -> Option<String> {
+        let lines = (1..60).map(|line| format!("line {line} of {}\n", self.catalog.system));
+        (file == "src/store.rs").then(|| lines.collect())
+    }
+}
+
+fn keeps_rename(plan: &Plan) -> bool {
+    plan.faults.iter().any(|fault| fault.keeps == [1])
 }
 
 /// The primary is cut off at `start`, is replaced, and still serves a read.
@@ -191,6 +223,51 @@ pub fn stale_read(start: Span) -> Script {
     violation.evidence = vec!["c0  SET x 7  → OK".into(), "c1  GET x    → 0".into()];
     (violation.nodes, violation.events, violation.at) =
         (vec![NodeId(0)], vec![written, read], Some(at));
+    script.failure = Some(violation.into());
+    script
+}
+
+/// The primary confirms a write before it has synced the directory, and then loses power.
+pub fn lost_write() -> Script {
+    let cut = json!({"at": "2s", "lasts": "100ms", "target": {"nodes": [0]}, "do": "power_loss"});
+    let mut script = Script::new(json!([cut]));
+    let stored = |files: &[(&str, bool)]| Effect::Stored {
+        text: 0,
+        files: files.iter().map(|&(name, is_durable)| (name.into(), is_durable)).collect(),
+    };
+    let file = |name: &str, size, synced_size| {
+        let (node, name, pages) = (NodeId(0), name.into(), Vec::new());
+        Effect::File(FileState { node, name, size, synced_size, unsynced_changes: 0, pages })
+    };
+    script.idle_until(Span::secs(1)).event(Actor::Client(0), EventKind::Arrival, "set");
+    script.send(node(0), "bytes", "SET x v7001").effect(Effect::Disk("create new".into()));
+    script.effect(Effect::Disk("write 5 bytes to new at 0".into()));
+    script.effect(Effect::Note(Note::Carries(vec![0])));
+    script.effect(Effect::Disk("rename new to store".into())).log("saved x");
+    script.effect(Effect::Note(Note::Source("src/store.rs:31".into())));
+    script.effect(stored(&[("store", false)])).send(Actor::Client(0), "bytes", "OK");
+    let written = script.last().number;
+
+    script.idle_until(Span::secs(2)).effect(file("store", 5, None));
+    script.event(node(0), EventKind::Fault, "power_loss");
+    for (file, call, fate) in
+        [("new", "create new", Fate::Kept), ("store", "rename new to store", Fate::Dropped)]
+    {
+        let (file, call) = (file.into(), call.into());
+        script.effect(Effect::Unsynced(UnsyncedChange { fault: 0, file, call, fate }));
+    }
+    script.effect(Effect::Fault { index: 0, what: "n0 lost power".into() });
+    script.effect(Effect::Down("power loss".into())).effect(stored(&[])).effect(file(
+        "new",
+        0,
+        Some(0),
+    ));
+    script.event(node(0), EventKind::Boot, "boot").log("found no store");
+    script.event(Actor::Client(1), EventKind::Arrival, "get").send(node(0), "bytes", "GET x");
+    let read = script.send(Actor::Client(1), "bytes", "nil").last().number;
+
+    let mut violation = Violation::new("freshness", "lost write", "v7001 was saved, and is gone.");
+    (violation.nodes, violation.events) = (vec![NodeId(0)], vec![written, read]);
     script.failure = Some(violation.into());
     script
 }

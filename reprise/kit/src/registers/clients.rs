@@ -9,6 +9,7 @@ use reprise_sim::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, Se
 use reprise_wire::{decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 
+const FIRST_VALUE: Value = 700_000_000;
 const TIMEOUT: Span = Span::millis(500);
 /// A node that is paused should still find a directed read waiting when it wakes.
 const DIRECTED_READ_TIMEOUT: Span = Span::secs(10);
@@ -183,9 +184,10 @@ impl RegisterClients {
         ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
     }
 
-    /// One more than the next request's ID.
+    /// A value that no other request has. It is large, so that an explanation can recognise its
+    /// bytes in messages and files.
     fn fresh_value(&self) -> Value {
-        self.judge.calls() + 1
+        FIRST_VALUE + self.judge.calls()
     }
 
     fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {

@@ -6,7 +6,7 @@
 use super::error::At;
 use super::freshness::Watch;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Mode, Source, generators, patched, tuning};
+use super::{BuildError, Mode, Source, generators, patched, sources, tuning};
 use cargo_config2::Config;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -53,7 +53,8 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let tuning = tree.join(&workspace.tuning);
     let is_tuned = !counts && source.mode == Mode::Optimised && tuning.exists();
     let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
-    let mut flags = flags(&config, &workspace, &tree, &slot.directory)?;
+    let names = folder_names(&config, &workspace, &tree, &slot.directory)?;
+    let mut flags = flags(&config, &names)?;
     let Profile(profile, settings) = if counts {
         flags.push("-Cprofile-generate".into());
         TUNED
@@ -108,7 +109,9 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     }
     // Read while the slot is still ours, since the next build overwrites it.
     let executable = output_directory.join(TARGET).join(profile).join(&workspace.binary);
+    let dep_info = executable.with_extension("d");
     let mut executable = fs::read(&executable).at(&executable)?;
+    sources::append(&mut executable, &dep_info, &names);
     generators::record(&mut executable, &workspace.generators)?;
     if is_tuned
         && source.show_progress
@@ -149,15 +152,22 @@ fn caching_flags(cache: &Path) -> Vec<String> {
 }
 
 /// The user's own flags, static linking, and fixed names for every directory that varies.
-fn flags(
+fn flags(config: &Config, names: &[(PathBuf, String)]) -> Result<Vec<String>, BuildError> {
+    let mut flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
+    flags.push("-Ctarget-feature=+crt-static".into());
+    flags.extend(names.iter().map(|(directory, name)| {
+        format!("--remap-path-prefix={}={name}", directory.components().as_path().display())
+    }));
+    Ok(flags)
+}
+
+/// Each directory that varies from machine to machine, and its name in a build.
+fn folder_names(
     config: &Config,
     workspace: &Workspace,
     tree: &Path,
     slot: &Path,
-) -> Result<Vec<String>, BuildError> {
-    let mut flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
-    flags.push("-Ctarget-feature=+crt-static".into());
-
+) -> Result<Vec<(PathBuf, String)>, BuildError> {
     let mut names = vec![(tree.to_owned(), ".".to_owned())];
     names.push((slot.join("target"), "/target".into()));
     names.extend(workspace.downloads.iter().map(|folder| (folder.clone(), "/deps".into())));
@@ -169,10 +179,7 @@ fn flags(
     names.push(standard_library(config, workspace)?);
     // The last match wins, and one directory may lie inside another.
     names.sort_by_key(|(directory, _)| directory.components().count());
-    flags.extend(names.into_iter().map(|(directory, name)| {
-        format!("--remap-path-prefix={}={name}", directory.components().as_path().display())
-    }));
-    Ok(flags)
+    Ok(names)
 }
 
 /// Where the library's source is if it is installed, and what rustc calls it if not.

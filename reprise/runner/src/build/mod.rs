@@ -7,6 +7,7 @@ mod freshness;
 mod generators;
 mod id;
 mod patched;
+mod sources;
 mod steps;
 mod symbols;
 mod tuning;
@@ -15,9 +16,11 @@ mod workspace;
 pub use cache::{BuildCache, DEFAULT_STATE};
 pub use error::BuildError;
 pub use id::BuildId;
-pub(crate) use symbols::{Frame, Static, Symbols};
+pub use symbols::Frame;
+pub(crate) use symbols::{Static, Symbols};
 
 use crate::Keeper;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -102,6 +105,18 @@ impl Build {
     /// The executable's absolute path.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The source files of the system under test, by the names that frames and sites give them.
+    pub fn sources(&self) -> BTreeMap<String, String> {
+        std::fs::read(&self.path).ok().and_then(|it| sources::read(&it)).unwrap_or_default()
+    }
+
+    /// The calls at these addresses, without those of the standard library and of the tester.
+    pub fn callers(&self, addresses: &[u64]) -> Vec<Frame> {
+        let frames = crate::run::backtrace(self.symbols.frames(addresses));
+        let is_tester = |frame: &Frame| sources::is_of_tester(&frame.file);
+        frames.into_iter().skip_while(is_tester).take_while(|frame| !is_tester(frame)).collect()
     }
 
     /// A gdb session that stops just before an event. Run it from inside the workspace, so that

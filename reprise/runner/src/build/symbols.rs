@@ -11,9 +11,11 @@ use std::sync::{Mutex, OnceLock, PoisonError};
 /// A call in a backtrace.
 #[derive(Clone, Debug)]
 pub struct Frame {
+    /// Its name, without its path.
     pub function: String,
     /// Relative for the workspace's own files. Others start with `/deps/` or `/rustc/`.
     pub file: String,
+    /// Zero if the compiler merged several lines.
     pub line: u32,
 }
 

@@ -18,6 +18,7 @@ mod trials;
 mod two_machines;
 mod wording;
 
+pub(crate) use death::backtrace;
 pub use keeper::{Keeper, Wait};
 pub use recorded::ReplayDiffers;
 pub use runner::Runner;

@@ -2,7 +2,7 @@
 
 use super::recording::Step;
 use reprise_plan::recorder::digest;
-use reprise_plan::{Effect, TraceEvent};
+use reprise_plan::{Effect, Note, TraceEvent};
 
 const EFFECTS_SHOWN: usize = 3;
 /// The width of a shown line.
@@ -109,6 +109,9 @@ fn describe(effect: &Effect) -> String {
         Effect::Probe(name) => format!("hit probe {name}"),
         Effect::Fault { what, .. } => what.clone(),
         Effect::FaultEnded(index) => format!("fault {index} ended"),
+        Effect::Note(Note::Source(place)) => format!("at {place}"),
+        Effect::Unsynced(change) => format!("{:?}: {}", change.fate, change.call),
+        Effect::Note(_) | Effect::Stored { .. } | Effect::File(_) => format!("{effect:?}"),
         Effect::Down(reason) => format!("went down: {reason}"),
     }
 }

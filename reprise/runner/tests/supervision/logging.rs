@@ -53,7 +53,16 @@ fn a_killed_handler_says_no_more_wherever_it_is_killed() {
     // The salt chooses the call at which the crash falls.
     for salt in 0..400 {
         let (target, action) = (target.clone(), Action::Crash);
-        plan.faults = vec![Fault { at, on: None, lasts, target, action, salt, crash_point: None }];
+        plan.faults = vec![Fault {
+            at,
+            on: None,
+            lasts,
+            target,
+            action,
+            salt,
+            crash_point: None,
+            keeps: Vec::new(),
+        }];
         for event in trace(&mut runner, &plan).1 {
             let down = event.effects.iter().position(|it| matches!(it, Effect::Down(_)));
             let Some(down) = down else { continue };

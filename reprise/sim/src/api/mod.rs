@@ -12,4 +12,4 @@ pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike
 pub use machines::{InitialEntry, Machines};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};
-pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, Watcher};
+pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

@@ -2,7 +2,7 @@
 
 use crate::{Answer, DamageKind, StandIn, Survival};
 use reprise_host::{NodeId, Span};
-use reprise_plan::{Actor, EventKind, TraceEvent, TraceHash, TraceOptions};
+use reprise_plan::{Actor, Effect, EventKind, TraceEvent, TraceHash, TraceOptions};
 
 /// Follows a run. Nothing that it does changes the run.
 pub trait Watcher {
@@ -21,6 +21,11 @@ pub trait Watcher {
 
     /// Where a traced run finds lines that were logged behind the host's back.
     fn log_source(&self) -> LogSource {
+        Vec::new
+    }
+
+    /// Where a traced run finds the stack, for [`TraceOptions::stacks`].
+    fn stack_source(&self) -> StackSource {
         Vec::new
     }
 
@@ -100,7 +105,10 @@ impl Condition {
 pub type Describe<'a> = &'a dyn Fn(NodeId) -> Option<String>;
 
 /// Gives the lines that were logged since it was last called.
-pub type LogSource = fn() -> Vec<String>;
+pub type LogSource = fn() -> Vec<Effect>;
+
+/// Gives the addresses of the calls that are under way, innermost first.
+pub type StackSource = fn() -> Vec<u64>;
 
 /// Watches nothing.
 impl Watcher for () {}

@@ -7,7 +7,7 @@ use super::filesystem::Ino;
 use super::inode::InodeKind;
 use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
-use crate::LogSource;
+use crate::annotate::Annotator;
 use crate::luck::{Draws, Latency, mix};
 use reprise_host::DiskError;
 use reprise_plan::Effect;
@@ -65,8 +65,8 @@ pub(crate) struct Full {
 
 #[derive(Default)]
 pub(crate) struct Orders {
-    /// Present if calls are to be traced, with the lines that are logged between them.
-    pub tracing: Option<LogSource>,
+    /// Present if calls are to be traced.
+    pub tracing: Option<Annotator>,
     /// The process dies after this many more calls.
     pub calls_left: Option<u32>,
     /// The process dies after this many more calls of at least this gravity.
@@ -80,6 +80,8 @@ pub(crate) struct Orders {
 pub(crate) struct Report {
     pub calls: u32,
     pub traced: Vec<Effect>,
+    /// The note on the bytes of the call that is being made.
+    pub(super) carried: Option<Box<Effect>>,
     /// Faults that made a difference, and how.
     pub effects: Vec<(usize, &'static str)>,
     pub stray_write: Option<(usize, StrayWrite)>,
@@ -140,8 +142,8 @@ impl Drive {
 
     /// Counts a call that is about to be made. The process may die here.
     pub(super) fn admit(&mut self, gravity: Gravity) {
-        if let Some(logged) = self.orders.tracing.filter(|_| !self.is_cut()) {
-            self.report.traced.extend(logged().into_iter().map(Effect::Log));
+        if let Some(annotator) = self.orders.tracing.as_ref().filter(|_| !self.is_cut()) {
+            self.report.traced.extend((annotator.log_source)());
         }
         let spent = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_none();
         let ambush = self.orders.ambush.as_mut().filter(|(least, _)| gravity >= *least);
@@ -151,6 +153,14 @@ impl Drive {
             self.cut();
         }
         self.report.calls = self.report.calls.saturating_add(u32::from(!self.is_cut()));
+    }
+
+    /// Notes which followed texts a read or a write carries.
+    #[inline]
+    pub(super) fn note_bytes(&mut self, bytes: &[u8]) {
+        if let Some(annotator) = &self.orders.tracing {
+            self.report.carried = annotator.carries(bytes).map(Box::new);
+        }
     }
 
     /// The stall that is in force, and when it ends.

@@ -2,6 +2,7 @@
 //! which changes to them are volatile, a [`FileSystem`] names inodes, a [`Drive`] adds time and
 //! faults, and a [`Mount`] is one process's way in.
 
+mod contents;
 mod crash_points;
 mod damage;
 mod drive;
@@ -19,7 +20,9 @@ mod tree_mount;
 #[cfg(test)]
 mod tree_tests;
 
+pub(crate) use contents::Holders;
 pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};
 pub(crate) use filesystem::FileSystem;
 pub(crate) use mount::Mount;
+pub(crate) use power_loss::PowerCut;

@@ -156,10 +156,13 @@ impl Mount {
         let mut digest = Digest(self.digest.load(Relaxed));
         if !drive.is_cut() {
             digest.add(content.0 ^ u64::from(result.is_ok()));
-            if drive.orders.tracing.is_some() {
+            if let Some(annotator) = &drive.orders.tracing {
+                let stack = annotator.stack();
                 let failure = result.as_ref().err().map(|error| format!(": {error}"));
                 let line = format!("{} #{:08x}", describe(), content.0 >> 32);
                 drive.report.traced.push(Effect::Disk(line + &failure.unwrap_or_default()));
+                let carried = drive.report.carried.take().map(|note| *note);
+                drive.report.traced.extend(carried.into_iter().chain(stack));
             }
         }
         self.digest.store(digest.0 | 1, Relaxed);
@@ -298,6 +301,7 @@ impl File for Handle {
                 return Err(DiskError::PastEnd);
             }
             cache.read(offset as usize, buffer);
+            drive.note_bytes(buffer);
             self.mount.set_now(drive.fetch(self.ino, offset..offset + len, self.mount.now()));
             // The bytes were hashed when they were written, and every fault since is hashed too.
             content.add(len);
@@ -310,6 +314,7 @@ impl File for Handle {
         self.mount.call(Gravity::Write, describe, |drive, content| {
             content.add(self.key ^ offset);
             content.add(hash_bytes(bytes));
+            drive.note_bytes(bytes);
             drive.write(self.ino, offset, bytes, self.mount.now())
         })
     }

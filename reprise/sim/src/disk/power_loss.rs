@@ -3,8 +3,10 @@
 use super::FileSystem;
 use super::image::Image;
 use super::inode::{Change, Inode};
+use super::names::{NameChange, Names};
 use crate::Dice;
 use reprise_plan::Fate;
+use std::rc::Rc;
 
 pub(super) const SECTOR: usize = 512;
 pub(super) const HEADER_SECTORS: usize = 32;
@@ -24,10 +26,57 @@ fn fates(count: usize, dice: &mut Dice) -> Vec<Fate> {
     (0..count).map(fate).collect()
 }
 
+/// What a plan says about one power loss, and what that power loss then met.
+#[derive(Default)]
+pub(crate) struct PowerCut<'a> {
+    /// A [`CrashPoint::unsynced`](reprise_plan::CrashPoint).
+    pub chosen: &'a [Fate],
+    /// A [`Fault::keeps`](reprise_plan::Fault).
+    pub keeps: &'a [u32],
+    /// If present, this receives each change's file, call and fate.
+    pub met: Option<Vec<(String, String, Fate)>>,
+    pub count: u32,
+}
+
+impl PowerCut<'_> {
+    /// The fate of the next change. `describe` gives its file, and the call that made it.
+    fn settle(&mut self, drawn: Fate, describe: impl FnOnce() -> (String, String)) -> Fate {
+        let fate = if self.keeps.contains(&self.count) { Fate::Kept } else { drawn };
+        self.count += 1;
+        if let Some(met) = &mut self.met {
+            let (file, call) = describe();
+            met.push((file, call, fate));
+        }
+        fate
+    }
+}
+
+fn describe_name_change(names: &Names, change: &NameChange) -> (String, String) {
+    let path = |name: &Option<Rc<str>>| name.as_deref().map(|name| names.path_of(name));
+    match (path(&change.old_name), path(&change.name)) {
+        (Some(old), Some(new)) => (new.clone(), format!("rename {old} to {new}")),
+        (None, Some(new)) => (new.clone(), format!("create {new}")),
+        (old, None) => {
+            (old.clone().unwrap_or_default(), format!("remove {}", old.unwrap_or_default()))
+        }
+    }
+}
+
+fn describe_change(path: String, change: &Change) -> (String, String) {
+    let call = match change {
+        Change::Write { offset, bytes } => {
+            format!("write {} bytes to {path} at {offset}", bytes.len())
+        }
+        Change::Resize(size) => format!("resize {path} to {size}"),
+    };
+    (path, call)
+}
+
 impl FileSystem {
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
-    /// did not survive whole. `chosen` is a [`CrashPoint::unsynced`](reprise_plan::CrashPoint).
-    pub fn lose_power(&mut self, chosen: &[Fate], dice: &mut Dice) -> usize {
+    /// did not survive whole.
+    pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, dice: &mut Dice) -> usize {
+        let chosen = cut.chosen;
         let mut rest = chosen.iter().chain(chosen.last().into_iter().cycle()).copied();
         let mut fates = |count, dice: &mut Dice| match chosen {
             [] => fates(count, dice),
@@ -35,20 +84,35 @@ impl FileSystem {
         };
         let (mut harmed, mut scar) = (0, 0);
         for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), dice)) {
-            match fate {
+            let fate = if fate == Fate::Torn { Fate::Dropped } else { fate };
+            match cut.settle(fate, || describe_name_change(&self.names, change)) {
                 Fate::Kept => drop(self.durable_names.apply(change)),
                 Fate::Dropped | Fate::Torn => harmed += 1,
             }
         }
         self.unsynced.clear();
         self.durable_names.prune();
-        self.names = self.durable_names.clone();
+        let names_before = std::mem::replace(&mut self.names, self.durable_names.clone());
         self.free_orphans();
 
-        for inode in self.inodes.iter_mut().flatten() {
+        for (ino, inode) in self.inodes.iter_mut().enumerate() {
+            let Some(inode) = inode else { continue };
+            let path = || {
+                let name = names_before.name(ino).or(self.names.name(ino));
+                name.map_or("a removed file".into(), |name| names_before.path_of(name))
+            };
             let (mut device, changes) = inode.unwind();
             let durable_len = device.len();
             for (change, fate) in changes.iter().zip(fates(changes.len(), dice)) {
+                let is_write = matches!(change, Change::Write { .. });
+                let drawn = if fate == Fate::Torn && !is_write { Fate::Dropped } else { fate };
+                let fate = cut.settle(drawn, || describe_change(path(), change));
+                if let (Change::Write { offset, bytes }, Fate::Torn, Fate::Kept) =
+                    (change, drawn, fate)
+                {
+                    // The later changes must meet the luck that they would have met.
+                    tear(&mut device.clone(), *offset, bytes, dice);
+                }
                 harmed += usize::from(fate != Fate::Kept);
                 if let (Change::Write { offset, .. }, Fate::Dropped | Fate::Torn) = (change, fate) {
                     scar = scar.max(scar_of(*offset, durable_len, fate));
@@ -63,7 +127,13 @@ impl FileSystem {
             }
             // The data may have reached the device without the new length.
             if device.len() > durable_len && chosen.is_empty() && dice.percent(10) {
-                device.resize(dice.between(durable_len as u64, device.len() as u64) as usize);
+                let (whole, short) =
+                    (device.len(), dice.between(durable_len as u64, device.len() as u64));
+                let describe =
+                    || (path(), format!("growth of {} from {short} to {whole} bytes", path()));
+                if cut.settle(Fate::Dropped, describe) != Fate::Kept {
+                    device.resize(short as usize);
+                }
             }
             let (kind, links) = (inode.kind, inode.links);
             **inode = Inode::holding(device);

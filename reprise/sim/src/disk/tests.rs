@@ -27,7 +27,7 @@ fn possible<T: Ord>(mount: &Mount, look: impl Fn(&dyn Disk) -> T) -> BTreeSet<T>
     let after_power_loss = |luck| {
         let mut files = mount.drive().files.clone();
         files.close_all();
-        files.lose_power(&[], &mut Dice::new(luck));
+        files.lose_power(&mut super::PowerCut::default(), &mut Dice::new(luck));
         look(&*Mount::new(Drive::holding(files)).directory())
     };
     (0..300).map(after_power_loss).collect()

@@ -86,7 +86,7 @@ impl FileSystem {
     }
 
     /// The inode that holds the data, which for a hard link is another.
-    fn follow_link(&self, ino: Ino) -> Ino {
+    pub(super) fn follow_link(&self, ino: Ino) -> Ino {
         match self.kind(ino) {
             InodeKind::LinkTo(file) => file,
             _ => ino,

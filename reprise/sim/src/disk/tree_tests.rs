@@ -26,7 +26,7 @@ fn after_power_loss(mount: &Mount) -> BTreeSet<String> {
     let outcome = |seed| {
         let mut files = mount.drive().files.clone();
         files.close_all();
-        files.lose_power(&[], &mut Dice::new(seed));
+        files.lose_power(&mut super::PowerCut::default(), &mut Dice::new(seed));
         let copy = Mount::new(Drive::holding(files.durable_copy())).tree();
         let found = paths(&*Mount::new(Drive::holding(files)).tree(), "");
         assert_eq!(paths(&*copy, ""), found);

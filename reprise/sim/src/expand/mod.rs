@@ -112,6 +112,7 @@ impl Expansion<'_> {
                 action,
                 salt: 0,
                 crash_point: None,
+                keeps: Vec::new(),
             };
             (enabled && chance > 0).then_some(fault)
         };

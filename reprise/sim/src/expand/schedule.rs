@@ -59,6 +59,7 @@ impl Expansion<'_> {
             episode.push(Precedent { at, lasts, victim });
             faults.push(Fault {
                 crash_point: None,
+                keeps: Vec::new(),
                 at,
                 on,
                 lasts,

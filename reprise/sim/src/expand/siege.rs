@@ -44,7 +44,16 @@ impl Expansion<'_> {
         };
         let lasts = rounded(rules.lasts.uniform(&mut dice).min(room));
         let at = from + rounded(room.saturating_sub(lasts) / 2);
-        plan.faults.push(Fault { at, on: None, lasts, target, action, salt: 0, crash_point: None });
+        plan.faults.push(Fault {
+            at,
+            on: None,
+            lasts,
+            target,
+            action,
+            salt: 0,
+            crash_point: None,
+            keeps: Vec::new(),
+        });
     }
 }
 

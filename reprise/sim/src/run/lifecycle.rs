@@ -2,11 +2,12 @@
 
 use super::Simulation;
 use crate::disk::Gravity;
+use crate::disk::PowerCut;
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, Power, Task};
 use crate::{Damage, DamageKind, Dice, Observation, Survival};
 use reprise_host::{Host, NodeId, Span};
-use reprise_plan::{Action, Actor, Effect, EventKind};
+use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
 
 /// A supervisor restarts a process after this long, doubled for each quick exit in a row.
 const RESTART_DELAY: u64 = 100_000;
@@ -161,7 +162,13 @@ impl Simulation<'_, '_> {
             }
             _ => {
                 let chosen = state.fault.crash_point.as_ref().map_or(&[][..], |it| &it.unsynced);
-                let harmed = files.lose_power(chosen, &mut dice);
+                let met = self.world.recorder.traced.as_ref().map(|_| Vec::new());
+                let mut cut = PowerCut { chosen, keeps: &state.fault.keeps, met, count: 0 };
+                let harmed = files.lose_power(&mut cut, &mut dice);
+                for (file, call, fate) in cut.met.unwrap_or_default() {
+                    let change = UnsyncedChange { fault: index, file, call, fate };
+                    self.world.recorder.note(|| Effect::Unsynced(change));
+                }
                 self.world.counts.unsynced_changes_harmed += harmed as u64;
                 let what = format!("{node} lost power; unsynced changes lost or torn: {harmed}");
                 (had_process || harmed > 0).then_some(what)

@@ -1,6 +1,7 @@
 //! The event loop, where the world meets the system.
 
 mod directed;
+mod disk_trace;
 mod inputs;
 mod lifecycle;
 mod sockets;
@@ -10,6 +11,7 @@ pub(crate) use subject::Checks;
 
 use crate::arrivals::Arrivals;
 use crate::clock::true_wall_time;
+use crate::disk::Holders;
 use crate::luck::{Purpose, mix};
 use crate::validate::validate;
 use crate::world::{Answers, Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
@@ -75,7 +77,8 @@ fn run_valid<S: System>(
 fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Processes) -> Outcome {
     let arrivals = Arrivals::new(world.plan, world.vocabulary.spec.operations);
     let states = vec![None; world.machines.len()];
-    let mut simulation = Simulation { world, checks, processes, arrivals, states };
+    let mut simulation =
+        Simulation { world, checks, processes, arrivals, holders: BTreeMap::new(), states };
     // A violation inside a handler unwinds to here. Anything else is the system's own panic.
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| simulation.run()))
         && !simulation.world.stopped
@@ -92,6 +95,8 @@ struct Simulation<'s, 'a> {
     arrivals: Arrivals<'a>,
     /// Each node's state as last traced.
     states: Vec<Option<String>>,
+    /// By node and followed text, the files that held it when last traced.
+    holders: BTreeMap<(NodeId, usize), Holders>,
 }
 
 impl Simulation<'_, '_> {
@@ -102,6 +107,7 @@ impl Simulation<'_, '_> {
 
         let mut parcel = Parcel::new(Due::End);
         while !self.world.stopped {
+            self.trace_disks();
             self.world.recorder.end();
             self.world.now = self.world.queue.pop(&mut parcel);
             match parcel.due {
@@ -193,6 +199,7 @@ impl Simulation<'_, '_> {
         content: u64,
         cause: Option<u64>,
     ) {
+        self.trace_disks();
         self.world.recorder.begin(self.world.now, actor, kind, label, content, cause);
         if self.world.recorder.answers.is_some() {
             self.world.offer(actor);
@@ -297,6 +304,7 @@ impl Simulation<'_, '_> {
         if let Some(node) = self.world.running {
             self.trace_state(node);
         }
+        self.trace_disks();
         let mut world = self.world;
         world.recorder.end();
         let (bursts, spells) = self.arrivals.bursts_and_spells(world.now);

@@ -15,7 +15,7 @@ use reprise_host::{
     ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
     NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
 };
-use reprise_plan::{Actor, Effect, Violation};
+use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
 use std::fmt;
 use std::sync::Arc;
@@ -43,11 +43,10 @@ impl<'c, 'a> Context<'c, 'a> {
         let (now, machine) = (world.now, &mut world.machines[node.index()]);
         machine.local_time = now;
         machine.mount.set_now(now);
-        let log_source = world.recorder.log_source();
-        world.recorder.describe(|event| {
-            event.skew = machine.wall.error(now);
-            machine.mount.drive().orders.tracing = log_source;
-        });
+        if world.recorder.traced.is_some() {
+            world.recorder.describe(|event| event.skew = machine.wall.error(now));
+            machine.mount.drive().orders.tracing = Some(world.recorder.annotator());
+        }
         world.running = Some(node);
 
         Context { world, checks, node, task }
@@ -379,6 +378,9 @@ impl Instruments for Context<'_, '_> {
             }
             let prefix = if level == Level::Warn { "warning: " } else { "" };
             self.world.recorder.note(|| Effect::Log(format!("{prefix}{message}")));
+            let place = std::panic::Location::caller();
+            let source = || Note::Source(format!("{}:{}", place.file(), place.line()));
+            self.world.recorder.note(|| Effect::Note(source()));
         }
     }
 

@@ -3,13 +3,16 @@
 //! Nothing here that depends on tracing may feed the hash or the run.
 
 use super::Answers;
+use crate::annotate::{Annotator, Followed};
 use crate::digest::Digest;
-use crate::{Drawn, Handler, LogSource, Watcher};
+use crate::{Drawn, Handler, Watcher};
 use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
+use std::rc::Rc;
 
 pub(crate) struct Recorder<'a> {
     pub watcher: &'a mut dyn Watcher,
-    options: Option<TraceOptions>,
+    pub options: Option<TraceOptions>,
+    pub followed: Rc<[Followed]>,
     pub digest: Digest,
     /// How many events have begun.
     pub events: u64,
@@ -24,6 +27,11 @@ impl<'a> Recorder<'a> {
         let options = watcher.trace_options();
         Recorder {
             watcher,
+            followed: options
+                .iter()
+                .flat_map(|it| &it.follow)
+                .map(|it| Followed::new(it))
+                .collect(),
             options,
             digest: Digest::default(),
             events: 0,
@@ -124,10 +132,16 @@ impl<'a> Recorder<'a> {
         self.describe(|event| event.effects.push(effect));
     }
 
-    /// Where the event finds lines that bypassed the host, if it is traced.
-    #[inline]
-    pub fn log_source(&self) -> Option<LogSource> {
-        self.traced.as_ref().map(|_| self.watcher.log_source())
+    /// What adds notes to the event that is being traced.
+    #[cold]
+    pub fn annotator(&self) -> Annotator {
+        let has_stacks =
+            self.options.as_ref().is_some_and(|it| it.stacks.contains(&self.current()));
+        Annotator {
+            log_source: self.watcher.log_source(),
+            followed: self.followed.clone(),
+            stack_source: has_stacks.then(|| self.watcher.stack_source()),
+        }
     }
 
     pub fn discard_logged(&mut self) {
@@ -141,7 +155,7 @@ impl<'a> Recorder<'a> {
             // The rest of a killed handler runs, but never happened.
             let is_down = |effect: &Effect| matches!(effect, Effect::Down(_));
             if !lines.is_empty() && !event.effects.iter().any(is_down) {
-                event.effects.extend(lines.into_iter().map(Effect::Log));
+                event.effects.extend(lines);
             }
         });
     }
@@ -155,10 +169,13 @@ impl<'a> Recorder<'a> {
         describe: impl FnOnce() -> (&'static str, String),
     ) {
         if self.traced.is_some() {
+            let annotator = self.annotator();
+            let notes = annotator.carries(bytes).into_iter().chain(annotator.stack());
             let wanted = self.options.as_ref().is_some_and(|options| options.bytes);
             let bytes = if wanted { bytes.to_vec() } else { Vec::new() };
             let (label, detail) = describe();
             self.add(Effect::Sent { to, label: label.into(), detail, bytes });
+            self.describe(|event| event.effects.extend(notes));
         }
     }
 

@@ -196,6 +196,7 @@ fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
             action: Action::Pause,
             salt: 0,
             crash_point: None,
+            keeps: Vec::new(),
         });
     }
     varied

@@ -298,7 +298,16 @@ fn nodes(fault: &Fault) -> Vec<NodeId> {
 
 pub fn fault(at_secs: u64, node: u8, action: Action) -> Fault {
     let (at, target) = (Span::secs(at_secs), Target::Nodes(vec![NodeId(node)]));
-    Fault { at, on: None, lasts: Span::secs(5), target, action, salt: 0, crash_point: None }
+    Fault {
+        at,
+        on: None,
+        lasts: Span::secs(5),
+        target,
+        action,
+        salt: 0,
+        crash_point: None,
+        keeps: Vec::new(),
+    }
 }
 
 pub fn loss(per_million: u32) -> Action {

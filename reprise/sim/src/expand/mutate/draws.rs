@@ -39,7 +39,16 @@ impl<'a> Mutator<'a> {
             conform(&mut action, rule);
         }
         let salt = self.salt();
-        self.plan.faults.push(Fault { at, on, lasts, target, action, salt, crash_point: None });
+        self.plan.faults.push(Fault {
+            at,
+            on,
+            lasts,
+            target,
+            action,
+            salt,
+            crash_point: None,
+            keeps: Vec::new(),
+        });
     }
 
     /// Adds a crash or a power loss that strikes at an exact point.

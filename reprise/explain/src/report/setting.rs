@@ -4,7 +4,7 @@ use crate::Case;
 use crate::words::{count, join, roughly};
 use reprise_plan::{Span, Workload};
 
-pub fn tell(case: &Case<'_>, crux: Span) -> Vec<(&'static str, String)> {
+pub fn tell(case: &Case<'_>, failure: Span) -> Vec<(&'static str, String)> {
     let plan = case.plan;
     let changed = plan.settings.iter().filter_map(|(name, value)| {
         match case.catalog.settings.iter().find(|setting| setting.name == *name) {
@@ -16,7 +16,7 @@ pub fn tell(case: &Case<'_>, crux: Span) -> Vec<(&'static str, String)> {
     let changed = join(changed, ", ");
     let settings = if changed.is_empty() { "all at their defaults".into() } else { changed };
     let mut lines = vec![("Settings", settings), ("Load", load(&plan.workload))];
-    if plan.calm_at <= crux {
+    if plan.calm_at <= failure {
         let (calm, deadline) = (roughly(plan.calm_at), roughly(plan.calm_at + plan.calm_for));
         lines.push(("Calm", format!("faults stop at {calm}; recovery is due by {deadline}")));
     }

@@ -1,24 +1,25 @@
 //! How things stood when the failure was complete.
 
 use crate::Case;
-use crate::gather::{Survey, field, fields};
+use crate::gather::{Summary, field, fields};
 use crate::words::{clock, join, roughly, shortened};
 use reprise_plan::{Actor, EventKind, Failure, FailureKind, NodeId, Span};
 use std::collections::BTreeMap;
 
-/// The stretch before the crux whose messages are counted.
+/// The stretch before the point of failure whose messages are counted.
 const RECENT: Span = Span::secs(5);
 /// No more fields than this are compared.
 const FIELD_LIMIT: usize = 24;
 
 /// Each field with its values, nodes that agree being named together so that dissent stands out.
-pub fn compare(survey: &Survey) -> Vec<(String, String)> {
+pub fn compare(summary: &Summary) -> Vec<(String, String)> {
     let mut rows = Vec::new();
     let mut up = Vec::new();
-    for (node, track) in (0..).map(NodeId).zip(&survey.nodes) {
-        let crux = survey.crux.1;
+    for (node, track) in (0..).map(NodeId).zip(&summary.nodes) {
+        let failure = summary.failure.1;
         let mut outages = track.outages.iter();
-        match outages.find(|(from, _, until)| *from <= crux && until.is_none_or(|t| crux < t)) {
+        match outages.find(|(from, _, until)| *from <= failure && until.is_none_or(|t| failure < t))
+        {
             Some((since, ..)) => {
                 rows.push((node.to_string(), format!("down since {}", clock(*since))))
             }
@@ -32,16 +33,16 @@ pub fn compare(survey: &Survey) -> Vec<(String, String)> {
         }
     }
     for name in names {
-        let mut camps: Vec<(&str, Vec<NodeId>)> = Vec::new();
+        let mut groups: Vec<(&str, Vec<NodeId>)> = Vec::new();
         for (node, state) in &up {
             let Some(value) = field(state, name) else { continue };
             let value = if value.is_empty() { "none" } else { value };
-            match camps.iter_mut().find(|(held, _)| *held == value) {
+            match groups.iter_mut().find(|(held, _)| *held == value) {
                 Some((_, nodes)) => nodes.push(*node),
-                None => camps.push((value, vec![*node])),
+                None => groups.push((value, vec![*node])),
             }
         }
-        let camps = camps.iter().map(|(value, nodes)| {
+        let groups = groups.iter().map(|(value, nodes)| {
             let who = if nodes.len() == up.len() && up.len() > 1 {
                 "all".into()
             } else {
@@ -49,33 +50,33 @@ pub fn compare(survey: &Survey) -> Vec<(String, String)> {
             };
             format!("{who}: {}", shortened(value, 160))
         });
-        rows.push((shortened(name, 24), join(camps, "  │  ")));
+        rows.push((shortened(name, 24), join(groups, "  │  ")));
     }
     rows
 }
 
-/// The messages delivered just before the crux, with the last of each kind. A system that is stuck
+/// The messages delivered just before the point of failure, with the last of each kind. A system that is stuck
 /// is usually doing one thing over and over, or has stopped doing it. Told only of a hang, or of a
 /// failure long after the faults stopped.
-pub fn traffic(case: &Case<'_>, survey: &Survey) -> Vec<String> {
-    let (crux, at) = survey.crux;
+pub fn traffic(case: &Case<'_>, summary: &Summary) -> Vec<String> {
+    let (failure, at) = summary.failure;
     let is_stuck = |it: &Failure| it.kind == FailureKind::Hang || at >= case.plan.calm_at + RECENT;
     if !case.failure.is_some_and(is_stuck) {
         return Vec::new();
     }
     let since = at.saturating_sub(RECENT);
     let mut kinds: BTreeMap<&str, BTreeMap<Actor, usize>> = BTreeMap::new();
-    for link in survey.links.all() {
-        if link.kind == EventKind::Message && link.at >= since && link.number <= crux {
+    for link in summary.links.all() {
+        if link.kind == EventKind::Message && link.at >= since && link.number <= failure {
             *kinds.entry(&link.label).or_default().entry(link.actor).or_default() += 1;
         }
     }
     let none = if kinds.is_empty() { " none" } else { "" };
     let heading = format!("Messages delivered in the last {}:{none}", roughly(at - since));
     let kinds = kinds.iter().map(|(&kind, receivers)| {
-        let everyone = receivers.len() == survey.nodes.len();
+        let everyone = receivers.len() == summary.nodes.len();
         let to = if everyone { "all".into() } else { join(receivers.keys(), ",") };
-        let (count, last) = (receivers.values().sum::<usize>(), &survey.last_messages[kind]);
+        let (count, last) = (receivers.values().sum::<usize>(), &summary.last_messages[kind]);
         format!("{kind} ×{count} to {to}; the last to {}", shortened(last, 200))
     });
     [heading].into_iter().chain(kinds).collect()

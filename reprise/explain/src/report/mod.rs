@@ -1,27 +1,35 @@
 //! A run in words: what broke, what was done to the system, and how the one led to the other.
 
+mod comparison;
 mod faults;
-mod moments;
-mod plot;
+mod history;
+mod selection;
 mod setting;
+mod sources;
 mod states;
+mod steps;
 
-pub use moments::{Moment, Tone};
-pub use plot::Plot;
+pub use history::{History, histories};
+pub use selection::Selection;
+pub use sources::sources;
+pub use steps::{Step, Tone};
 
 use crate::Case;
-use crate::gather::{Excerpt, Survey};
+use crate::experiments::Experiments;
+use crate::gather::{Excerpt, Summary};
 use crate::words::{clock, join, shortened};
-use faults::FaultTold;
+use comparison::Comparison;
+use faults::FaultReport;
 use reprise_plan::{FailureKind, Odds, Span};
 use serde::Serialize;
+use sources::SourceExcerpt;
 
 /// No more lines of evidence than this are shown.
 const EVIDENCE_LIMIT: usize = 24;
 
 /// All that is told, ready to print or draw.
 #[derive(Serialize)]
-pub struct Story {
+pub struct Report {
     pub system: String,
     pub nodes: usize,
     pub origin: String,
@@ -32,28 +40,41 @@ pub struct Story {
     pub promise: String,
     pub summary: String,
     pub evidence: Vec<String>,
-    pub faults: Vec<FaultTold>,
+    pub faults: Vec<FaultReport>,
     /// Headed lines about the load and the settings.
     pub setting: Vec<(&'static str, String)>,
-    pub moments: Vec<Moment>,
-    /// How many moments the limit left out.
-    pub untold: usize,
+    pub steps: Vec<Step>,
+    /// How many steps the limit left out.
+    pub left_out: usize,
     /// When the failure was complete, and the event that completed it.
-    pub crux_at: Span,
-    pub crux_event: u64,
+    pub failed_at: Span,
+    pub failed_event: u64,
     /// Each field of the nodes' states at that time, with who held which value.
     pub states: Vec<(String, String)>,
     /// What the nodes were busy with, for a failure that no one event shows.
     pub traffic: Vec<String>,
+    /// What the nodes concerned log just after the failure, if the run goes on.
+    pub afterwards: Vec<String>,
+    pub comparison: Option<Comparison>,
+    /// The keys, values and files that the failure names, the most telling first.
+    pub histories: Vec<History>,
+    pub sources: Vec<SourceExcerpt>,
     /// How likely the failure was at each moment, if that was measured.
     pub odds: Option<Odds>,
     pub replay: String,
 }
 
-impl Story {
-    pub fn tell(case: &Case<'_>, survey: &Survey, plot: &Plot<'_>, excerpt: &Excerpt) -> Story {
-        let (crux_event, crux_at) = survey.crux;
-        let (title, promise, summary) = headline(case, crux_at);
+impl Report {
+    /// All but the histories and the sources.
+    pub fn new(
+        case: &Case<'_>,
+        summary: &Summary,
+        selection: &Selection<'_>,
+        excerpt: &Excerpt,
+        experiments: &Experiments,
+    ) -> Report {
+        let (failed_event, failed_at) = summary.failure;
+        let (title, promise, observed) = headline(case, failed_at);
         let evidence = case.failure.iter().flat_map(|failure| &failure.evidence);
         let mut evidence: Vec<String> =
             evidence.flat_map(|text| text.lines()).map(|line| shortened(line, 600)).collect();
@@ -61,23 +82,29 @@ impl Story {
             let rest = evidence.split_off(EVIDENCE_LIMIT).len();
             evidence.push(format!("… and {rest} more lines"));
         }
-        Story {
+        Report {
             system: case.catalog.system.clone(),
             nodes: case.catalog.nodes.into(),
             origin: case.origin.into(),
             kind: case.failure.map(|failure| failure.kind),
             title,
             promise,
-            summary,
+            summary: observed,
             evidence,
-            faults: faults::tell(case, survey),
-            setting: setting::tell(case, crux_at),
-            moments: moments::tell(survey, plot, excerpt),
-            untold: plot.untold,
-            crux_at,
-            crux_event,
-            states: states::compare(survey),
-            traffic: states::traffic(case, survey),
+            faults: faults::faults(case, summary, experiments),
+            setting: setting::tell(case, failed_at),
+            steps: steps::steps(case, summary, selection, excerpt),
+            left_out: selection.left_out,
+            failed_at,
+            failed_event,
+            states: states::compare(summary),
+            traffic: states::traffic(case, summary),
+            afterwards: (experiments.afterwards.iter())
+                .map(|(at, who, line)| format!("{} {who} {}", clock(*at), shortened(line, 240)))
+                .collect(),
+            comparison: experiments.passing.as_ref().map(|it| comparison::compare(summary, it)),
+            histories: Vec::new(),
+            sources: Vec::new(),
             odds: None,
             replay: case.replay.into(),
         }

@@ -1,14 +1,15 @@
 //! The plan's faults in plain words, as they really fell.
 
 use crate::Case;
-use crate::gather::{FaultTrack, Survey};
-use crate::words::{count, fault_name, join, roughly};
-use reprise_plan::{Action, Chance, Fault, NodeId, Pick, SiteInfo, Span, Target};
+use crate::experiments::Experiments;
+use crate::gather::{FaultTrack, Summary};
+use crate::words::{self, count, fault_name, join, roughly};
+use reprise_plan::{Action, Chance, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target};
 use serde::Serialize;
 
 /// One fault.
 #[derive(Serialize)]
-pub struct FaultTold {
+pub struct FaultReport {
     pub name: String,
     pub kind: &'static str,
     /// When it struck, and at which event. `None` if it never did.
@@ -19,20 +20,40 @@ pub struct FaultTold {
     pub text: String,
     /// What set it off, and what difference it made.
     pub notes: Vec<String>,
+    /// For a power loss, the changes that had not been synced.
+    pub changes: Vec<ChangeReport>,
 }
 
-/// The faults that had struck by the crux, in order of time, and then those that never struck.
-pub fn tell(case: &Case<'_>, survey: &Survey) -> Vec<FaultTold> {
-    let faults = case.plan.faults.iter().zip(&survey.faults).enumerate();
-    let mut told: Vec<FaultTold> = faults
-        .filter(|(_, (fault, _))| fault.at <= survey.crux.1)
-        .map(|(index, (fault, track))| tell_one(case, index, fault, track))
+/// One unsynced change that a power loss met.
+#[derive(Serialize)]
+pub struct ChangeReport {
+    pub node: String,
+    pub file: String,
+    pub call: String,
+    pub fate: Fate,
+    /// The event that made it.
+    pub event: Option<u64>,
+    /// Whether the failure goes away if this change survives. `None` if that was not tried.
+    pub needed: Option<bool>,
+    /// All of that in one line.
+    pub text: String,
+}
+
+/// The faults that had struck by the point of failure, in order of time, and then those that never struck.
+pub fn faults(case: &Case<'_>, summary: &Summary, experiments: &Experiments) -> Vec<FaultReport> {
+    let faults = case.plan.faults.iter().zip(&summary.faults).enumerate();
+    let mut told: Vec<FaultReport> = faults
+        .filter(|(_, (fault, _))| fault.at <= summary.failure.1)
+        .map(|(index, (fault, track))| FaultReport {
+            changes: changes(summary, experiments, index),
+            ..describe(case, index, fault, track)
+        })
         .collect();
     told.sort_by_key(|fault| (fault.at.is_none(), fault.at));
     told
 }
 
-fn tell_one(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) -> FaultTold {
+fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) -> FaultReport {
     let effect = case.outcome.and_then(|outcome| outcome.faults.get(index));
     let at = effect.and_then(|effect| effect.struck).or(track.began.map(|(_, at)| at));
     let nodes = match (effect, &fault.target) {
@@ -67,7 +88,7 @@ fn tell_one(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
         notes.push(note);
     }
     notes.extend(difference(track));
-    FaultTold {
+    FaultReport {
         name: fault_name(index),
         kind: fault.action.kind(),
         at,
@@ -76,7 +97,31 @@ fn tell_one(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
         nodes,
         text: action(case, &fault.action, &who, lasts),
         notes,
+        changes: Vec::new(),
     }
+}
+
+fn changes(summary: &Summary, experiments: &Experiments, fault: usize) -> Vec<ChangeReport> {
+    let met = summary.unsynced.iter().enumerate().filter(|(_, it)| it.change.fault == fault);
+    let reports = met.map(|(index, it)| {
+        let needed = experiments.needed.get(&index).copied();
+        let made = it.made.map(|event| format!(" (#{event})")).unwrap_or_default();
+        let verdict = match needed {
+            Some(true) => "; the failure needs this",
+            Some(false) => "; it fails even if this survives",
+            None => "",
+        };
+        ChangeReport {
+            node: it.node.to_string(),
+            file: it.change.file.clone(),
+            call: it.change.call.clone(),
+            fate: it.change.fate,
+            event: it.made,
+            needed,
+            text: format!("{} {}{made}{verdict}", it.node, words::unsynced(&it.change)),
+        }
+    });
+    reports.collect()
 }
 
 fn with_roles(node: NodeId, track: &FaultTrack) -> String {
@@ -88,7 +133,7 @@ fn with_roles(node: NodeId, track: &FaultTrack) -> String {
 
 /// What a fault did while it lasted, such as the kinds of message that it lost.
 fn difference(track: &FaultTrack) -> Option<String> {
-    // One blurred line says less than the story will.
+    // One blurred line says less than the report will.
     let worth_counting = |(what, times): &(&String, &usize)| **times > 1 || !what.contains('…');
     let mut effects: Vec<_> = track.effects.iter().filter(worth_counting).collect();
     effects.sort_by_key(|(_, times)| std::cmp::Reverse(**times));

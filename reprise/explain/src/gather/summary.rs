@@ -1,28 +1,49 @@
 //! The first pass: a summary of the whole run, small enough to hold whatever its length.
 
-use super::{Links, Mark, MarkKind, Seen, field};
+use super::{Links, Mark, MarkKind, Seen, Trail, field};
 use crate::{Case, words};
-use reprise_plan::{Action, Actor, EventKind, Fault, NodeId, Span};
-use std::collections::BTreeMap;
+use reprise_plan::{
+    Action, Actor, Effect, EventKind, Fault, NodeId, Span, TraceEvent, UnsyncedChange,
+};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 /// Of the repetitions in a [`Series`], this many are kept from each end.
 const KEPT_AT_EACH_END: usize = 2;
-/// A chapter follows no more topics than this, in case every line logged is unique.
-const SERIES_PER_CHAPTER: usize = 2_000;
+/// An interval follows no more topics than this, in case every line logged is unique.
+const SERIES_PER_INTERVAL: usize = 2_000;
 /// A clock's skew is noted again once it has moved by this many microseconds.
 const SKEW_STEP: u64 = 2_000;
+/// A message that takes this long was held up somewhere.
+const LATE: Span = Span::millis(100);
+/// So many of a node's disk calls are remembered, to find those that made unsynced changes.
+const DISK_CALLS_KEPT: usize = 2_000;
+/// No more unsynced changes than this are kept, and the disks are listed no more often than this.
+const UNSYNCED_MAX: usize = 2_000;
+const DISK_LISTINGS_MAX: usize = 24;
 
 /// One occurrence of a mark.
-pub struct Sighting {
+pub struct Occurrence {
     pub event: u64,
     pub at: Span,
     /// Its place among the event's marks.
     pub order: usize,
     pub text: String,
+    pub source: Option<String>,
 }
 
-/// The repetitions of one topic by one actor in one chapter. A new chapter begins whenever a
+/// A change that a power loss met.
+pub struct Unsynced {
+    pub node: Actor,
+    /// Its place among the changes that the power loss met on that node.
+    pub place: u32,
+    pub change: UnsyncedChange,
+    /// The event that made it, and the call as it was worded then, before any rename.
+    pub made: Option<u64>,
+    pub made_by: String,
+}
+
+/// The repetitions of one topic by one actor in one interval. A new interval begins whenever a
 /// fault starts or ends, a process dies or boots, or a piece of evidence arises.
 pub struct Series {
     pub actor: Actor,
@@ -30,13 +51,13 @@ pub struct Series {
     pub topic: String,
     pub count: usize,
     /// The first and the last few.
-    pub sightings: Vec<Sighting>,
+    pub occurrences: Vec<Occurrence>,
 }
 
 /// What the trace shows of one of the plan's faults.
 #[derive(Default)]
 pub struct FaultTrack {
-    strikes_messages: bool,
+    hits_messages: bool,
     /// Its first event and that event's time.
     pub began: Option<(u64, Span)>,
     pub ended: Option<Span>,
@@ -51,7 +72,7 @@ pub struct FaultTrack {
 impl FaultTrack {
     fn new(fault: &Fault) -> FaultTrack {
         use Action::{Clog, Corrupt, Duplicate, Loss, Partition, Reorder, Swizzle};
-        let strikes_messages = matches!(
+        let hits_messages = matches!(
             fault.action,
             Partition { .. }
                 | Loss(_)
@@ -61,7 +82,7 @@ impl FaultTrack {
                 | Clog(_)
                 | Swizzle
         );
-        FaultTrack { strikes_messages, ..FaultTrack::default() }
+        FaultTrack { hits_messages, ..FaultTrack::default() }
     }
 }
 
@@ -74,14 +95,16 @@ pub struct NodeTrack {
     pub roles: Vec<(Span, String)>,
     /// Its wall clock's error in microseconds, from each time on.
     pub skew: Vec<(Span, i64)>,
-    /// Its state at the crux.
+    /// Its state at the point of failure.
     pub state: Rc<str>,
+    /// Its latest calls that changed the disk, with their events.
+    disk_calls: VecDeque<(u64, String)>,
 }
 
 /// All that the first pass learns.
-pub struct Survey {
+pub struct Summary {
     pub links: Links,
-    /// All that was marked up to the crux.
+    /// All that was marked up to the point of failure.
     pub series: Vec<Series>,
     /// How often each topic came up, over all actors.
     pub totals: BTreeMap<(MarkKind, String), usize>,
@@ -90,15 +113,22 @@ pub struct Survey {
     /// The events at which the evidence arose, in order.
     pub evidence: Vec<u64>,
     /// The event and time at which the failure was complete. What follows cannot have caused it.
-    pub crux: (u64, Span),
-    /// The last message of each kind to be delivered up to the crux, with its sender and receiver.
+    pub failure: (u64, Span),
+    /// The last message of each kind to be delivered up to the point of failure, with its sender and receiver.
     pub last_messages: BTreeMap<String, String>,
+    /// Where each followed text appears.
+    pub trails: Vec<Trail>,
+    pub unsynced: Vec<Unsynced>,
+    /// How many lines the event of the failure logged.
+    pub last_logged: usize,
+    /// The events in which a process ended or a disk was damaged.
+    pub stops: Vec<u64>,
     visible_at: Option<Span>,
-    chapter: BTreeMap<(Actor, MarkKind, String), usize>,
+    interval: BTreeMap<(Actor, MarkKind, String), usize>,
 }
 
-impl Survey {
-    pub fn new(case: &Case<'_>) -> Survey {
+impl Summary {
+    pub fn new(case: &Case<'_>, follow: &[String]) -> Summary {
         let mut evidence = Vec::new();
         if let Some(failure) = case.failure {
             evidence.extend(&failure.events);
@@ -106,37 +136,51 @@ impl Survey {
         }
         evidence.sort_unstable();
         evidence.dedup();
-        Survey {
+        Summary {
             links: Links::default(),
             series: Vec::new(),
             totals: BTreeMap::new(),
             faults: case.plan.faults.iter().map(FaultTrack::new).collect(),
             nodes: (0..case.catalog.nodes).map(|_| NodeTrack::default()).collect(),
             evidence,
-            crux: (0, Span::ZERO),
+            failure: (0, Span::ZERO),
             last_messages: BTreeMap::new(),
+            trails: follow.iter().map(|text| Trail::new(text)).collect(),
+            unsynced: Vec::new(),
+            last_logged: 0,
+            stops: Vec::new(),
             visible_at: case.failure.and_then(|failure| failure.at),
-            chapter: BTreeMap::new(),
+            interval: BTreeMap::new(),
         }
     }
 
     pub fn add(&mut self, seen: &Seen) {
         let event = &seen.event;
         self.links.add(event);
-        let marks =
-            Mark::all(seen, |index| self.faults.get(index).is_some_and(|it| it.strikes_messages));
+        let mut marks =
+            Mark::all(seen, |index| self.faults.get(index).is_some_and(|it| it.hits_messages));
+        if let Some(sent) = self.late_since(event).filter(|_| seen.before != seen.after) {
+            let delay = words::roughly(event.at - sent);
+            let text = format!("after {delay} on its way, {}", words::trigger(event));
+            let (kind, topic) = (MarkKind::LateMessage, event.label.clone());
+            marks.insert(0, Mark { kind, topic, text, source: None });
+        }
         let mut turning_point = self.evidence.binary_search(&event.number).is_ok();
         for mark in &marks {
             turning_point |= self.track(seen, mark);
         }
-        let before_crux = self.visible_at.is_none_or(|at| event.at <= at)
+        let before_failure = self.visible_at.is_none_or(|at| event.at <= at)
             || self.evidence.last().is_some_and(|&last| event.number <= last);
-        self.follow_node(seen, before_crux);
+        self.follow_node(seen, before_failure);
         if turning_point {
-            self.chapter.clear();
+            self.interval.clear();
         }
-        if before_crux {
-            self.crux = (event.number, event.at);
+        if before_failure {
+            self.failure = (event.number, event.at);
+            let logs = marks.iter().filter(|it| matches!(it.kind, MarkKind::Log | MarkKind::Down));
+            self.last_logged = logs.count();
+            self.trails.iter_mut().enumerate().for_each(|(index, trail)| trail.add(index, seen));
+            self.follow_disk(event);
             if event.kind == EventKind::Message {
                 let text = format!("{} {}", event.actor, words::trigger(event));
                 self.last_messages.insert(event.label.clone(), text);
@@ -150,7 +194,7 @@ impl Survey {
     /// Ends the pass. The event in which a check fired is evidence, even if the check cites others.
     pub fn finish(&mut self, case: &Case<'_>) {
         if let Some(last) = self.links.all().last().filter(|_| case.failure.is_some())
-            && last.number == self.crux.0
+            && last.number == self.failure.0
             && last.actor != Actor::World
             && self.evidence.last() < Some(&last.number)
         {
@@ -158,7 +202,59 @@ impl Survey {
         }
     }
 
-    /// Follows faults and outages, and tells whether the mark begins a chapter.
+    /// When an event's message was sent, if that was long before it arrived.
+    pub fn late_since(&self, event: &TraceEvent) -> Option<Span> {
+        let sent = self.links.get(event.cause.filter(|_| event.from.is_some())?)?.at;
+        (event.at >= sent + LATE).then_some(sent)
+    }
+
+    /// The events after which the disks are worth listing: on either side of the latest faults that
+    /// stopped a node, and at the failure.
+    pub fn disk_events(&self) -> Vec<u64> {
+        let stops = self.stops.iter().rev().flat_map(|&event| [event, event.saturating_sub(1)]);
+        [self.failure.0].into_iter().chain(stops).take(DISK_LISTINGS_MAX).collect()
+    }
+
+    /// Notes the unsynced changes that a power loss met, and the events that made them.
+    fn follow_disk(&mut self, event: &TraceEvent) {
+        let Actor::Node(node) = event.actor else { return };
+        let Some(track) = self.nodes.get_mut(node.index()) else { return };
+        let is_fault = |effect: &Effect| matches!(effect, Effect::Fault { .. });
+        if event.kind == EventKind::Fault && event.effects.iter().any(is_fault) {
+            self.stops.push(event.number);
+        }
+        let mut met = Vec::new();
+        for effect in &event.effects {
+            match effect {
+                Effect::Disk(call) if !call.starts_with("read") => {
+                    if track.disk_calls.len() == DISK_CALLS_KEPT {
+                        track.disk_calls.pop_front();
+                    }
+                    track.disk_calls.push_back((event.number, words::without_digest(call)));
+                }
+                Effect::Unsynced(change) => met.push(change.clone()),
+                _ => {}
+            }
+        }
+        met.truncate(UNSYNCED_MAX - self.unsynced.len());
+        // Both lists are in order of time, so of several equal changes the last has the last call.
+        let first = self.unsynced.len();
+        for (place, change) in met.into_iter().enumerate().rev() {
+            // A file keeps the name that it was opened by, so a write may name another.
+            let (start, end) =
+                change.call.split_once(&format!(" {} ", change.file)).unwrap_or_default();
+            let is_it = |(_, call): &(u64, String)| {
+                *call == change.call
+                    || start.starts_with("write") && call.starts_with(start) && call.ends_with(end)
+            };
+            let found = track.disk_calls.iter().rposition(is_it);
+            let (made, made_by) = found.and_then(|it| track.disk_calls.remove(it)).unzip();
+            let (node, place, made_by) = (event.actor, place as u32, made_by.unwrap_or_default());
+            self.unsynced.insert(first, Unsynced { node, place, change, made, made_by });
+        }
+    }
+
+    /// Follows faults and outages, and tells whether the mark begins an interval.
     fn track(&mut self, seen: &Seen, mark: &Mark) -> bool {
         let event = &seen.event;
         match mark.kind {
@@ -199,11 +295,11 @@ impl Survey {
                 }
                 true
             }
-            MarkKind::Log | MarkKind::Change | MarkKind::Fall | MarkKind::Probe => false,
+            _ => false,
         }
     }
 
-    fn follow_node(&mut self, seen: &Seen, before_crux: bool) {
+    fn follow_node(&mut self, seen: &Seen, before_failure: bool) {
         let event = &seen.event;
         let Some(node) = self.node(event.actor) else { return };
         let down = node.outages.last().is_some_and(|outage| outage.2.is_none());
@@ -214,7 +310,7 @@ impl Survey {
         if node.skew.last().is_none_or(|(_, skew)| skew.abs_diff(event.skew) >= SKEW_STEP) {
             node.skew.push((event.at, event.skew));
         }
-        if before_crux {
+        if before_failure {
             node.state = seen.after.clone();
         }
     }
@@ -226,25 +322,31 @@ impl Survey {
         }
     }
 
-    fn note(&mut self, seen: &Seen, order: usize, Mark { kind, topic, text }: Mark) {
+    fn note(&mut self, seen: &Seen, order: usize, Mark { kind, topic, text, source }: Mark) {
         let event = &seen.event;
         let key = (event.actor, kind, topic);
-        let index = match self.chapter.get(&key) {
+        let index = match self.interval.get(&key) {
             Some(&index) => index,
-            None if self.chapter.len() >= SERIES_PER_CHAPTER => return,
+            None if self.interval.len() >= SERIES_PER_INTERVAL => return,
             None => {
                 let (actor, topic) = (event.actor, key.2.clone());
-                self.series.push(Series { actor, kind, topic, count: 0, sightings: Vec::new() });
-                self.chapter.insert(key.clone(), self.series.len() - 1);
+                self.series.push(Series { actor, kind, topic, count: 0, occurrences: Vec::new() });
+                self.interval.insert(key.clone(), self.series.len() - 1);
                 self.series.len() - 1
             }
         };
         *self.totals.entry((kind, key.2)).or_default() += 1;
         let series = &mut self.series[index];
         series.count += 1;
-        if series.sightings.len() == 2 * KEPT_AT_EACH_END {
-            series.sightings.remove(KEPT_AT_EACH_END);
+        if series.occurrences.len() == 2 * KEPT_AT_EACH_END {
+            series.occurrences.remove(KEPT_AT_EACH_END);
         }
-        series.sightings.push(Sighting { event: event.number, at: event.at, order, text });
+        series.occurrences.push(Occurrence {
+            event: event.number,
+            at: event.at,
+            order,
+            text,
+            source,
+        });
     }
 }

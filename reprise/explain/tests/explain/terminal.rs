@@ -1,8 +1,8 @@
 //! What the terminal shows.
 
-use crate::script::{Script, hostile, node, stale_read};
+use crate::script::{Script, hostile, lost_write, node, stale_read};
 use expect_test::expect_file;
-use reprise_explain::list_event;
+use reprise_explain::{Length, list_event};
 use reprise_plan::{Actor, EventKind, Failure, FailureKind, HandlerInfo, Span, Violation};
 use serde_json::json;
 
@@ -12,12 +12,22 @@ fn a_stale_read_is_told_from_the_first_fault_to_the_wrong_answer() {
 }
 
 #[test]
-fn an_hour_of_routine_makes_the_story_no_longer_and_the_page_little_bigger() {
+fn a_lost_write_is_followed_to_the_unsynced_rename_on_one_screen() {
+    let screen = lost_write().explain().text(120, Length::Screen);
+    let screen = anstream::adapter::strip_str(&screen).to_string();
+    expect_file!["snapshots/lost-write.txt"].assert_eq(&screen);
+}
+
+#[test]
+fn an_hour_of_routine_makes_the_report_no_longer_and_the_page_little_bigger() {
     let (short, long) = (stale_read(Span::secs(2)), stale_read(Span::secs(3_600)));
     assert!(long.events.len() > 200_000);
     let (short, long) = (short.explain(), long.explain());
-    assert!(long.text(200).lines().count() <= short.text(200).lines().count());
-    assert!(long.text(200).contains("takes over in term 2"));
+    assert!(
+        long.text(200, Length::Full).lines().count()
+            <= short.text(200, Length::Full).lines().count()
+    );
+    assert!(long.text(200, Length::Full).contains("takes over in term 2"));
     assert!(long.html().len() < 3_000_000, "{} bytes", long.html().len());
 }
 
@@ -90,7 +100,7 @@ fn a_pass_with_no_events_is_explained_too() {
 fn a_build_cannot_command_the_terminal() {
     let script = hostile("\u{1b}]0;owned\u{7}\r\u{9b}2J\u{202e}");
     let listing: String = script.events.iter().map(list_event).collect();
-    for text in [script.explain().text(100), listing] {
+    for text in [script.explain().text(100, Length::Full), listing] {
         assert!(text.contains("owned"));
         assert!(!text.contains("\u{1b}]") && !text.contains(['\u{7}', '\r', '\u{9b}', '\u{202e}']));
     }
