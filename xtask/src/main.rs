@@ -5,6 +5,7 @@
 mod bench_shrink;
 mod bench_verify;
 mod driver;
+mod executables;
 mod grouping;
 mod pinned_zoo;
 mod search_cost;
@@ -19,6 +20,8 @@ enum Command {
     BenchShrink(bench_shrink::Args),
     /// Verify each planted bug after its real fix, and after an edit that only shifts the schedule
     BenchVerify(bench_verify::Args),
+    /// Check a few seeds of each example of unmodified executables
+    Executables(executables::Args),
     /// Measure what a hunt pays to find each of some planted bugs
     #[command(subcommand)]
     SearchCost(search_cost::Command),
@@ -30,6 +33,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::BenchShrink(args) => bench_shrink::run(&args),
         Command::BenchVerify(args) => bench_verify::run(&args),
+        Command::Executables(args) => executables::run(&args),
         Command::SearchCost(command) => search_cost::run(&command),
         Command::Grouping(args) => grouping::run(&args),
     }

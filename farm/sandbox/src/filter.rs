@@ -41,6 +41,17 @@ const SELF_CONTAINED: &[i64] = &[
     libc::SYS_writev,
 ];
 
+/// For clearing and copying only those pages of a simulated process that it has touched.
+const FOR_EXECUTABLES: &[i64] = &[libc::SYS_mincore, libc::SYS_sysinfo];
+
+/// What kind of build is to be confined.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Needs {
+    Handlers,
+    /// It reserves gigabytes of addresses for each simulated process, and uses few of them.
+    Executables,
+}
+
 /// What the C library passes for a new thread. Anything else could make a process or a namespace.
 const THREAD: i32 = libc::CLONE_VM
     | libc::CLONE_FS
@@ -57,8 +68,14 @@ const THREAD: i32 = libc::CLONE_VM
 /// The call fails rather than kills, because the kernel takes the harshest verdict of all filters,
 /// and the build's own must still trap a leak and name its line. The error is "no such call", on
 /// which the C library falls back to older calls whose arguments a filter can read.
-pub fn allow_list(own_process: u32) -> Result<BpfProgram, BackendError> {
+pub fn allow_list(own_process: u32, needs: Needs) -> Result<BpfProgram, BackendError> {
     let prctls = [libc::PR_SET_NAME, libc::PR_SET_NO_NEW_PRIVS, libc::PR_SET_TSC];
+    let mut advice = all([SeccompCondition::new(2, Dword, Le, libc::MADV_FREE as u64)?])?;
+    let mut unrestricted = SELF_CONTAINED.to_vec();
+    if needs == Needs::Executables {
+        advice.extend(one_of(2, &[libc::MADV_NOHUGEPAGE])?);
+        unrestricted.extend(FOR_EXECUTABLES);
+    }
     let restricted = [
         (libc::SYS_clone, one_of(0, &[THREAD])?),
         // Narrowed by `one_launch`.
@@ -66,7 +83,7 @@ pub fn allow_list(own_process: u32) -> Result<BpfProgram, BackendError> {
         // Not `F_SETOWN`, which sends signals.
         (libc::SYS_fcntl, one_of(1, &[libc::F_DUPFD_CLOEXEC, libc::F_GETFD])?),
         (libc::SYS_futex, plain_waits()?),
-        (libc::SYS_madvise, all([SeccompCondition::new(2, Dword, Le, libc::MADV_FREE as u64)?])?),
+        (libc::SYS_madvise, advice),
         (libc::SYS_mmap, counted_mappings()?),
         (libc::SYS_prctl, one_of(0, &prctls)?),
         // Reading its own limits.
@@ -75,7 +92,7 @@ pub fn allow_list(own_process: u32) -> Result<BpfProgram, BackendError> {
         (libc::SYS_seccomp, all([is(0, libc::SECCOMP_SET_MODE_FILTER as i32)?, is(1, 0)?])?),
         (libc::SYS_tgkill, one_of(0, &[own_process.cast_signed()])?),
     ];
-    let allowed = SELF_CONTAINED.iter().map(|&call| (call, Vec::new())).chain(restricted);
+    let allowed = unrestricted.into_iter().map(|call| (call, Vec::new())).chain(restricted);
     let (refuse, machine) = (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH);
     SeccompFilter::new(allowed.collect(), refuse, SeccompAction::Allow, machine.try_into()?)?
         .try_into()

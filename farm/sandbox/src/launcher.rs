@@ -1,11 +1,11 @@
 //! The process that confines itself and then becomes a build.
 
-use crate::filter;
+use crate::filter::{self, Needs};
 use nix::errno::Errno;
 use nix::fcntl::{AtFlags, OFlag};
 use nix::sys::stat::Mode;
 use nix::unistd::{Gid, Uid};
-use reprise_plan::protocol::NOTHING_DESCRIPTOR;
+use reprise_plan::protocol::{EXECUTABLES_MARK, NOTHING_DESCRIPTOR};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use rustix::thread::{CapabilitySet, CapabilitySets};
 use std::convert::Infallible;
@@ -14,6 +14,7 @@ use std::ffi::{CString, OsString};
 use std::fs::{self, File};
 use std::os::fd::IntoRawFd;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::FileExt;
 
 /// The first argument of a launcher. The driver's process ID and the build's command follow.
 pub(crate) const LAUNCH: &str = "--become-a-confined-build";
@@ -21,7 +22,7 @@ pub(crate) const LAUNCH: &str = "--become-a-confined-build";
 pub(crate) const PROBE: &str = "--probe-confinement";
 
 /// Above what a build's own watchdog allows, so that an honest build reports its own excess.
-const ADDRESS_SPACE_BYTES: u64 = 4 << 30;
+pub(crate) const ADDRESS_SPACE_BYTES: u64 = 4 << 30;
 /// The only file that a build has is its flight recorder.
 const FILE_BYTES: u64 = 2 * 8 * reprise_plan::recorder::WORDS as u64;
 /// The kernel counts all of a user's threads together, so the limit is this far above those that
@@ -65,7 +66,7 @@ fn launch(mut arguments: impl Iterator<Item = OsString>) -> Outcome<Infallible> 
     let environment = environment.map(text).collect::<Result<Vec<_>, _>>()?;
 
     let no_path = CString::default();
-    confine(driver, no_path.as_ptr().addr())?;
+    confine(driver, no_path.as_ptr().addr(), needs_of(&executable))?;
     let flags = AtFlags::AT_EMPTY_PATH;
     let Err(error) = nix::unistd::execveat(executable, &no_path, &command, &environment, flags);
     Err(match error {
@@ -74,15 +75,23 @@ fn launch(mut arguments: impl Iterator<Item = OsString>) -> Outcome<Infallible> 
     })
 }
 
+fn needs_of(executable: &File) -> Needs {
+    let mut end = [0; EXECUTABLES_MARK.len()];
+    let length = executable.metadata().map_or(0, |metadata| metadata.len());
+    let read =
+        executable.read_exact_at(&mut end, length.saturating_sub(EXECUTABLES_MARK.len() as u64));
+    if read.is_ok() && end == *EXECUTABLES_MARK { Needs::Executables } else { Needs::Handlers }
+}
+
 fn probe() -> Outcome<()> {
-    confine(rustix::process::getppid(), 0)?;
+    confine(rustix::process::getppid(), 0, Needs::Handlers)?;
     match File::open("/dev/null") {
         Ok(_) => Err("the kernel accepts a seccomp filter, but does not enforce it".into()),
         Err(_) => Ok(()),
     }
 }
 
-fn confine(driver: Option<Pid>, path_address: usize) -> Outcome<()> {
+fn confine(driver: Option<Pid>, path_address: usize, needs: Needs) -> Outcome<()> {
     // When memory runs out, the kernel should pick a build. Not every container allows this.
     let _ = fs::write("/proc/self/oom_score_adj", "1000");
     let threads = threads_on_machine().unwrap_or(0) + THREADS_SLACK;
@@ -93,7 +102,8 @@ fn confine(driver: Option<Pid>, path_address: usize) -> Outcome<()> {
         return Err("the driver has gone".into());
     }
     for (resource, most) in [
-        (Resource::As, ADDRESS_SPACE_BYTES),
+        // The sandbox watches the memory that a build of executables really uses.
+        (Resource::As, if needs == Needs::Handlers { ADDRESS_SPACE_BYTES } else { u64::MAX }),
         // Unlike zero, one also keeps a dump from a program that the kernel would pipe it to.
         (Resource::Core, 1),
         (Resource::Fsize, FILE_BYTES),
@@ -104,7 +114,9 @@ fn confine(driver: Option<Pid>, path_address: usize) -> Outcome<()> {
         let most = Some(most.min(rustix::process::getrlimit(resource).maximum.unwrap_or(most)));
         rustix::process::setrlimit(resource, Rlimit { current: most, maximum: most })?;
     }
-    for program in [filter::one_launch(path_address)?, filter::allow_list(std::process::id())?] {
+    for program in
+        [filter::one_launch(path_address)?, filter::allow_list(std::process::id(), needs)?]
+    {
         seccompiler::apply_filter(&program)
             .map_err(|error| format!("cannot install a seccomp filter: {error}"))?;
     }

@@ -1,6 +1,6 @@
 //! The driver's side: starting launchers, and ending builds that overstay.
 
-use crate::launcher::{LAUNCH, PROBE};
+use crate::launcher::{ADDRESS_SPACE_BYTES, LAUNCH, PROBE};
 use reprise_runner::{Build, Keeper, Wait};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -93,6 +93,9 @@ impl Keeper for Sandbox {
             _ if threads(process) > Some(THREADS_MAX) => {
                 Err("the build started threads of its own, which a farm does not allow".into())
             }
+            _ if memory_bytes(process) > Some(ADDRESS_SPACE_BYTES) => {
+                Err("the build used more memory than a farm allows".into())
+            }
             Wait::ToStart(waited) if waited > to_start => {
                 Err(format!("the build was not ready after {to_start:?}; is it a reprise build?"))
             }
@@ -102,6 +105,17 @@ impl Keeper for Sandbox {
             _ => Ok(()),
         }
     }
+}
+
+/// Its pages, in memory or swapped out, and its page tables.
+fn memory_bytes(process: u32) -> Option<u64> {
+    let status = std::fs::read(format!("/proc/{process}/status")).ok()?;
+    let kibibytes = |line: &str| {
+        let (name, value) = line.split_once(':')?;
+        let counts = ["VmRSS", "VmSwap", "VmPTE"].contains(&name);
+        value.trim().strip_suffix(" kB")?.parse::<u64>().ok().filter(|_| counts)
+    };
+    Some(String::from_utf8_lossy(&status).lines().filter_map(kibibytes).sum::<u64>() << 10)
 }
 
 fn threads(process: u32) -> Option<u64> {

@@ -12,6 +12,9 @@ use std::borrow::Cow;
 /// Raised whenever a driver could no longer understand older builds.
 pub const VERSION: u32 = 1;
 
+/// The last bytes of a build that holds executables. It needs more of a sandbox than others do.
+pub const EXECUTABLES_MARK: &[u8; 16] = b"reprise bundle 1";
+
 /// Where a build finds `/dev/null` already open, if it may open no file itself.
 pub const NOTHING_DESCRIPTOR: i32 = 3;
 

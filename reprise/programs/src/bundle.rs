@@ -4,9 +4,9 @@
 //! the executable, which Linux maps along with the code. It takes the program header of a note.
 
 use crate::description::{BlobId, Description};
+use reprise_plan::protocol::EXECUTABLES_MARK;
 use std::ops::Range;
 
-const MAGIC: &[u8; 16] = b"reprise bundle 1";
 /// Blobs start on page boundaries, since an ELF file must be aligned to be read in place.
 const PAGE: usize = 4096;
 const HEADER_BYTES: usize = size_of::<libc::Elf64_Phdr>();
@@ -33,9 +33,9 @@ fn number(bytes: &[u8]) -> usize {
 }
 
 impl Bundle<Vec<u8>> {
-    /// The magic, the blobs, a table of contents in JSON, and that table's length.
+    /// The blobs, a table of contents in JSON, that table's length, and the mark.
     fn encode(&self) -> Vec<u8> {
-        let (mut bytes, mut places) = (MAGIC.to_vec(), Vec::new());
+        let (mut bytes, mut places) = (Vec::new(), Vec::new());
         for blob in &self.blobs {
             pad_to_page(&mut bytes);
             places.push(bytes.len()..bytes.len() + blob.len());
@@ -44,6 +44,7 @@ impl Bundle<Vec<u8>> {
         let contents = serde_json::to_vec(&(&self.description, places)).expect("it is plain data");
         bytes.extend(&contents);
         bytes.extend(contents.len().to_le_bytes());
+        bytes.extend(EXECUTABLES_MARK);
         bytes
     }
 
@@ -76,7 +77,7 @@ impl Bundle<Vec<u8>> {
 
 /// The bundle in this executable, if it is a build.
 pub fn own() -> Option<Bundle<&'static [u8]>> {
-    let bytes = last_read_only_segment().filter(|bytes| bytes.starts_with(MAGIC))?;
+    let bytes = last_read_only_segment()?.strip_suffix(EXECUTABLES_MARK)?;
     let (rest, length) = bytes.split_at(bytes.len() - size_of::<usize>());
     let (description, places): (Description, Vec<Range<usize>>) =
         serde_json::from_slice(&rest[rest.len() - number(length)..])

@@ -21,7 +21,7 @@ pub struct Description {
     pub damaged_disks: usize,
     /// The reference profile, as TOML.
     pub profile: String,
-    /// The probes that trial runs saw, each with its place in the program's source if that is known.
+    /// The SDK assertions that the trial run declared as probes, each with its file and line.
     pub probes: BTreeMap<String, (String, u32)>,
 }
 

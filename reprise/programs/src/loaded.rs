@@ -1,9 +1,9 @@
 //! The bundle, made ready once before any run, so that no run changes a static.
 
 use crate::bundle::Bundle;
-use crate::checks::probes::Probes;
 use crate::description::{Description, Machine};
 use crate::pack::PackError;
+use reprise_host::{Site, SiteKind};
 use reprise_linux::Image;
 use reprise_sim::InitialEntry;
 use std::sync::OnceLock;
@@ -18,7 +18,8 @@ pub struct Loaded {
     pub image: Image,
     pub initial_files: Vec<Vec<InitialEntry>>,
     pub client_ports: Vec<u16>,
-    pub probes: Probes,
+    /// In order of name.
+    pub probes: Vec<Site>,
 }
 
 pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
@@ -37,15 +38,29 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         Some(redis) if redis.nodes.is_none_or(|count| node < count) => redis.port,
         _ => CLOSED_PORT,
     };
+    // These names live as long as the process, as those of the macros' sites do.
+    let probe = |(name, (file, line)): (&String, &(String, u32))| Site {
+        kind: SiteKind::Probe,
+        name: name.clone().leak(),
+        file: file.clone().leak(),
+        line: *line,
+    };
     let loaded = Loaded {
         image,
         initial_files: description.machines.iter().map(initial_files).collect(),
         client_ports: (0..description.nodes).map(client_port).collect(),
-        probes: Probes::new(&description.probes),
+        probes: description.probes.iter().map(probe).collect(),
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");
     Ok(())
+}
+
+impl Loaded {
+    pub fn probe(&self, name: &str) -> Option<&Site> {
+        let place = self.probes.binary_search_by(|site| site.name.cmp(name)).ok()?;
+        Some(&self.probes[place])
+    }
 }
 
 pub fn loaded() -> &'static Loaded {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 /// What the checks leave for the nodes to act on, since only a node has a host.
 #[derive(Default)]
 pub struct Pending {
-    /// Probes that the running process has hit, by printing something.
+    /// Probes that the running process has hit, by writing an SDK assertion.
     pub probes: Vec<&'static Site>,
     /// Client programs that have exited with success, and are not started again.
     pub finished: BTreeSet<NodeId>,

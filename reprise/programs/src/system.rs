@@ -2,7 +2,7 @@
 
 use crate::checks::exits::Exits;
 use crate::checks::history::{self, PrintedHistory};
-use crate::checks::{assertions, disk_model, probes};
+use crate::checks::{assertions, disk_model};
 use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
 use crate::pack::trial;
@@ -61,7 +61,7 @@ impl System for Programs {
             client_ports: &loaded.client_ports,
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
-            probes: &loaded.probes.sites,
+            probes: &loaded.probes,
         }
     }
 
@@ -102,7 +102,12 @@ impl System for Programs {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        self.check_at_end(world).map_err(|violation| self.with_disk_model(world, violation))
+        self.check_at_end(world).map_err(|mut violation| {
+            if violation.property == history::LIVENESS.0 {
+                violation.evidence.extend(self.exits.quote_all());
+            }
+            self.with_disk_model(world, violation)
+        })
     }
 
     fn survives(damage: &[Damage]) -> Survival {
@@ -160,19 +165,16 @@ impl Programs {
         stream: Stream,
         text: &str,
     ) -> Result<(), Violation> {
-        trial::note_line(node, stream, text);
-        let probe = if stream == Stream::Sdk {
-            assertions::judge(world, node, text)?
+        if stream == Stream::Sdk {
+            trial::note_assertion(text);
+            let probe = assertions::judge(world, node, text)?;
+            self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
         } else if let Some(entry) = text.strip_prefix(history::PREFIX) {
-            return self.history.read(world, node, entry);
+            self.history.read(world, node, entry)?;
         } else {
             self.log_lines += 1;
             self.exits.read_line(world, node, text);
-            // What a client program logs says little about the system.
-            (node.0 < loaded().description.nodes).then(|| probes::of_log_line(text)).flatten()
-        };
-        let site = probe.and_then(|name| loaded().probes.find(&name));
-        self.pending.borrow_mut().probes.extend(site);
+        }
         Ok(())
     }
 

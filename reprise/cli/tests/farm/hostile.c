@@ -107,6 +107,12 @@ static void threads(void) {
     wait_for_ever(0);
 }
 
+// Touches 5 GiB, as a build that claims to hold executables is able to.
+static void hoard(void) {
+    memset(mmap(0, 5L << 30, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, 5L << 30);
+    wait_for_ever(0);
+}
+
 static void sleep_for_ever(void) { wait_for_ever(0); }
 static void spin(void) { for (;;) sched_yield(); }
 static void chatter(void) { for (;;) say("{}\n"); }

@@ -73,6 +73,17 @@ fn a_build_that_breeds_threads_is_ended() {
 }
 
 #[test]
+fn a_build_of_executables_may_reserve_much_memory_but_is_ended_if_it_uses_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut bytes = std::fs::read(hostile::compile(folder.path(), &["MISCHIEF=hoard"])).unwrap();
+    bytes.extend(reprise_plan::protocol::EXECUTABLES_MARK);
+    std::fs::write(folder.path().join("marked"), bytes).unwrap();
+    let build = import(&folder, folder.path().join("marked"));
+    let said = confined(&build, Patience::default()).catalog().unwrap_err().to_string();
+    assert!(said.contains("more memory than a farm allows"), "{said}");
+}
+
+#[test]
 fn no_build_keeps_its_driver_waiting_for_ever() {
     let said =
         complaint("BEFORE_READY=spin()", Patience { to_start: BRIEF, ..Patience::default() });

@@ -4,7 +4,6 @@
 //! error or damage has reached it. A process may also exit with an error at any time, since its
 //! supervisor starts it again, but it must stay up once the faults have stopped.
 
-use super::probes::shape;
 use super::violation_on;
 use reprise_kit::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack};
@@ -30,6 +29,19 @@ struct Watched {
     booted_at: Span,
     last_lines: VecDeque<String>,
     failed_starts: u32,
+}
+
+/// The first words of a line, leaving out any that has a digit in it, such as a time, an address
+/// or an ID. That makes a symptom which is the same in every run.
+fn shape(line: &str) -> String {
+    const WORDS: usize = 12;
+    let is_separator = |it: char| it.is_whitespace() || "\"'`,;=(){}[]<>|".contains(it);
+    let words = line.split(is_separator).map(|word| word.trim_matches([':', '.']));
+    let is_fixed = |word: &&str| {
+        word.contains(char::is_alphabetic)
+            && !word.contains(|it: char| it.is_ascii_digit() || it.is_control())
+    };
+    words.filter(is_fixed).take(WORDS).collect::<Vec<_>>().join(" ")
 }
 
 /// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
@@ -163,6 +175,14 @@ impl Exits {
             node,
             Violation { evidence: self.quote(node).collect(), ..violation },
         ))
+    }
+
+    /// The last few lines of every machine, for a failure that is not known to be any one's fault.
+    pub fn quote_all(&self) -> impl Iterator<Item = String> {
+        let machines = (0..self.machines.len() as u8).map(NodeId);
+        machines.flat_map(|node| {
+            self.quote(node).skip(self.machines[node.index()].last_lines.len().saturating_sub(2))
+        })
     }
 
     fn quote(&self, node: NodeId) -> impl Iterator<Item = String> {

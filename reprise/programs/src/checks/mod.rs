@@ -4,7 +4,6 @@ pub mod assertions;
 pub mod disk_model;
 pub mod exits;
 pub mod history;
-pub mod probes;
 mod transactions;
 
 use reprise_kit::{Inspector, NodeId, Violation};

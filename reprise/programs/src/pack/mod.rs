@@ -14,7 +14,7 @@ use std::process::{Command, Stdio};
 use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// The CPU seconds after which the trial runs are given up.
+/// The CPU seconds after which the trial run is given up.
 const TRIAL_CPU_SECONDS: u32 = 300;
 
 /// Why no build could be made.
@@ -53,7 +53,7 @@ fn indented(lines: &[String]) -> String {
     lines.iter().map(|line| format!("\n    {line}")).collect()
 }
 
-/// Writes the build to `output`. The results of trial runs are kept in `cache`.
+/// Writes the build to `output`. The results of the trial run are kept in `cache`.
 pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let unreadable = |path: &Path, error| PackError::Unreadable(path.into(), error);
     let text = fs::read_to_string(file).map_err(|error| unreadable(file, error))?;
@@ -84,7 +84,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
 }
 
 fn run_build_command(command: &str, directory: &Path) -> Result<(), PackError> {
-    let mut shell = Command::new("sh");
+    let mut shell = Command::new("/bin/sh");
     // Standard output is kept for the driver's own answer.
     shell.args(["-ec", command]).current_dir(directory).stdout(io::stderr());
     match shell.status().map_err(PackError::invalid)? {
@@ -101,7 +101,7 @@ fn write_executable(path: &Path, bytes: &[u8]) -> Result<(), PackError> {
 
 fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
     let script = format!("ulimit -t {TRIAL_CPU_SECONDS}; exec \"$0\" {}", trial::COMMAND);
-    let mut shell = Command::new("sh");
+    let mut shell = Command::new("/bin/sh");
     let output = shell.args(["-c", &script]).arg(build).stdin(Stdio::null()).output();
     let output = output.map_err(PackError::invalid)?;
     let said = String::from_utf8_lossy(&output.stderr);
@@ -111,7 +111,7 @@ fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
             Err(PackError::Invalid(format!("{}{said}", String::from_utf8_lossy(&output.stdout))))
         }
         None => Err(PackError::Invalid(format!(
-            "a trial run died, or took over {TRIAL_CPU_SECONDS} s ({}). {said}",
+            "the trial run died, or took over {TRIAL_CPU_SECONDS} s ({}). {said}",
             output.status
         ))),
     }
