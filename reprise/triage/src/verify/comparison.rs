@@ -54,6 +54,11 @@ impl Trial {
         self.before.as_ref().is_some_and(Observed::fails_like_original)
     }
 
+    /// The events in the longer of its runs.
+    pub fn events(&self) -> u64 {
+        self.sides().map(|side| side.run.events).max().unwrap_or_default()
+    }
+
     pub fn sides(&self) -> impl Iterator<Item = &Observed> {
         self.before.iter().chain(&self.after)
     }

@@ -28,7 +28,7 @@ const VARIATIONS_MIN: usize = 4 * ROUND;
 /// Failures of the old build after which more variations would add little.
 const CATCHES_AMPLE: usize = 2 * CATCHES_NEEDED;
 /// No round begins after so many simulated events, which take a few core-minutes. Unlike CPU time,
-/// they are the same on every machine.
+/// they are the same on every machine. Three times as many are allowed if that may give a verdict.
 const EVENTS_MAX: u64 = 150_000_000;
 
 /// What [`verify`] saw.
@@ -145,7 +145,9 @@ pub fn verify(
             Verdict::Fixed => tried >= VARIATIONS_MIN && catches >= CATCHES_AMPLE,
             Verdict::Inconclusive => false,
         };
-        if is_plain || tried >= variations_max || comparison.events() >= EVENTS_MAX {
+        let is_within_reach = (CATCHES_NEEDED / 4..CATCHES_NEEDED).contains(&catches);
+        let events_max = if is_within_reach { 3 * EVENTS_MAX } else { EVENTS_MAX };
+        if is_plain || tried >= variations_max || comparison.events() >= events_max {
             break seen;
         }
         let numbers = tried..variations_max.min(tried + ROUND);

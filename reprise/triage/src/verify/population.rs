@@ -6,7 +6,7 @@
 use super::comparison::{Comparison, Observed, Trial};
 use crate::timeline;
 use crate::vary::{Draws, vary};
-use reprise_plan::{Catalog, Plan, Span, Target};
+use reprise_plan::{Catalog, Plan, Span, Target, Window};
 use std::ops::Range;
 
 /// Each generation may multiply the load. Unchecked, that swamps a correct system, which then
@@ -15,6 +15,8 @@ const RATE_FACTOR_MAX: u32 = 4;
 /// Each generation may also lengthen the run. One that has grown this much is not varied further.
 const GROWTH_MAX: u64 = 16;
 const EVENTS_MIN: u64 = 10_000;
+/// How long load goes on into the calm, if the original needs none there.
+const CALM_LOAD: Span = Span::secs(3);
 /// A parent is the best of so many, drawn at random.
 const TOURNAMENT: usize = 4;
 const NEAR_MISSES_MAX: usize = 32;
@@ -26,14 +28,21 @@ struct Parent {
     plan: Plan,
     /// The share of the original's probes that its run hit.
     similarity: f64,
+    /// The events in its run.
+    events: u64,
     children: u32,
     failing_children: u32,
 }
 
 impl Parent {
-    /// An estimate of the chance that its next variation fails like the original.
+    fn new(plan: Plan, similarity: f64, events: u64) -> Parent {
+        Parent { plan, similarity, events, children: 0, failing_children: 0 }
+    }
+
+    /// An estimate of how many failures like the original its variations give for each event.
     fn promise(&self) -> f64 {
-        (f64::from(self.failing_children) + self.similarity / 2.0) / f64::from(self.children + 4)
+        let failing = f64::from(self.failing_children) + self.similarity / 2.0;
+        failing / f64::from(self.children + 4) / (self.events + EVENTS_MIN) as f64
     }
 }
 
@@ -50,13 +59,15 @@ pub(super) struct Population {
     /// The round in progress: each variation before its jitter, and its parent.
     pending: Vec<(Plan, usize)>,
     events_max: u64,
+    /// Whether the original showed before the calm, so that load in the calm is mostly a cost.
+    shows_early: bool,
 }
 
 impl Population {
     pub fn new(comparison: &Comparison<'_>) -> Population {
         let original = &comparison.trials[0];
-        let events = original.sides().map(|side| side.run.events).max().unwrap_or_default();
-        let root = |plan| Parent { plan, similarity: 1.0, children: 0, failing_children: 0 };
+        let events = original.events();
+        let root = |plan| Parent::new(plan, 1.0, events);
         Population {
             parents: vec![root(original.plan.clone()), root(aimed_by_role(original))],
             roots: vec![0, 1],
@@ -64,6 +75,13 @@ impl Population {
             failing_after: Vec::new(),
             near_misses: Vec::new(),
             pending: Vec::new(),
+            shows_early: original.before.as_ref().is_some_and(|old| {
+                old.run
+                    .failure
+                    .as_ref()
+                    .and_then(|it| it.at)
+                    .is_some_and(|at| at < original.plan.calm_at)
+            }),
             events_max: GROWTH_MAX * events.max(EVENTS_MIN),
         }
     }
@@ -76,7 +94,11 @@ impl Population {
             let parent = self.choose_parent(draws);
             self.parents[parent].children += 1;
             let varied = vary(&self.parents[parent].plan, catalog, number);
-            let varied = with_bearable_load(varied, &self.parents[0].plan);
+            let mut varied = with_bearable_load(varied, &self.parents[0].plan);
+            if self.shows_early && !draws.one_in(8) {
+                let (from, until) = (varied.calm_at + CALM_LOAD, varied.calm_at + varied.calm_for);
+                timeline::drop_load(&mut varied, Window { from, until: until.max(from) });
+            }
             round.push(jittered(varied.clone(), draws));
             self.pending.push((varied, parent));
         }
@@ -101,12 +123,13 @@ impl Population {
         for ((plan, parent), trial) in std::mem::take(&mut self.pending).into_iter().zip(trials) {
             let is_failing = trial.sides().any(Observed::fails_like_original);
             self.parents[parent].failing_children += u32::from(is_failing);
-            if trial.sides().any(|side| side.run.events > self.events_max) {
+            let events = trial.events();
+            if events > self.events_max {
                 continue;
             }
             let place = self.parents.len();
             let similarity = trial.sides().map(|side| side.similarity).fold(0.0, f64::max);
-            self.parents.push(Parent { plan, similarity, children: 0, failing_children: 0 });
+            self.parents.push(Parent::new(plan, similarity, events));
             if trial.after.as_ref().is_some_and(|new| new.run.failure.is_some()) {
                 self.failing_after.push(place);
             }
