@@ -11,14 +11,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
 
-const ZOOS: [Zoo; 2] = [
-    Zoo { folder: "zoo", package: "chainkv-sim", client_properties: "linearizability,liveness" },
-    Zoo {
-        folder: "examples/raft/zoo",
-        package: "raft-example",
-        client_properties: "linearizability",
-    },
-];
 pub const SHIFT: &str = include_str!("../patches/shift-schedule.patch");
 const FAILURES_PER_BUG: usize = 4;
 /// Blind seeds are hunted in batches, until there are enough failures.
@@ -27,31 +19,48 @@ const FIRST_BLIND_SEED: u64 = 7_000_000;
 /// A bug that blind seeds rarely reach gets a guided hunt from each of these ranges.
 const GUIDED_SEEDS: [&str; 3] = ["7100000..7190000", "7200000..7290000", "7300000..7390000"];
 
+/// A folder of planted bugs.
 #[derive(Clone, Copy, Debug)]
 struct Zoo {
     folder: &'static str,
     /// The package that its patches are built into.
     package: &'static str,
-    /// The properties that a client could check.
-    client_properties: &'static str,
+    /// The only properties that hunts report, if not all.
+    properties: Option<&'static str>,
 }
 
-/// Which checks find the failures.
+/// A set of bugs, with the checks that find them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Checks {
-    /// All those of the first version, many of which look inside the store and notice harm at once.
-    All,
-    /// Only those that a client could make, which notice corruption late.
-    Clients,
+enum Suite {
+    /// chainkv and Raft, with the first version's checks. Many of those notice harm at once.
+    AllChecks,
+    /// The same, with only the checks that a client could make. Those notice corruption late.
+    ClientChecks,
+    /// OmniPaxos, on which nothing was developed.
+    Omnipaxos,
 }
 
-impl Checks {
-    /// The second commit is the first that can leave checks out. Its shrinker and its `verify` are
-    /// still those of the first.
+impl Suite {
+    /// The shrinker and the `verify` of all three commits are those of the first.
     fn commit(self) -> &'static str {
         match self {
-            Checks::All => "355af21",
-            Checks::Clients => "66d7dc4",
+            Suite::AllChecks => "355af21",
+            Suite::ClientChecks => "66d7dc4",
+            Suite::Omnipaxos => "9f47114",
+        }
+    }
+
+    fn zoos(self) -> Vec<Zoo> {
+        let zoo = |folder, package, clients_see| {
+            let properties = (self == Suite::ClientChecks).then_some(clients_see);
+            Zoo { folder, package, properties }
+        };
+        match self {
+            Suite::AllChecks | Suite::ClientChecks => vec![
+                zoo("zoo", "chainkv-sim", "linearizability,liveness"),
+                zoo("examples/raft/zoo", "raft-example", "linearizability"),
+            ],
+            Suite::Omnipaxos => vec![zoo("examples/omnipaxos/zoo", "omnipaxos-example", "")],
         }
     }
 }
@@ -62,9 +71,9 @@ pub struct Choice {
     /// Where builds and failing plans are kept between runs
     #[arg(long, value_name = "DIR", default_value = "target/xtask/pinned-zoo")]
     directory: PathBuf,
-    /// Which checks find the failures
-    #[arg(long, default_value = "clients")]
-    checks: Checks,
+    /// The bugs, and the checks that find them
+    #[arg(long, default_value = "all-checks")]
+    suite: Suite,
     /// Only these bugs
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     only: Vec<String>,
@@ -112,25 +121,24 @@ pub struct PinnedZoo {
     directory: PathBuf,
     /// That commit's own driver, which makes the builds and finds the failures.
     finder: Driver,
-    checks: Checks,
     jobs: usize,
 }
 
 impl Choice {
     pub fn open(&self) -> Result<PinnedZoo> {
-        let commit = self.checks.commit();
+        let commit = self.suite.commit();
         fs::create_dir_all(self.directory.join(commit))?;
         let directory = self.directory.join(commit).canonicalize()?;
         let finder = check_out(commit, &directory)?;
         fs::write(directory.join("shift-schedule.patch"), SHIFT)?;
 
-        let mut bugs = list_bugs(&finder.directory)?;
+        let mut bugs = list_bugs(self.suite, &finder.directory)?;
         for name in &self.only {
             ensure!(bugs.iter().any(|bug| bug.name == *name), "--only: there is no bug {name}");
         }
         bugs.retain(|bug| self.only.is_empty() || self.only.contains(&bug.name));
         bugs.retain(|bug| self.half.is_none_or(|half| half == bug.half));
-        Ok(PinnedZoo { bugs, directory, finder, checks: self.checks, jobs: self.jobs.max(1) })
+        Ok(PinnedZoo { bugs, directory, finder, jobs: self.jobs.max(1) })
     }
 }
 
@@ -149,12 +157,13 @@ pub fn check_out(commit: &str, directory: &Path) -> Result<Driver> {
     Ok(Driver { path: finder, directory: tree })
 }
 
-fn list_bugs(tree: &Path) -> Result<Vec<Bug>> {
+fn list_bugs(suite: Suite, tree: &Path) -> Result<Vec<Bug>> {
     let mut bugs = Vec::new();
-    for zoo in ZOOS {
+    for zoo in suite.zoos() {
         for patch in files_in(&tree.join(zoo.folder))? {
             if patch.extension().is_some_and(|extension| extension == "patch") {
-                let half = [Half::Development, Half::HeldOut][bugs.len() % 2];
+                let is_held_out = suite == Suite::Omnipaxos || bugs.len() % 2 == 1;
+                let half = if is_held_out { Half::HeldOut } else { Half::Development };
                 let written_plan = patch.with_extension("plan.json");
                 bugs.push(Bug { name: stem(&patch), half, written_plan, zoo, patch });
             }
@@ -202,7 +211,7 @@ impl PinnedZoo {
         let folder = self.folder(bug).join("failures");
         if !folder.exists() {
             // Clients see a bug far less often than the store's own checks do.
-            let batches = if self.checks == Checks::Clients { 3 } else { 1 };
+            let batches = if bug.zoo.properties.is_some() { 3 } else { 1 };
             let starts = (0..batches).map(|batch| FIRST_BLIND_SEED + batch * BLIND_BATCH);
             let blind = starts.map(|start| (format!("{start}..{}", start + BLIND_BATCH), false));
             let mut plans = Vec::new();
@@ -227,9 +236,7 @@ impl PinnedZoo {
         let (kind, wanted) = if guided { ("guided", 1) } else { ("seed", FAILURES_PER_BUG) };
         let mut options = vec![&*state, &build];
         options.extend(guided.then_some("--guided"));
-        if self.checks == Checks::Clients {
-            options.extend(["--properties", bug.zoo.client_properties]);
-        }
+        options.extend(bug.zoo.properties.into_iter().flat_map(|names| ["--properties", names]));
         let mut hunt =
             [&["hunt", "--seeds", seeds, "--no-shrink", "--jobs=1"], &options[..]].concat();
         hunt.extend(["--first", "--budget=60"].into_iter().filter(|_| guided));
