@@ -3,7 +3,7 @@
 use crate::{Recheck, Tally};
 use rangemap::RangeSet;
 use reprise_plan::{Catalog, Failure, Plan, Seed};
-use reprise_runner::Run;
+use reprise_runner::{Run, RunHash};
 use reprise_triage::{Class, ShrunkFailure, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,6 +41,9 @@ pub struct Example {
     pub failure: Failure,
     /// Whether a fresh process repeated that.
     pub replayed: bool,
+    /// What a replay of the seed must give, if that is known.
+    #[serde(default)]
+    pub hash: Option<RunHash>,
 }
 
 /// What came of shrinking a failing seed.
@@ -91,8 +94,9 @@ impl Batch {
     }
 
     fn add_failure(&mut self, catalog: &Catalog, seed: Seed, run: Run) {
+        let hash = run.hash();
         if let Some((signature, failure)) = Signature::of(catalog, &run).zip(run.failure) {
-            let example = Example { seed, failure, replayed: run.replayed };
+            let example = Example { seed, failure, replayed: run.replayed, hash };
             self.examples.entry(signature.class.clone()).or_insert(example);
             self.failures.push((seed, signature));
         }

@@ -2,7 +2,7 @@
 
 use crate::{CampaignId, Profile};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::BuildId;
+use reprise_runner::{BuildId, RunHash};
 use reprise_triage::{Class, FindingId, Variations};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -27,6 +27,9 @@ pub struct Finding {
     pub sample: Vec<Seed>,
     /// The one that `plan` came from.
     pub example_seed: Seed,
+    /// What a replay of that seed must give, if that is known.
+    #[serde(default)]
+    pub example_hash: Option<RunHash>,
     /// The smallest plan known to show it.
     pub plan: Plan,
     /// How that plan fails.

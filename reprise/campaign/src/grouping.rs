@@ -123,7 +123,8 @@ impl Grouping {
             while self.symptoms.values().any(|it| it.seeds().next() == Some(seed) || it.has(seed)) {
                 seed.0 = seed.0.wrapping_add(1);
             }
-            let example = Example { seed, failure: remaining.failure.clone(), replayed: true };
+            let example =
+                Example { seed, failure: remaining.failure.clone(), replayed: true, hash: None };
             self.symptoms.insert(class, Symptom { example, failures: BTreeMap::new() });
             self.plans.insert(seed, plan.clone());
             self.changed = true;
@@ -221,7 +222,7 @@ impl Grouping {
         taken: &mut BTreeSet<FindingId>,
     ) -> Finding {
         let (label, id, aliases) = self.name(class, taken);
-        let Example { seed, failure, replayed } = symptom.example.clone();
+        let Example { seed, failure, replayed, hash } = symptom.example.clone();
         let mut plan = self.plans[&seed].clone();
         plan.report.stop_ignoring(&class.property, &class.symptom);
         let unshrunk = Finding {
@@ -233,6 +234,7 @@ impl Grouping {
             seeds: symptom.failures.len() as u64,
             sample: varied_sample(symptom.failures.iter().map(|(&seed, marks)| (seed, marks))),
             example_seed: seed,
+            example_hash: hash,
             faults_before: plan.faults.len(),
             plan,
             failure,
@@ -250,6 +252,7 @@ impl Grouping {
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
         Finding {
             example_seed,
+            example_hash: hash.filter(|_| example_seed == seed),
             plan,
             failure,
             replayed,

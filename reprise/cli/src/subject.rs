@@ -7,7 +7,7 @@ use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, Sighting};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{Build, MACHINE_MISMATCH, Run, RunError, Runner};
+use reprise_runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
 use std::path::{Path, PathBuf};
 
 /// The arguments of a command that is about one run.
@@ -67,11 +67,14 @@ impl SubjectChoice {
             Named::Finding(sighting) => self.build_for(cx, sighting)?,
             _ => self.build.get(cx)?,
         };
-        let plan = match &named {
+        let mut plan = match &named {
             Named::Seed(seed, profile) => profile::expand(&build, *seed, profile)?,
             Named::Finding(sighting) => sighting.finding.plan.clone(),
             Named::Guided(_, plan) | Named::Plan(_, plan) => Plan::clone(plan),
         };
+        if let Some(hash) = hash_in_hunt(cx, &named, &build) {
+            hash.record_in(&mut plan, build.id());
+        }
         Ok(Subject { named, build, plan })
     }
 
@@ -199,6 +202,26 @@ impl std::fmt::Display for Named {
             Named::Plan(path, _) => write!(f, "plan {}", path.display()),
         }
     }
+}
+
+/// The hash that a finding's example seed had in its hunt, if that is the run that was named.
+fn hash_in_hunt(cx: &Context, named: &Named, build: &Build) -> Option<RunHash> {
+    let is_example = |seen: &Sighting| match named {
+        Named::Seed(seed, profile) => {
+            seen.finding.example_seed == *seed
+                && Profile::text(&seen.profile) == Profile::text(profile)
+        }
+        Named::Guided(id, _) => seen.finding.example_seed == *id,
+        Named::Finding(named) => seen.finding.plan == named.finding.plan && !seen.finding.shrunk,
+        Named::Plan(..) => false,
+    };
+    // A replay does not need the record, so one that cannot be read is no error here.
+    let state = cx.state().ok()?;
+    let mut sightings = state.latest_sightings().ok()?.into_iter();
+    let seen = sightings.find(|seen| seen.build_id == *build.id() && is_example(seen))?;
+    // A hunt that ignores a finding runs on past it, where a replay would stop.
+    let ignored_nothing = state.campaign(seen.campaign).ok()?.goal.ignore.is_empty();
+    seen.finding.example_hash.filter(|_| ignored_nothing)
 }
 
 /// The build on which a finding was seen, if it is still there and intact.

@@ -21,6 +21,6 @@ pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mo
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub use run::{
-    Clue, Input, Keeper, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, Runner, SearchProcess,
-    StepEnd, StepResult, Wait, unrepeated_in_search,
+    Clue, Input, Keeper, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
+    SearchProcess, StepEnd, StepResult, Wait, unrepeated_in_search,
 };

@@ -103,7 +103,8 @@ impl Turn<'_> {
         let example = &piece.batch.examples[&signature.class];
         let plan = piece.plan_of(example.seed);
         // A class needs an example with its plan. Without one, the failure stands as it was seen.
-        let unrepeated = Example { seed, failure: unrepeated(example, worker), replayed: false };
+        let unrepeated =
+            Example { seed, failure: unrepeated(example, worker), replayed: false, hash: None };
         let (example, marks) = if has_passed
             && signature.class.kind != FailureKind::Nondeterminism
             && (self.has_class(campaign, &Class::of(&unrepeated.failure))

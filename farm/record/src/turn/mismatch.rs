@@ -36,7 +36,12 @@ impl Turn<'_> {
 
     /// Turns the seed's pass into a failure.
     pub(super) fn record_mismatch(&mut self, campaign: FarmId, mismatch: &Mismatch) {
-        let example = Example { seed: mismatch.seed, failure: failure(mismatch), replayed: false };
+        let example = Example {
+            seed: mismatch.seed,
+            failure: failure(mismatch),
+            replayed: false,
+            hash: None,
+        };
         let class = self.class_number(campaign, &example, Some(&mismatch.plan));
         self.add_failure(campaign, mismatch.seed, class, &Marks::default());
         self.tallies.entry(campaign).or_default().totals.seeds_failed += 1;

@@ -61,7 +61,12 @@ impl State {
             // Signatures serve only for grouping, which has been done.
             let signature = Signature { class: finding.class.clone(), marks: Marks::default() };
             let (seed, replayed) = (finding.example_seed, finding.replayed);
-            let example = Example { seed, failure: finding.failure.clone(), replayed };
+            let example = Example {
+                seed,
+                failure: finding.failure.clone(),
+                replayed,
+                hash: finding.example_hash,
+            };
             batch.failures.extend(seeds.iter().map(|&seed| (seed, signature.clone())));
             batch.examples.insert(signature.class, example);
         }

@@ -8,7 +8,7 @@ use crate::subject::{Named, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::{Profile, Sighting};
+use reprise_campaign::{Profile, RecheckTask, Sighting};
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use reprise_runner::{Build, Input, Runner};
 use reprise_triage::{
@@ -134,25 +134,33 @@ fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String)
     Ok(path.display().to_string())
 }
 
-/// The plans of the finding's failing seeds, taking turns with fresh ones, under its profile.
+/// The plans of the finding's failures, unusual ones first, taking turns with those of fresh seeds.
 fn seed_plans(
     cx: &Context,
     build: &Build,
     plan: &Plan,
     sighting: Option<Sighting>,
 ) -> Result<impl Iterator<Item = Plan> + use<>> {
-    let (failing, profile) = match sighting {
-        Some(seen) => (cx.state()?.seeds_of(seen.campaign, &seen.finding.id)?, seen.profile),
-        None => (Vec::new(), None),
-    };
+    let (mut failures, mut profile) = (Vec::new(), None);
+    if let Some(seen) = sighting {
+        let state = cx.state()?;
+        let seeds = state.seeds_of(seen.campaign, &seen.finding.id)?;
+        let guided_plan = |id| state.guided_plan(id).map(|found| found.map(|(_, plan)| plan));
+        let task = RecheckTask::new(seen.finding, seen.profile, seeds, guided_plan)?;
+        (failures, profile) = (task.failures, task.profile);
+    }
     // Far from the seeds that people type, and the same each time.
     let first = (1 << 62) + (plan.luck.0 << 32 >> 12);
-    let mut failing = failing.into_iter();
-    let seeds = (first..).flat_map(move |fresh| failing.next().into_iter().chain([Seed(fresh)]));
-    let mut runner = Runner::new(build);
-    Ok(seeds.map_while(move |seed| {
-        let plan = runner.expand(seed, Profile::text(&profile));
-        plan.map_err(|error| note(format_args!("note: no more seeds are tried: {error}"))).ok()
+    let mut failures = failures.into_iter();
+    let seeds =
+        (first..).flat_map(move |new| failures.next().into_iter().chain([(Seed(new), None)]));
+    let (mut runner, report) = (Runner::new(build), plan.report.clone());
+    Ok(seeds.map_while(move |(seed, plan)| {
+        let plan = plan.map_or_else(|| runner.expand(seed, Profile::text(&profile)), Ok);
+        let plan =
+            plan.map_err(|error| note(format_args!("note: no more seeds are tried: {error}")));
+        // The campaign may have ignored this very finding, but the finding's own plan does not.
+        Some(Plan { report: report.clone(), ..plan.ok()? })
     }))
 }
 

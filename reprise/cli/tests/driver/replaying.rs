@@ -109,6 +109,10 @@ fn a_replay_that_differs_from_the_recorded_run_is_an_error_until_the_plan_is_edi
     let replayed = desk.json(1, "replay plan.json --build BUGGY");
     assert_eq!(replayed["recorded_trace_hash"], replayed["trace_hash"]);
 
+    let seed = desk
+        .json(1, &format!("replay {} --build BUGGY", text(&hunt["findings"][0]["example_seed"])));
+    assert_eq!(seed["recorded_trace_hash"], seed["trace_hash"]);
+
     // The same plan and build, as another processor might have recorded them.
     plan.recorded.as_mut().unwrap().trace_hash = TraceHash(0xabc);
     desk.write("plan.json", &plan.to_json());

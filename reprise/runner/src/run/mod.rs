@@ -20,7 +20,7 @@ mod wording;
 
 pub(crate) use death::backtrace;
 pub use keeper::{Keeper, Wait};
-pub use recorded::ReplayDiffers;
+pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
 pub use two_machines::{Clue, MACHINE_MISMATCH};

@@ -5,7 +5,9 @@
 
 use super::death::MEMORY;
 use super::{Run, Runner};
+use crate::BuildId;
 use reprise_plan::{FailureKind, Plan, RecordedRun, TraceHash};
+use serde::{Deserialize, Serialize};
 
 /// A plan ran differently than it did when it was recorded, although the build is the same.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -15,7 +17,8 @@ use reprise_plan::{FailureKind, Plan, RecordedRun, TraceHash};
      here:     trace hash {trace_hash} after {events} events\n\
      The run depends on something outside its plan, such as the processor's features. To find \
      the first event that differs, run `reprise replay --trace FILE` on both machines and compare \
-     the files. To accept this machine's run, delete `recorded` from the plan file",
+     the files. To accept this machine's run, save the plan with `reprise plan` and \
+     delete its `recorded` field",
     recorded.trace_hash,
     recorded.events
 )]
@@ -28,15 +31,35 @@ pub struct ReplayDiffers {
     pub events: u64,
 }
 
+/// A run's trace hash, and the number of events that it covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunHash(TraceHash, u64);
+
+impl Run {
+    /// What every replay of this run must give. There is no such thing for a nondeterministic run,
+    /// nor for one that ran out of memory, since tracing uses memory too.
+    pub fn hash(&self) -> Option<RunHash> {
+        let ran_out = self.failure.as_ref().is_some_and(|failure| failure.property == MEMORY);
+        (!ran_out && !is_nondeterministic(self)).then_some(RunHash(self.trace_hash, self.events))
+    }
+}
+
+impl RunHash {
+    /// Notes in `plan` that its run on `build` had this hash.
+    pub fn record_in(self, plan: &mut Plan, build: &BuildId) {
+        let (RunHash(trace_hash, events), build_id) = (self, build.to_string());
+        plan.recorded =
+            Some(RecordedRun { build_id, plan_hash: plan_hash(plan), trace_hash, events });
+    }
+}
+
 impl Runner {
     /// Notes in `plan` how its `run` on this build went, for every later replay to compare with.
     pub fn record(&self, plan: &mut Plan, run: &Run) {
-        plan.recorded = has_stable_hash(run).then(|| RecordedRun {
-            build_id: self.build.id().to_string(),
-            plan_hash: plan_hash(plan),
-            trace_hash: run.trace_hash,
-            events: run.events,
-        });
+        plan.recorded = None;
+        if let Some(hash) = run.hash() {
+            hash.record_in(plan, self.build.id());
+        }
     }
 
     /// Compares a `run` of `plan` with the recorded one, and returns the hash that they share.
@@ -60,11 +83,6 @@ impl Runner {
             recorded => Ok(recorded.map(|recorded| recorded.trace_hash)),
         }
     }
-}
-
-/// The event at which memory runs out depends on whether the run is traced.
-fn has_stable_hash(run: &Run) -> bool {
-    !is_nondeterministic(run) && run.failure.as_ref().is_none_or(|it| it.property != MEMORY)
 }
 
 fn is_nondeterministic(run: &Run) -> bool {

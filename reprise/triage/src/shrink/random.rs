@@ -81,7 +81,9 @@ fn without_middle(search: &Search<'_>, number: u64) -> Option<Plan> {
     let removable = (times.len() - last_kept - 1) as u64;
     let resumed = times.len() - draws.below(removable.min(FAULTS_MAX / 2)) as usize;
     let (first_gone, last_gone) = (*times.get(last_kept + 1)?, times[resumed - 1]);
-    let from = first_gone.min(times[last_kept] + MARGIN_MAX + draws.span(MARGIN_MAX));
+    // The harm may come long after the fault that leads to it.
+    let quiet = Span::micros(draws.below((first_gone - times[last_kept]).as_micros()));
+    let from = first_gone.min(times[last_kept] + MARGIN_MAX + quiet);
     let resumes_at = times.get(resumed).copied().unwrap_or(search.onset());
     let until = resumes_at.saturating_sub(draws.span(MARGIN_MAX)).max(from);
 

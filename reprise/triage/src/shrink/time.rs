@@ -83,7 +83,18 @@ pub(super) fn close_gaps(search: &mut Search<'_>) -> Result<(), TriageError> {
             search.edited(|plan| timeline::cut(plan, gone))
         };
         let lengths = LENGTHS.into_iter().filter(|&length| length * 2 < gap.until - gap.from);
-        if search.try_each(Luck::Retry, lengths.map(cut_to).collect())?.is_none() {
+        // Those cuts keep the luck of what follows the gap. If the harm is done before the gap or
+        // early in it, and only noticed after it, the luck of what comes before must be kept.
+        let halved = [2, 4, 8].map(|share| {
+            let length = gap.until - gap.from;
+            let gone = Window { from: gap.from + length / share, until: gap.until - length / 16 };
+            search.edited(|plan| timeline::cut_keeping_start(plan, gone))
+        });
+        let is_long = gap.until - gap.from > LENGTHS[2];
+        let halved = halved.into_iter().rev().filter(|_| is_long).collect();
+        if search.try_each(Luck::Retry, lengths.map(cut_to).collect())?.is_none()
+            && search.try_each(Luck::Same, halved)?.is_none()
+        {
             stubborn += 1;
         }
     }

@@ -8,7 +8,7 @@ use super::{Counterexample, Difference, OtherBug, Source, Tally, Verdict, Verifi
 use crate::incident::probes;
 use crate::parallel::run_all;
 use crate::{Class, Oracle, TriageError, Wording};
-use reprise_plan::{Catalog, Failure, Plan};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use reprise_runner::Run;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -193,6 +193,8 @@ impl<'a> Comparison<'a> {
         for (plan, new) in self.new_failures() {
             let class = new.class().expect("it failed");
             let verdict = match (old_counts.get(&class), new.same_property, &remainder) {
+                // The simulator could not finish this run, so it says nothing of the fix.
+                _ if class.kind == FailureKind::Unsupported => &mut doubtful,
                 // A bad fix may have done no more than change the symptom.
                 (None, ..) | (_, true, Remainder::SameBug) => &mut against,
                 (_, true, Remainder::Doubtful) => &mut doubtful,
