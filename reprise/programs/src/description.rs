@@ -19,6 +19,7 @@ pub struct Description {
     pub redis: Option<RedisClients>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
+    pub finish_upgrades: bool,
     /// The reference profile, as TOML.
     pub profile: String,
     /// The SDK assertions that the trial run declared as probes, each with its file and line.

@@ -61,6 +61,7 @@ impl System for Programs {
             client_ports: &loaded.client_ports,
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
+            finish_upgrades: description.finish_upgrades,
             probes: &loaded.probes,
         }
     }

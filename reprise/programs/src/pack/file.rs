@@ -24,6 +24,8 @@ pub struct SystemFile {
     #[serde(default)]
     pub damaged_disks: usize,
     #[serde(default)]
+    pub finish_upgrades: bool,
+    #[serde(default)]
     pub profile: toml::Table,
 }
 

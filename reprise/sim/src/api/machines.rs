@@ -16,6 +16,9 @@ pub struct Machines {
     pub initial_files: &'static [Vec<InitialEntry>],
     /// How many later versions of its program `upgrade` faults can install on a machine.
     pub upgrades: u8,
+    /// When faults stop, restart every node on the latest version that any has, as an operator
+    /// would. Otherwise the system must recover with its versions mixed.
+    pub finish_upgrades: bool,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],
 }

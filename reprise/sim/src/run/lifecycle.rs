@@ -140,6 +140,19 @@ impl Simulation<'_, '_> {
         Some(format!("{node} was stopped, and given version {version} of its program"))
     }
 
+    pub(super) fn finish_upgrades(&mut self) {
+        let world = &mut self.world;
+        let latest = world.machines.iter().map(|machine| machine.version).max().unwrap_or_default();
+        for node in world.nodes() {
+            let machine = world.machine(node);
+            let is_behind = std::mem::replace(&mut machine.version, latest) < latest;
+            if is_behind && machine.power == Power::Running {
+                world.doom(node, || format!("{node} is stopped, to finish the upgrade"));
+                world.schedule(world.now, Due::Kill { node, fault: None });
+            }
+        }
+    }
+
     /// Says what that did, if anything.
     fn cut_power(&mut self, node: NodeId, index: usize, had_process: bool) -> Option<String> {
         let mut dice = self.world.fault_dice(index, node, 3);

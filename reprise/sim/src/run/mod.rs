@@ -180,6 +180,9 @@ impl Simulation<'_, '_> {
             Due::Calm => {
                 self.begin(Actor::World, EventKind::Phase, "calm", 0, None);
                 self.world.calm();
+                if self.world.vocabulary.machines.finish_upgrades {
+                    self.finish_upgrades();
+                }
                 self.drive(ClientEvent::Calm);
             }
             Due::Directed(step) => self.arrive_directed(step, parcel.cause),
