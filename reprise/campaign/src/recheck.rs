@@ -51,7 +51,7 @@ pub enum Presence {
     Present,
     /// The runs that showed the bug now pass.
     Absent,
-    /// The build refuses those runs, or another failure cuts them short.
+    /// The build refuses those runs, another failure cuts them short, or they disagree.
     Unknown,
 }
 
@@ -103,7 +103,10 @@ impl Recheck {
             let verb = if *count == 1 { "remains" } else { "remain" };
             parts.push(format!("{} {verb} as {name}", grouped(*count)));
         }
-        format!("of {} run again, {}", counted(self.rerun, "failure"), parts.join(", and "))
+        if let [_, .., last] = &mut parts[..] {
+            last.insert_str(0, "and ");
+        }
+        format!("of {} run again, {}", counted(self.rerun, "failure"), parts.join(", "))
     }
 }
 
@@ -146,9 +149,13 @@ impl RecheckTask {
 
         let is_own = |it: &Remaining| Class::of(&it.failure) == self.finding.class;
         let alike = recheck.remaining.iter().find(|it| is_own(it)).map_or(0, |it| it.count);
-        // Where there are no variations to ask, as for a hang, the failures themselves decide.
-        if self.finding.variations.failed == 0 && 2 * alike > recheck.rerun {
-            recheck.presence = Presence::Present;
+        // Where the variations cannot tell, as for a hang, the failures themselves decide.
+        if presence != Presence::Present && !self.finding.variations.is_decisive() {
+            if 2 * alike > recheck.rerun {
+                recheck.presence = Presence::Present;
+            } else if 3 * alike > recheck.passed {
+                recheck.presence = Presence::Unknown;
+            }
         }
         // A hunt lists what its own profile can show, and each bug once.
         let is_same_profile = Profile::text(profile) == Profile::text(&self.profile);

@@ -24,12 +24,14 @@ pub struct ShrunkFailure {
 /// Shrinks a failing plan, and finds variations of it that fail too. If the oracle is stopped
 /// midway, the result is what is known so far.
 pub fn examine(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, TriageError> {
-    let shrunk = shrink(oracle, &reporting_its_failure(oracle, plan)?)?;
+    let plan = &reporting_its_failure(oracle, plan)?;
+    let shrunk = shrink(oracle, plan)?;
     let class = Class::of(&shrunk.failure);
     // A run that exhausts its memory or CPU time is too slow to be varied.
     let variations = match is_runaway(&class) {
         true => Variations::default(),
-        false => match Variations::find(oracle, &shrunk.sturdy, &class) {
+        // The longer plan is the likelier to fail under other luck, but also to meet another bug.
+        false => match Variations::find(oracle, &[&shrunk.sturdy, &shrunk.trimmed], &class) {
             Err(TriageError::Stopped) => Variations::default(),
             found => found?,
         },

@@ -9,14 +9,18 @@ use crate::{Class, Oracle, TriageError};
 use reprise_plan::{Catalog, Plan};
 use serde::{Deserialize, Serialize};
 
-const ROUND: usize = 32;
-/// The most runs spent on finding parents, and the most on measuring their children.
+const ROUND: usize = 16;
+/// The most runs in one generation.
 const RUNS_MAX: usize = 192;
-/// Neither step begins a round after this many simulated events, which take about a second.
+/// A generation begins no round after this many simulated events, which take about a second.
 const EVENTS_MAX: u64 = 1_500_000;
+/// The first generation only finds parents. Each later one is a candidate for the list.
+const GENERATIONS_MAX: usize = 4;
 const PARENTS_MAX: usize = 3;
-/// Where this many failures are expected, fewer than a third of them come once in 400 times.
-const FAILURES_AMPLE: usize = 12;
+/// Where this many failures are expected, fewer than half of them come once in 400 times.
+const FAILURES_AMPLE: usize = 24;
+/// With fewer than this, a build that has the bug would too often pass them all.
+const FAILURES_MIN: usize = 5;
 
 /// A repeatable list of variations of one plan, and how many of them failed on its own build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,18 +35,48 @@ pub struct Variations {
 }
 
 impl Variations {
-    /// Varies a plan that fails with `class`. The list is empty if no variation fails alike.
+    /// Varies each of `plans`, which fail with `class`, until one gives a decisive list.
     pub(crate) fn find(
+        oracle: &dyn Oracle,
+        plans: &[&Plan],
+        class: &Class,
+    ) -> Result<Variations, TriageError> {
+        for plan in plans {
+            let list = Variations::descended_from(oracle, plan, class)?;
+            if list.is_decisive() {
+                return Ok(list);
+            }
+        }
+        Ok(Variations::default())
+    }
+
+    fn descended_from(
         oracle: &dyn Oracle,
         plan: &Plan,
         class: &Class,
     ) -> Result<Variations, TriageError> {
         let first = (0..).map(|number| vary(plan, oracle.catalog(), number));
         let (_, mut parents) = failing(oracle, first, class, 1)?;
-        parents.truncate(PARENTS_MAX);
-        let list = Variations { parents, tried: RUNS_MAX, failed: 0 };
-        let (tried, failed) = failing(oracle, list.plans(oracle.catalog()), class, FAILURES_AMPLE)?;
-        Ok(Variations { tried, failed: failed.len(), ..list })
+        let mut best = Variations::default();
+        for _ in 1..GENERATIONS_MAX {
+            parents.truncate(PARENTS_MAX);
+            let list = Variations { parents, tried: RUNS_MAX, failed: 0 };
+            let tried;
+            (tried, parents) =
+                failing(oracle, list.plans(oracle.catalog()), class, FAILURES_AMPLE)?;
+            if parents.len() > best.failed {
+                best = Variations { tried, failed: parents.len(), ..list };
+            }
+            if 2 * best.failed >= FAILURES_AMPLE {
+                break;
+            }
+        }
+        Ok(best)
+    }
+
+    /// Whether so many fail that their passing on another build would mean something.
+    pub fn is_decisive(&self) -> bool {
+        self.failed >= FAILURES_MIN
     }
 
     /// The list.
@@ -56,10 +90,10 @@ impl Variations {
         children.take(self.tried.min(RUNS_MAX))
     }
 
-    /// How many of the list must fail on another build to show that the bug is still there. One is
-    /// not enough where many failed before, since it may be another bug with the same symptom.
+    /// How many of the list must fail on another build to show that the bug is still there. Some
+    /// may fail for another bug with the same symptom, so it is as many as chance allows.
     pub fn failures_needed(&self) -> usize {
-        self.failed.div_ceil(3).max(1)
+        self.failed / 2
     }
 }
 

@@ -1,7 +1,8 @@
 //! One mix, worked through as a user would: hunt, fix the bug behind the top finding, hunt again.
 //!
 //! The truth comes from the patches. A bug is behind a finding if the finding's plan fails on a
-//! build with that bug alone, or else if the plan stops failing once that bug is taken out.
+//! build with that bug alone, and if no bug does that, the commonest one
+//! without which the plan stops failing is blamed.
 
 use super::mix::{Bugs, Mix};
 use super::subjects::Subjects;
@@ -115,7 +116,7 @@ impl Trial<'_> {
         Ok(())
     }
 
-    /// Returns the bugs that were behind some finding.
+    /// Returns the bugs that were fixed before the list was empty.
     fn fix_one_by_one(
         &self,
         score: &mut Score,
@@ -132,15 +133,18 @@ impl Trial<'_> {
                 add(score, "4. fixing: findings called known", true);
                 let is_wrong = !before.is_empty() && before.iter().all(is_fixed);
                 add(score, "4. fixing: of those, with a fixed bug's ID", is_wrong);
+                if is_wrong {
+                    eprintln!("mix {}: a finding of {before:?} outlived its fix", self.mix.number);
+                }
             }
             let mut kinds = BTreeSet::new();
             for finding in &list {
                 let is_repeat = !kinds.insert((&finding.symptom, &finding.bugs));
                 add(score, "4. fixing: findings that repeat a bug and symptom", is_repeat);
-                shown.extend(&finding.bugs);
                 blamed.insert(finding.id.clone(), finding.bugs.clone());
             }
             let Some(&top) = list.iter().find_map(|it| it.bugs.first()) else { return Ok(shown) };
+            shown.insert(top);
             bugs = bugs.without(top);
             (list, lingering) = self.findings(state, &bugs)?;
         }
@@ -176,7 +180,9 @@ impl Trial<'_> {
         }
         if behind.is_empty() {
             for &name in &bugs.names {
-                behind.extend((failure(&bugs.without(name))? != own).then_some(name));
+                if failure(&bugs.without(name))? != own {
+                    return Ok(vec![name]);
+                }
             }
         }
         Ok(behind)

@@ -83,15 +83,18 @@ pub fn earlier_text(cx: &Context, report: &Report) -> String {
     for (recheck, Sighting { finding, .. }) in &report.earlier {
         let standing = recheck.label().map_or("undecided".into(), label);
         text += &format!("  {}  {standing}  {}\n", finding.id, headline(&finding.failure));
-        let evidence = match (recheck.presence, finding.variations.failed) {
+        let evidence = match (recheck.presence, finding.variations.is_decisive()) {
             (Presence::Present, _) => "its bug is still there",
-            (Presence::Absent, 0) => "its plan passes, which alone proves little",
-            (Presence::Absent, _) => "its plan and its variations no longer show it",
-            (Presence::Unknown, _) => "its plan is refused, or fails in another way first",
+            (Presence::Absent, false) => "its plan passes, which alone proves little",
+            (Presence::Absent, true) => "its plan and its variations no longer show it",
+            (Presence::Unknown, _) => {
+                "its plan no longer shows it, but too few runs pass to call it gone"
+            }
         };
         let (had, fate) = (grouped(finding.seeds), recheck.describe(listed(report)));
         let line = match recheck.rerun {
             0 => evidence.into(),
+            all if all == finding.seeds => format!("{evidence}; {fate}"),
             _ => format!("{evidence}; it had {had}, and {fate}"),
         };
         text.extend(paragraph(&line).lines().map(|line| format!("  {line}\n")));

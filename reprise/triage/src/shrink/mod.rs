@@ -50,13 +50,17 @@ pub struct Shrunk {
     pub cpu: Duration,
     /// The plan before it was thinned, which is likelier to fail under other luck.
     pub(crate) sturdy: Plan,
+    /// The original plan, without only its idle faults and all that came after the failure.
+    pub(crate) trimmed: Plan,
 }
 
 /// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
 pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
     let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
-    let (mut sturdy, mut was_cut_short) = (None, false);
+    let (mut trimmed, mut sturdy, mut was_cut_short) = (None, None, false);
     let finished = (|| {
+        trim(&mut search)?;
+        trimmed = Some(search.plan().clone());
         make_cheap(&mut search)?;
         find_faults(&mut search)?;
         was_cut_short = search.is_out_of_budget();
@@ -74,14 +78,18 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         minimal,
         runs: search.runs,
         cpu: search.cpu,
+        trimmed: trimmed.unwrap_or_else(|| search.plan().clone()),
         sturdy: sturdy.unwrap_or_else(|| search.plan().clone()),
     })
 }
 
-fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
+fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
     time::end_at_the_harm(search)?;
-    faults::drop_idle(search)?;
+    faults::drop_idle(search)
+}
+
+fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
     search.take_bearings();
     time::skip_to_the_end(search)?;
     time::end_early(search)?;
