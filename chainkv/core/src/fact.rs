@@ -31,6 +31,8 @@ pub enum Fact {
     Checkpointed { index: u64 },
     /// It removed checkpointed log files.
     LogTrimmed,
+    /// So much of a peer's snapshot is durable.
+    SnapshotSaved { bytes: u64 },
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
     /// It copied entries until it was level with a peer.

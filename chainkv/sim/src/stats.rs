@@ -2,8 +2,12 @@
 
 use crate::record::{FIRST_OWN_CLIENT, Hint, Record};
 use chainkv_core::Fact;
+use reprise_host::Span;
 use reprise_linearizability::OpId;
 use std::collections::BTreeMap;
+
+/// An operation that takes longer does not count towards a second's throughput.
+const PROMPT: Span = Span::millis(100);
 
 #[derive(Default)]
 pub struct Stats {
@@ -17,6 +21,8 @@ pub struct Stats {
     log_trims: u64,
     snapshots_installed: u64,
     catch_ups: u64,
+    /// By the second in which they were sent: the operations that were carried out promptly.
+    prompt: Vec<u32>,
 }
 
 impl Stats {
@@ -44,6 +50,9 @@ impl Stats {
             self.reads += u64::from(is_read);
             self.leased += u64::from(is_read & is_leased);
             self.writes += u64::from(!is_read);
+            if details.ended.is_some_and(|ended| ended.at <= details.called.at + PROMPT) {
+                count_in_second(&mut self.prompt, details.called.at);
+            }
         }
     }
 
@@ -54,7 +63,14 @@ impl Stats {
     pub fn report(&self, record: &Record, into: &mut BTreeMap<String, u64>) {
         let Stats { reads, writes, leased, .. } = *self;
         let (refused, unknown) = (record.refused, record.called - record.refused - reads - writes);
+        let mut sent = Vec::new();
+        let all = record.history.ids().map(|op| record.details(op));
+        all.filter(|it| it.client < FIRST_OWN_CLIENT)
+            .for_each(|it| count_in_second(&mut sent, it.called.at));
+        let prompt = self.prompt.iter().chain(std::iter::repeat(&0));
+        let degraded = sent.iter().zip(prompt).filter(|&(sent, prompt)| prompt * 5 < sent * 4);
         let counts = [
+            ("degraded_seconds", degraded.count() as u64),
             ("ops_ok", reads + writes),
             ("ops_refused", refused),
             ("ops_unknown", unknown),
@@ -73,4 +89,10 @@ impl Stats {
         ];
         into.extend(counts.map(|(name, count)| (name.into(), count)));
     }
+}
+
+fn count_in_second(counts: &mut Vec<u32>, at: Span) {
+    let second = (at.as_micros() / 1_000_000) as usize;
+    counts.resize(counts.len().max(second + 1), 0);
+    counts[second] += 1;
 }

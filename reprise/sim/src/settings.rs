@@ -7,7 +7,7 @@ use reprise_plan::Setting;
 use std::collections::BTreeMap;
 
 /// Name, default, least and greatest.
-const SETTINGS: [(&str, u64, u64, u64); 12] = [
+const SETTINGS: [(&str, u64, u64, u64); 13] = [
     ("network_latency_us", 250, 1, 10_000_000),
     ("network_tail_us", 50_000, 0, 60_000_000),
     ("network_reorders", 0, 0, 1),
@@ -17,6 +17,7 @@ const SETTINGS: [(&str, u64, u64, u64); 12] = [
     ("read_latency_us", 0, 0, 10_000_000),
     ("page_cache_bytes", 4 << 20, 1, 1 << 32),
     ("stalls_block_writes", 0, 0, 1),
+    ("disk_bytes", 0, 0, 1 << 40),
     ("job_latency_us", 10_000, 1, 10_000_000),
     ("skew_bound_ms", 500, 0, 3_600_000),
     ("timer_slack_percent", 25, 0, 100),
@@ -43,6 +44,8 @@ pub(crate) struct Physics {
     /// `None` if reads take no time, so that it makes no difference what is cached.
     pub page_cache_bytes: Option<u64>,
     pub stalls_block_writes: bool,
+    /// `None` if a disk has no limit.
+    pub disk_bytes: Option<u64>,
     pub job: Latency,
     pub skew_bound: i64,
     pub timer_slack_percent: u64,
@@ -63,6 +66,7 @@ impl Physics {
             page_cache_bytes: (settings["read_latency_us"] > 0)
                 .then(|| settings["page_cache_bytes"]),
             stalls_block_writes: settings["stalls_block_writes"] != 0,
+            disk_bytes: Some(settings["disk_bytes"]).filter(|&bytes| bytes > 0),
             job: latency("job_latency_us", settings["job_latency_us"] * 8),
             skew_bound: settings["skew_bound_ms"] as i64 * 1_000,
             timer_slack_percent: settings["timer_slack_percent"],

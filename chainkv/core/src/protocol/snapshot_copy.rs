@@ -100,6 +100,7 @@ impl Protocol {
         always!(io.host, !copy.gathered.is_full(&self.settings), "snapshot_receiver_holds_little");
         copy.received += 1;
         copy.received_bytes += chunk.bytes();
+        reprise_host::announce!(io.host, crate::Fact::SnapshotSaved { bytes: copy.received_bytes });
         copy.has_all = chunk.last.is_some();
         copy.gathered.extend(chunk);
         self.source_answered(io, from);

@@ -44,6 +44,11 @@ impl Chains {
         self.started.iter().rev().find(|(chain, _)| chain.epoch < epoch)
     }
 
+    /// The chain that was current at this time.
+    pub fn at(&self, time: Span) -> Option<&Chain> {
+        self.started.iter().rev().find(|(_, created)| created.at <= time).map(|(chain, _)| chain)
+    }
+
     /// When a process last booted or ended.
     pub fn upheaval_at(&self) -> Span {
         self.upheaval_at

@@ -1,11 +1,12 @@
 //! Verifies that a chain is changed only for a reason, and that a change keeps the members that
 //! nothing is wrong with. Each change holds up every client, and a short chain is a fragile one.
 //!
-//! A late heartbeat or a slow sync may cause either now and then, so a few are let pass.
+//! A late heartbeat or a slow sync may cause either now and then, so a few are let pass. But
+//! until the first fault the chain must not change at all, whatever the load.
 
 use super::View;
 use super::efficiency::PROPERTY;
-use super::excuses::{Nodes, steadily_untouched, steady_slowness, untouched};
+use super::excuses::{Nodes, faults_since, steadily_untouched, steady_slowness, untouched};
 use chainkv_core::{Chain, Member, NODES, Settings};
 use reprise_host::Span;
 use reprise_plan::Violation;
@@ -85,4 +86,13 @@ impl Churn {
             format!("{} chain changes {what}; the last went from {old} to {new}", events.len());
         Err(Violation { events: events.clone(), ..Violation::new(PROPERTY.0, symptom, summary) })
     }
+}
+
+/// A chain has started after first boot.
+pub fn check_has_cause(View { world, chains, .. }: &View<'_>) -> Result<(), Violation> {
+    if !faults_since(*world, Span::ZERO).is_empty() {
+        return Ok(());
+    }
+    let summary = format!("no fault has struck, yet {}", chains.describe());
+    Err(Violation::new(PROPERTY.0, "the chain changes with no fault", summary))
 }

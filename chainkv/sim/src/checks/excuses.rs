@@ -44,6 +44,21 @@ pub fn has_low_latency(setup: &Setup<'_>, settings: &Settings) -> bool {
     Span::micros(3 * worst) <= Span::millis(room)
 }
 
+/// Whether the usual delays fit well within the store's timeouts, however slow its reads are.
+pub fn fits_timeouts(setup: &Setup<'_>, settings: &Settings) -> bool {
+    let micros = |name: &str| Span::micros(setup.settings[name]);
+    let network = micros("network_tail_us").max(micros("network_latency_us") * 10);
+    let sync = micros("sync_tail_us").max(micros("sync_latency_us") * 10);
+    network * 2 + Span::millis(600) <= Span::millis(settings.silence_ms)
+        && (network + sync) * 2 + Span::millis(250) <= Span::millis(settings.stall_ms)
+        && micros("job_latency_us") * 8 <= Span::millis(settings.stall_ms)
+}
+
+/// The faults that could have held something up at some time from `since` on.
+pub fn faults_since(world: &dyn Inspector, since: Span) -> Vec<Strike<'_>> {
+    world.strikes().into_iter().filter(|strike| matters(strike, since)).collect()
+}
+
 /// Whether a site has fired, on any node, from `since` on.
 pub fn has_fired(world: &dyn Inspector, name: &str, since: Span) -> bool {
     world.strikes().iter().any(|strike| {
@@ -56,7 +71,7 @@ pub fn has_fired(world: &dyn Inspector, name: &str, since: Span) -> bool {
 /// of that time did not cleanly take nodes away, since the store cannot route round such a one.
 pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
     let mut untouched = [true; NODES];
-    for strike in world.strikes().iter().filter(|strike| matters(strike, since)) {
+    for strike in &faults_since(world, since) {
         let taken: &[&[NodeId]] = match strike.action {
             Action::Partition { clients, .. } if strike.far_side.len() < strike.nodes.len() => {
                 &[&strike.far_side, if *clients { strike.nodes } else { &[] }]
@@ -74,20 +89,16 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 
 /// The same, but `None` too if any fault has begun or ended from `since` on.
 pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
-    let strikes = world.strikes();
-    let mut faults = strikes.iter().filter(|strike| matters(strike, since));
-    faults.all(|strike| is_steady(world, strike, since)).then_some(())?;
+    faults_since(world, since).iter().all(|strike| is_steady(world, strike, since)).then_some(())?;
     untouched(world, since)
 }
 
 /// How much longer some or all disks have taken over each sync, if that has been so from `since` on,
 /// and nothing else has been wrong.
 pub fn steady_slowness(world: &dyn Inspector, since: Span) -> Option<Span> {
-    let strikes = world.strikes();
-    let mut faults = strikes.iter().filter(|strike| matters(strike, since));
-    match (faults.next()?, faults.next()) {
-        (only @ &Strike { action: &Action::DiskSlow { by }, .. }, None) => {
-            is_steady(world, only, since).then_some(by)
+    match &faults_since(world, since)[..] {
+        [only @ Strike { action: Action::DiskSlow { by }, .. }] => {
+            is_steady(world, only, since).then_some(*by)
         }
         _ => None,
     }

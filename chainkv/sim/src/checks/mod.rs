@@ -23,10 +23,12 @@ pub mod liveness;
 mod log_size;
 mod membership;
 mod money;
+mod rebuild;
 pub mod replies;
 mod rising_map;
 mod seen_requests;
 mod silence;
+mod single_fault;
 mod storms;
 
 pub use chains::Chains;
@@ -47,11 +49,13 @@ use handlers::Handlers;
 use lease::Leases;
 use log_size::LogSize;
 use membership::Membership;
+use rebuild::Rebuilds;
 use reprise_host::NodeId;
 use reprise_linearizability::OpId;
 use reprise_plan::Violation;
 use reprise_sim::{Damage, Inspector, Setup};
 use silence::Silence;
+use single_fault::SingleFault;
 use std::collections::BTreeMap;
 use storms::Storms;
 
@@ -81,9 +85,12 @@ pub struct Checks {
     churn: Churn,
     files: Files,
     handlers: Handlers,
+    rebuilds: Rebuilds,
     silence: Silence,
+    single_fault: SingleFault,
     storms: Storms,
     has_low_latency: bool,
+    fits_timeouts: bool,
     /// Whether any write has succeeded, so that first boot is over.
     has_served: bool,
     /// The nodes' configuration, if the run is to end with a backup and a restore.
@@ -165,9 +172,12 @@ impl Checks {
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
             handlers: Handlers::new(setup),
+            rebuilds: Rebuilds::new(&config.settings),
             silence: Silence::new(&config.settings),
+            single_fault: SingleFault::new(&config.settings),
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
+            fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             has_served: false,
             backup: (setup.settings["backup"] == 1).then(|| config.clone()),
             deferred: None,
@@ -194,6 +204,7 @@ impl Checks {
             }
             self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
+            self.single_fault.acknowledged(world.now());
             self.availability.acknowledged(view!(self, world, record), op);
             self.defer(world, self.files.check_window(view!(self, world, record)));
             Ok(())
@@ -212,6 +223,9 @@ impl Checks {
         if self.has_low_latency {
             let verdict = self.availability.check(view!(self, world, record));
             self.defer(world, verdict);
+        }
+        if self.has_low_latency && self.has_served {
+            self.defer(world, self.single_fault.check(view!(self, world, record)));
         }
     }
 
@@ -238,6 +252,7 @@ impl Checks {
             Fact::LeaseGranted { round } => self.leases.granted(node, round),
             Fact::DamageFound => {
                 // Its files will be set aside, and their names used again.
+                self.rebuilds.forget(node);
                 self.durability.damaged(node);
                 membership::check_damage_is_real(&self.chains, node)
             }
@@ -248,6 +263,9 @@ impl Checks {
             }
             Fact::ChainStarted(ref chain) => {
                 self.durability.audit_all(scene, Occasion::NewChain)?;
+                if self.fits_timeouts && self.has_served {
+                    self.defer(world, churn::check_has_cause(view!(self, world, record)));
+                }
                 if self.has_low_latency && self.has_served {
                     let verdict = self.churn.chain_started(view!(self, world, record), chain);
                     self.defer(world, verdict);
@@ -267,7 +285,17 @@ impl Checks {
                 self.files.trimmed(view!(self, world, record), node);
                 Ok(())
             }
+            Fact::SnapshotSaved { bytes } => {
+                let verdict = self.rebuilds.saved(world, node, bytes);
+                self.defer(world, verdict);
+                Ok(())
+            }
+            Fact::CaughtUp => {
+                self.rebuilds.forget(node);
+                Ok(())
+            }
             Fact::SnapshotInstalled => {
+                self.rebuilds.forget(node);
                 self.files.forget(node);
                 Ok(())
             }
@@ -354,6 +382,7 @@ impl Checks {
 
     pub fn damaged(&mut self, damage: Damage) {
         self.chains.damaged(damage);
+        self.rebuilds.forget(damage.node);
         self.durability.damaged(damage.node);
     }
 

@@ -42,6 +42,8 @@ pub(crate) struct Condition {
     pub stalls_block_writes: bool,
     /// Whether a sync in the directory tree makes the synced file's own path durable too.
     pub sync_keeps_name: bool,
+    /// The most that its files may hold, if there is a limit.
+    pub capacity: Option<u64>,
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
     pub misdirecting: Option<usize>,
@@ -261,6 +263,10 @@ impl Drive {
 
     /// Refuses if the disk cannot take `growth` more bytes.
     pub(super) fn make_room(&mut self, growth: u64, now: u64) -> Result<(), DiskError> {
+        let overflows = |capacity| growth > 0 && self.files.bytes_used() as u64 + growth > capacity;
+        if self.condition.capacity.is_some_and(overflows) && !self.is_cut() {
+            return Err(DiskError::Full);
+        }
         match self.condition.full {
             Some(full) if growth > 0 && now < full.until && !self.is_cut() => {
                 if growth <= full.capacity.saturating_sub(self.files.bytes_used()) as u64 {

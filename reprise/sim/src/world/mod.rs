@@ -240,9 +240,11 @@ impl<'a> World<'a> {
         let sync_keeps_name = self.physics.sync_keeps_name;
         for node in self.machine_ids() {
             let luck = self.key(Purpose::Sync, node.0.into());
-            let Physics { sync, read, page_cache_bytes, stalls_block_writes, .. } = self.physics;
+            let Physics { sync, read, page_cache_bytes, stalls_block_writes, disk_bytes, .. } =
+                self.physics;
             let condition = &mut self.machine(node).mount.drive().condition;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
+            condition.capacity = disk_bytes;
             condition.stalls_block_writes = stalls_block_writes;
             condition.sync_keeps_name = sync_keeps_name;
             condition.page_cache.resize(page_cache_bytes);

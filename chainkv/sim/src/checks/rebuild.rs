@@ -1,0 +1,67 @@
+//! Verifies that a rebuild goes on from where it was interrupted. What a node has saved of a
+//! snapshot is the store's word, the same that its status gives.
+//!
+//! It leaves alone a rebuild whose disk was damaged, and one whose peers could not keep the log for
+//! it: because `log_pin_bytes` is small, its messages were lost, or two of them were away too.
+
+use super::efficiency::PROPERTY;
+use super::excuses::faults_since;
+use chainkv_core::{NODES, Settings};
+use reprise_host::{NodeId, Span};
+use reprise_plan::{Action, Violation};
+use reprise_sim::Inspector;
+use std::collections::BTreeSet;
+
+/// No run writes this much log.
+const PIN_BYTES_MIN: u64 = 1 << 30;
+/// A rebuild that has gone on for less may not have been heard of by every peer.
+const LOST_MIN: Span = Span::secs(3);
+
+pub struct Rebuilds {
+    is_judged: bool,
+    under_way: [Option<Rebuild>; NODES],
+}
+
+#[derive(Clone, Copy)]
+struct Rebuild {
+    began: Span,
+    saved_at: Span,
+    bytes: u64,
+}
+
+impl Rebuilds {
+    pub fn new(settings: &Settings) -> Rebuilds {
+        Rebuilds { is_judged: settings.log_pin_bytes >= PIN_BYTES_MIN, under_way: [None; NODES] }
+    }
+
+    /// The node needs its partial snapshot no more, or a fault has damaged it.
+    pub fn forget(&mut self, node: NodeId) {
+        self.under_way[node.index()] = None;
+    }
+
+    pub fn saved(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        bytes: u64,
+    ) -> Result<(), Violation> {
+        let (now, slot) = (world.now(), &mut self.under_way[node.index()]);
+        let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
+        *slot = Some(Rebuild { began: slot.map_or(now, |it| it.began), saved_at: now, bytes });
+        let is_judged = |lost: &Rebuild| self.is_judged && lost.saved_at >= lost.began + LOST_MIN;
+        let Some(lost) = lost.filter(is_judged) else { return Ok(()) };
+        let faults = faults_since(world, lost.began + LOST_MIN / 2);
+        let struck = faults.iter().flat_map(|fault| fault.nodes).filter(|&&other| other != node);
+        let only_stops = faults
+            .iter()
+            .all(|fault| matches!(fault.action, Action::Crash | Action::PowerLoss | Action::Pause));
+        if !only_stops || struck.collect::<BTreeSet<_>>().len() > 1 {
+            return Ok(());
+        }
+        let Rebuild { began, saved_at, bytes } = lost;
+        let summary =
+            format!("{node} threw away the {bytes} bytes that it saved from {began} to {saved_at}");
+        let broken = Violation::new(PROPERTY.0, "an interrupted rebuild starts again", summary);
+        Err(Violation { nodes: vec![node], ..broken })
+    }
+}
