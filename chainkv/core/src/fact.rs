@@ -35,6 +35,6 @@ pub enum Fact {
     SnapshotSaved { bytes: u64 },
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
-    /// It copied entries until it was level with a peer.
+    /// It copied entries until it had all of a peer's log.
     CaughtUp,
 }

@@ -19,9 +19,6 @@ impl Timer {
     pub const ALL: [Timer; 2] = [Timer::Tick, Timer::Proposer];
 }
 
-/// The time between ticks.
-pub(crate) const TICK: Span = Span::millis(250);
-
 /// What outlives a handler.
 #[derive(Default)]
 pub(crate) struct Outbox {

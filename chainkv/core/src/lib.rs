@@ -20,6 +20,7 @@ pub mod engine;
 mod fact;
 mod gateway;
 mod io;
+mod job;
 mod message;
 mod protocol;
 mod replica;
@@ -31,10 +32,11 @@ pub use command::{Command, Condition, Reply};
 pub use fact::Fact;
 pub use gateway::Secrets;
 pub use io::Timer;
-pub use message::{Message, ReadId, ReadMode, Refusal, Status};
+pub use message::{Delays, Message, ReadId, ReadMode, Refusal, Slowness, Status};
 pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Entry, Recovered, RequestId, back_up, recover, restore, segment_number,
+    BackupError, Batch, Chunk, Cursor, Entry, Recovered, RequestId, back_up, recover, restore,
+    segment_number,
 };

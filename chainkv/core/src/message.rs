@@ -2,10 +2,10 @@
 
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
-use crate::engine::Change;
-use crate::{BootId, Chain, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec};
+use crate::{
+    BootId, Chain, Chunk, Cursor, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec,
+};
 use alloc::vec::Vec;
-use bytes::Bytes;
 use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,13 +60,13 @@ pub enum Message {
     /// Part of a log that has this `rank`, and is committed up to `committed`.
     Fetched { after: Position, entries: Vec<Entry>, rank: Position, committed: u64 },
     /// That part of the log is trimmed, but the state after `snapshot`, or a later one, can be had.
-    SnapshotOffer { snapshot: Position, loan: u64 },
-    /// Asks for a chunk of it. They count from zero.
-    SnapshotFetch { loan: u64, number: u64 },
-    /// Keys to set or delete. The last chunk also carries the encoded position, sessions and chain.
-    SnapshotChunk { loan: u64, number: u64, changes: Vec<Change>, last: Option<Bytes> },
-    /// The loan is still needed, though no chunk is for now.
-    SnapshotKeep { loan: u64 },
+    SnapshotOffer { snapshot: Position },
+    /// Asks for the chunk that follows this cursor.
+    SnapshotFetch { after: Cursor },
+    /// The answer.
+    SnapshotChunk { after: Cursor, chunk: Chunk },
+    /// To everyone: please keep the log after this index, which the snapshot needs to go on.
+    SnapshotKeep { after: u64 },
 }
 
 layout!(enum Message {
@@ -87,10 +87,10 @@ layout!(enum Message {
     14: Confirmed { epoch },
     15: Fetch { last, matched },
     16: Fetched { after, entries, rank, committed },
-    17: SnapshotOffer { snapshot, loan },
-    18: SnapshotFetch { loan, number },
-    19: SnapshotChunk { loan, number, changes, last },
-    20: SnapshotKeep { loan },
+    17: SnapshotOffer { snapshot },
+    18: SnapshotFetch { after },
+    19: SnapshotChunk { after, chunk },
+    20: SnapshotKeep { after },
     21: Synced { epoch, index },
 });
 
@@ -112,20 +112,57 @@ pub struct Status {
     /// The peers that it has heard from lately.
     pub hears: NodeSet,
     /// It is in a chain, and sees nothing wrong with it.
-    pub content: bool,
+    pub healthy: bool,
     /// It is forming a chain.
     pub proposing: bool,
-    /// It is outside the chain, but keeps up with the log.
-    pub level: bool,
-    /// It takes no entries until its checkpoint gets further.
+    /// It is outside the chain, but keeps up with the log and is not slow.
+    pub caught_up: bool,
+    /// It takes no entries until it has applied more of those that it has.
     pub congested: bool,
-    /// What the last sync of its log took, if that was recent.
-    pub sync_ms: u32,
+    /// Why no chain should have it, if it is far slower than most.
+    pub slow: Option<Slowness>,
+    /// What it measures of itself, for its peers to compare theirs with.
+    pub delays: Delays,
+    /// Its log begins after this index.
+    pub log_base: u64,
+    /// For timing round trips, in milliseconds that wrap round. A node's own place holds its clock.
+    /// Each peer's holds what that peer last sent there, plus the time for which it was held here.
+    pub clocks: [u16; NODES],
 }
 
 layout!(struct Status {
-    boot, promised, rank, voter, blank, route, hears, content, proposing, level, congested, sync_ms,
+    boot, promised, rank, voter, blank, route, hears, healthy, proposing, caught_up, congested,
+    slow, delays, log_base, clocks,
 });
+
+/// How long things take on one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delays {
+    /// Its latest syncs of the log, or the one under way.
+    pub sync_ms: u32,
+    /// Its second longest round trip to a peer. The longest may be that peer's fault.
+    pub round_trip_ms: u32,
+    /// Its longest recent step of a checkpoint.
+    pub checkpoint_ms: u32,
+}
+
+layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms });
+
+/// What is slow about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Slowness {
+    /// Its syncs.
+    #[error("disk")]
+    Disk,
+    /// Its round trips.
+    #[error("link")]
+    Link,
+    /// A checkpoint has stopped, and its memory is full.
+    #[error("checkpoint")]
+    Checkpoint,
+}
+
+layout!(enum Slowness { 0: Disk, 1: Link, 2: Checkpoint });
 
 /// Names one read request, across retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,9 +2,10 @@
 
 use crate::engine::StorageError;
 use crate::gateway::Gateway;
-use crate::io::{Io, Outbox, TICK, Timer, warning};
+use crate::io::{Io, Outbox, Timer, warning};
+use crate::job::JobOutput;
 use crate::message::is_node;
-use crate::protocol::Protocol;
+use crate::protocol::{Protocol, TICK};
 use crate::storage::{self, Store};
 use crate::{BootId, Config, Fact, Member, Message, Role};
 use alloc::string::String;
@@ -95,7 +96,7 @@ impl Replica {
                 result?;
                 protocol.log_synced(io);
             }
-            Event::JobDone(output) => protocol.job_done(io, output)?,
+            Event::JobDone(output) => protocol.job_done(io, JobOutput::unbox(output))?,
         }
         loop {
             protocol.advance(io)?;
@@ -108,9 +109,13 @@ impl Replica {
 
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        if let Err(error) = self.try_handle(host, event) {
-            Replica::stop(host, &error);
+        let Err(error) = self.try_handle(host, event) else { return };
+        // Damaged files are kept for salvage. But if they leave no room for a sound copy, and a chain
+        // serves the data, the repair matters more.
+        if error == StorageError::Disk(DiskError::Full) && self.protocol.is_serving() {
+            storage::remove_set_aside(host);
         }
+        Replica::stop(host, &error);
     }
 }
 

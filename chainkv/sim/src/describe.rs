@@ -2,7 +2,7 @@
 
 use crate::checks::logged_command;
 use crate::workload::resp::{Frame, Frames};
-use chainkv_core::{Command, Entry, Message, Replica, Reply, RequestId, Status};
+use chainkv_core::{Command, Cursor, Entry, Message, Replica, Reply, RequestId, Status};
 
 /// The most items of a list, and bytes of a value, that are shown.
 const ITEMS_MAX: usize = 4;
@@ -54,23 +54,33 @@ pub fn message(bytes: &[u8]) -> String {
                 "fetched after {after:?}, of a log to {rank:?} committed to #{committed}: {entries}"
             )
         }
-        Message::SnapshotOffer { snapshot, loan } => {
-            format!("snapshot_offer {snapshot:?} as loan {:04x}", loan as u16)
+        Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
+        Message::SnapshotFetch { after } => format!("snapshot_fetch {}", cursor(&after)),
+        Message::SnapshotChunk { chunk, .. } => {
+            let first = if chunk.is_first { ", the first" } else { "" };
+            let last = if chunk.summary.is_some() { ", the last" } else { "" };
+            let (keys, next) = (chunk.changes.len(), cursor(&chunk.next));
+            format!("snapshot_chunk of {keys} keys{first}{last}; next {next}")
         }
-        Message::SnapshotFetch { loan, number } => {
-            format!("snapshot_fetch {number} of loan {:04x}", loan as u16)
-        }
-        Message::SnapshotChunk { loan, number, changes, last } => {
-            let (loan, end) = (loan as u16, if last.is_some() { ", the last" } else { "" });
-            format!("snapshot_chunk {number} of loan {loan:04x}: {} keys{end}", changes.len())
-        }
-        Message::SnapshotKeep { loan } => format!("snapshot_keep loan {:04x}", loan as u16),
+        Message::SnapshotKeep { after } => format!("snapshot_keep the log after #{after}"),
     }
 }
 
 /// A node's status, less what never changes and what its roles already say.
 pub fn node(replica: &Replica) -> String {
-    const LEFT_OUT: [&str; 6] = ["node", "cluster", "boot_id", "serving", "role", "voter"];
+    const LEFT_OUT: &[&str] = &[
+        "quorum",
+        "slow_nodes",
+        "sync_ms",
+        "round_trip_ms",
+        "rebuild_total_bytes",
+        "node",
+        "cluster",
+        "boot_id",
+        "serving",
+        "role",
+        "voter",
+    ];
     let status = replica.status();
     let fields = status.lines().filter_map(|line| line.split_once(':'));
     let fields = fields.filter(|(name, _)| !LEFT_OUT.contains(name));
@@ -105,15 +115,24 @@ fn status(status: &Status) -> String {
     let flags = [
         (status.voter, ", voter"),
         (status.blank, ", blank"),
-        (status.content, ", content"),
+        (status.healthy, ", healthy"),
         (status.proposing, ", proposing"),
-        (status.level, ", level"),
+        (status.caught_up, ", caught up"),
     ];
     words.extend(flags.into_iter().filter_map(|(set, word)| set.then_some(word)));
-    if status.sync_ms > 0 {
-        words += &format!(", last sync {}ms", status.sync_ms);
+    if let Some(cause) = status.slow {
+        words += &format!(", slow {cause}");
+    }
+    if status.delays.sync_ms > 0 {
+        words += &format!(", syncs take {}ms", status.delays.sync_ms);
     }
     words
+}
+
+fn cursor(Cursor { next_key, log_index, newest, .. }: &Cursor) -> String {
+    let keys =
+        next_key.as_ref().map_or("no more keys".into(), |key| format!("keys from {}", text(key)));
+    format!("{keys}, and log after #{log_index}; last read at {newest:?}")
 }
 
 fn entry(entry: &Entry) -> String {

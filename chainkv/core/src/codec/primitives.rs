@@ -91,6 +91,7 @@ macro_rules! encode_as {
 }
 
 encode_as!(bool, u8, |flag| u8::from(*flag), |byte| (byte <= 1).then_some(byte == 1));
+encode_as!(u16, [u8; 2], |number| number.to_le_bytes(), |bytes| Some(u16::from_le_bytes(bytes)));
 encode_as!(u32, u64, |number| u64::from(*number), |wide| wide.try_into().ok());
 encode_as!(usize, u64, |number| *number as u64, |wide| wide.try_into().ok());
 encode_as!(Bytes, &[u8], |shared| &shared[..], |slice| Some(Bytes::copy_from_slice(slice)));

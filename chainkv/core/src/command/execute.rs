@@ -146,7 +146,7 @@ pub(crate) fn write(
 }
 
 /// Marks `replies` as those of only the first `executed` commands of a request.
-fn partial(executed: u32, replies: &[u8]) -> Vec<u8> {
+pub(crate) fn partial(executed: u32, replies: &[u8]) -> Vec<u8> {
     let mut marked = Vec::new();
     codec::encode(&Reply::Partial(executed), &mut marked);
     marked.extend_from_slice(replies);

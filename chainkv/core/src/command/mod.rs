@@ -4,7 +4,7 @@ mod execute;
 mod transfer_ids;
 
 pub(crate) use execute::{
-    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, read_some, write,
+    Keyspace, LONG_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, integer, partial, read_some, write,
 };
 
 use crate::codec::{self, layout};
@@ -159,6 +159,22 @@ impl<'a> Command<'a> {
             }
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => {
                 keys.iter().any(|key| test(key))
+            }
+        }
+    }
+
+    /// Visits every key that the command may change. Snapshots depend on none being left out.
+    pub(crate) fn for_each_key_written(&self, mut visit: impl FnMut(&[u8])) {
+        match self {
+            Command::Set { key, .. } => visit(key),
+            Command::SetMany(pairs) => pairs.iter().for_each(|(key, _)| visit(key)),
+            _ if self.is_read() => {}
+            // The other writes change only keys that they have read.
+            _ => {
+                self.any_key_read(|key| {
+                    visit(key);
+                    false
+                });
             }
         }
     }

@@ -2,7 +2,7 @@
 //! Commands that find every lane busy queue up and leave together, so batches grow with the load.
 
 use super::resp::REQUEST_BYTES_MAX;
-use crate::io::TICK;
+use crate::protocol::TICK;
 use crate::{Command, Message, ReadMode, Settings, codec};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;

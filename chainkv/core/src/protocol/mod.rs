@@ -1,53 +1,36 @@
 //! Chain replication with no master. Its rule: trust a running process's memory, never one
 //! restarted disk.
 //!
-//! Each file holds one part's state, and its share of [`Protocol`]'s methods. Handlers change
-//! state; [`Protocol::advance`] then does whatever has become possible, so that no step depends
-//! on which event enabled it.
+//! Four parts keep their own state: `replication`, `reads`, `reconfiguration` and `catch_up`. A fifth,
+//! `health`, only judges. Handlers change state; [`Protocol::advance`] then does whatever has become
+//! possible, so that no step depends on which event enabled it.
 
-mod acceptor;
 mod backlog;
-mod congestion;
-mod copier;
+mod catch_up;
+mod health;
 mod lease;
-mod lender;
-mod lineup;
-mod loan;
-mod pace;
-mod peers;
-mod proposer;
 mod reads;
+mod reconfiguration;
 mod replication;
 mod report;
-mod snapshot_copy;
-mod trigger;
+mod timeouts;
 
 pub use report::Role;
+pub(crate) use timeouts::TICK;
 
-use crate::chain::{NodeSet, all_nodes};
+use crate::chain::all_nodes;
 use crate::engine::StorageError;
-use crate::io::{Io, info};
-use crate::storage::{
-    Adopted, Checkpointed, Chunk, ChunkWritten, LookedUp, Removed, SegmentCreated, Staging, Store,
-    Viewed, Writes,
-};
-use crate::{Epoch, Member, Message, ReadId, Route, Settings, Status};
-use acceptor::Duty;
-use alloc::boxed::Box;
-use alloc::vec::Vec;
-use copier::Copier;
-use core::any::Any;
-use lender::{Lender, LogRead};
-use loan::ChunkRead;
-use pace::SyncTimer;
-use peers::Peers;
-use proposer::Proposal;
-use reads::{ColdRead, Read, Scanned};
+use crate::io::{Io, info, warning};
+use crate::job::JobOutput;
+use crate::storage::{Incoming, Store};
+use crate::{Epoch, Member, Message, Route, Settings, Status};
+use catch_up::{CatchUp, Fetched, Need, Sender};
+use health::{Health, Sample, Verdict};
+use reads::{Read, Reads};
+use reconfiguration::Reconfiguration;
 use replication::Membership;
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
-use trigger::Force;
-
-const TICKS_PER_HEARTBEAT: u64 = 2;
+use timeouts::SHORT_SILENCE;
 
 pub(crate) struct Protocol {
     pub(crate) me: Member,
@@ -59,24 +42,12 @@ pub(crate) struct Protocol {
     voter: bool,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
-    /// What it still owes that epoch's proposer.
-    duty: Option<Duty>,
-    proposal: Option<Proposal>,
-    /// Whether the proposer's timer is running down a backoff.
-    backing_off: bool,
-    force: Option<Force>,
-    peers: Peers,
-    copier: Copier,
-    lender: Lender,
-    /// The peers for which an errand is reading the log.
-    reading_log_for: NodeSet,
+    reads: Reads,
+    reconfiguration: Reconfiguration,
+    catch_up: CatchUp,
+    sender: Sender,
+    health: Health,
     ticks: u64,
-    ticked_at: Instant,
-    /// The size of the long answers to reads since the last tick.
-    long_bytes: usize,
-    /// The scans whose pages are being read.
-    scans: Vec<ReadId>,
-    sync_timer: SyncTimer,
 }
 
 impl Protocol {
@@ -95,22 +66,15 @@ impl Protocol {
             me,
             route: None,
             settings,
+            catch_up: CatchUp::new(io, &store),
             store,
             voter: false,
             membership: None,
-            duty: None,
-            proposal: None,
-            backing_off: false,
-            force: None,
-            peers: Peers::new(me.node, Span::millis(settings.silence_ms)),
-            copier: Copier::default(),
-            lender: Lender::default(),
-            reading_log_for: NodeSet::default(),
+            reads: Reads::default(),
+            reconfiguration: Reconfiguration::default(),
+            sender: Sender::default(),
+            health: Health::new(me.node, settings),
             ticks: 0,
-            ticked_at: Instant(Span::ZERO),
-            long_bytes: 0,
-            scans: Vec::new(),
-            sync_timer: SyncTimer::default(),
         }
     }
 
@@ -127,7 +91,7 @@ impl Protocol {
             Message::Synced { epoch, index } => self.on_synced(epoch, index),
             Message::Ack { epoch, index } => self.on_ack(io, epoch, index),
             Message::Read { read, mode, commands } => {
-                self.on_read(io, Read { from, id: read, commands }, mode)?;
+                self.on_read(io, Read::new(from, read, commands), mode)?;
             }
             Message::Probe { epoch, round } => self.on_probe(io, from, epoch, round),
             Message::Probed { epoch, round, wall } => {
@@ -137,20 +101,32 @@ impl Protocol {
             Message::Sealed(status) => self.on_sealed(io, from, status),
             Message::Confirm { chain, quorum, log } => self.on_confirm(io, chain, &quorum, log),
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
-            Message::Fetch { last, matched } => self.on_fetch(io, from, last, matched),
+            Message::Fetch { last, matched } => {
+                self.sender.on_fetch(io, &self.store, from, (last, matched))
+            }
             Message::Fetched { after, entries, rank, committed } => {
-                self.on_fetched(io, from, copier::Fetched { after, entries, rank, committed });
+                self.learn_of_start(io, rank.epoch);
+                let (need, fetched) = (self.need(), Fetched { after, entries, rank, committed });
+                if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
+                    self.reconfiguration.copy_advanced(io, None);
+                }
             }
-            Message::SnapshotOffer { snapshot, loan } => {
-                self.on_snapshot_offer(io, from, snapshot, loan)
+            Message::SnapshotOffer { snapshot } => {
+                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot);
             }
-            Message::SnapshotFetch { loan, number } => {
-                self.on_snapshot_fetch(io, from, loan, number)
+            Message::SnapshotFetch { after } => {
+                if self.membership.is_none() && self.store.can_resume(&after) {
+                    // It was a checkpoint. With no chain serving, nothing else would tell us so.
+                    self.store.commit(after.newest.index);
+                }
+                self.sender.on_snapshot_fetch(io, &mut self.store, from, after);
             }
-            Message::SnapshotChunk { loan, number, changes, last } => {
-                self.on_snapshot_chunk(io, from, loan, number, Chunk { changes, last });
+            Message::SnapshotChunk { after, chunk } => {
+                if self.catch_up.on_snapshot_chunk(io, &self.store, from, &after, chunk) {
+                    self.reconfiguration.copy_advanced(io, None);
+                }
             }
-            Message::SnapshotKeep { loan } => _ = self.lender.renew(io, from, loan),
+            Message::SnapshotKeep { after } => self.sender.on_keep(&self.store, from, after),
             Message::Registered { .. }
             | Message::Written { .. }
             | Message::ReadDone { .. }
@@ -161,15 +137,17 @@ impl Protocol {
 
     pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
         let now = io.host.now();
-        (self.ticks, self.ticked_at) = (self.ticks + 1, now);
-        self.long_bytes = 0;
-        self.tick_replication(io, now);
-        self.renew_lease(io);
-        self.tick_proposal(io, now);
-        self.consider_proposing(io, now);
-        self.tick_copier(io, now);
-        self.lender.expire(now);
-        if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) && !buggify!(io.host, "heartbeat.skip") {
+        self.ticks += 1;
+        let was_slow = self.health.slow();
+        self.tick_health(io, now);
+        self.tick_replication(io);
+        self.tick_reads(io);
+        self.tick_reconfiguration(io, now);
+        self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
+        let is_due = self.ticks.is_multiple_of(2)
+            || Span::millis(self.settings.silence_ms) < SHORT_SILENCE
+            || self.health.slow() != was_slow;
+        if is_due && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }
         if self.ticks.is_multiple_of(64) && buggify!(io.host, "checkpoint.early") {
@@ -177,60 +155,87 @@ impl Protocol {
         }
     }
 
+    fn tick_health(&mut self, io: &mut Io<'_>, now: Instant) {
+        let (store, was_slow) = (&mut self.store, self.health.slow());
+        let committed = store.committed();
+        let has_started = self.membership.as_ref().is_some_and(|it| it.has_started_by(committed));
+        let sample = Sample {
+            committed,
+            is_idle: (has_started && committed == store.log.last().index)
+                || self.reconfiguration.is_proposing(),
+            is_voter: self.voter,
+            is_congested: store.is_congested(),
+            checkpoint_step: store.checkpoint_step(),
+        };
+        self.health.tick(now, sample);
+        // A long lookup may be a stuck disk or just much work. A sync tells which.
+        if store.tick_lookups() || self.health.wants_sync(now) {
+            sometimes!(io.host, store.log.is_settled(), "health.probes_idle_disk");
+            store.log.touch();
+        }
+        let is_overloaded =
+            sample.is_congested && self.health.verdict(now) == Some(Verdict::Overloaded);
+        sometimes!(io.host, is_overloaded, "chain.waits_out_overload");
+        match (was_slow, self.health.slow()) {
+            (None, Some(cause)) => {
+                let delays = self.health.delays(now);
+                warning!(io.host, "this node's {cause} is far slower than most: {delays:?}");
+            }
+            (Some(cause), None) => info!(io.host, "this node's {cause} has recovered"),
+            _ => {}
+        }
+    }
+
     pub(crate) fn log_synced(&mut self, io: &mut Io<'_>) {
         self.store.log.synced();
-        self.sync_timer.stop(io.host.now());
+        self.health.syncs.stop(io.host.now());
     }
 
     pub(crate) fn job_done(
         &mut self,
         io: &mut Io<'_>,
-        output: Box<dyn Any + Send>,
+        output: JobOutput,
     ) -> Result<(), StorageError> {
-        let output = match output.downcast::<Viewed>() {
-            Ok(viewed) => {
-                self.store.viewed();
-                viewed.0
-            }
-            Err(other) => other,
-        };
-        if output.is::<LookedUp<Writes>>() {
-            self.store.writes_looked_up(io.host, unbox(output))
-        } else if output.is::<LookedUp<ColdRead>>() {
-            self.read_looked_up(io, unbox(output))
-        } else if output.is::<Scanned>() {
-            self.scanned(io, unbox(output))
-        } else if output.is::<SegmentCreated>() {
-            self.store.log.segment_created(io.host, unbox(output))
-        } else if output.is::<LogRead>() {
-            self.log_read(io, unbox(output))
-        } else if output.is::<Removed>() {
-            Ok(unbox::<Removed>(output).0?)
-        } else if output.is::<Adopted>() {
-            self.copier.writing = false;
-            self.store.adopted(io.host, unbox(output))
-        } else if output.is::<Checkpointed>() {
-            self.lender.end_checkpoint(io, &mut self.store, unbox(output))
-        } else if output.is::<Staging>() {
-            self.store.stage(io.host, unbox(output));
-            Ok(())
-        } else if output.is::<ChunkWritten>() {
-            unbox::<ChunkWritten>(output).0.map(|incoming| self.chunk_written(incoming))
-        } else if output.is::<ChunkRead>() {
-            self.lender.chunk_read(unbox(output))
-        } else {
-            unbox::<()>(output);
-            Ok(())
+        let store = &mut self.store;
+        if output.held_view() {
+            store.view_released();
         }
+        match output {
+            JobOutput::SegmentCreated(segment) => store.log.segment_created(io.host, segment?),
+            JobOutput::SegmentsRemoved(removed) => removed?,
+            JobOutput::Staged(staging) => store.stage(io.host, staging),
+            JobOutput::Checkpointed(done) => {
+                store.end_checkpoint(io.host, done?, self.sender.pinned())
+            }
+            JobOutput::ViewReleased => {}
+            JobOutput::WritesLookedUp(found) => store.writes_looked_up(io.host, found)?,
+            JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
+            JobOutput::Scanned(to, id, answer) => self.scanned(io, to, id, answer?),
+            JobOutput::LogRead(peer, answer) | JobOutput::ChunkRead(peer, answer) => {
+                self.sender.read(io, peer, answer?);
+                // A request is not progress, since this node's own disk may never answer it.
+                self.reconfiguration.copy_advanced(io, Some(peer));
+            }
+            JobOutput::SnapshotWritten(file) => self.catch_up.snapshot.written(io, file?),
+            JobOutput::SnapshotAdopted(adopted) => {
+                adopted?;
+                store.adopted(io.host);
+                self.catch_up.snapshot.written(io, Incoming::default());
+            }
+        }
+        Ok(())
     }
 
     /// Does whatever the last event made possible.
     pub(crate) fn advance(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.advance_proposal(io);
         if self.membership.is_none() {
-            self.advance_copier(io);
+            let (need, checkpoint) = (self.need(), self.store.checkpoint());
+            self.catch_up.advance(io, &mut self.store, &self.health, need);
+            if self.store.checkpoint() != checkpoint {
+                self.learn_of_start(io, self.store.checkpoint().epoch);
+            }
         }
-        self.lender.advance(io, &mut self.store);
         self.advance_duty(io);
         self.pass_on_syncs(io);
         self.apply(io)?;
@@ -238,14 +243,18 @@ impl Protocol {
         self.forward(io);
         self.look_up_reads(io);
         self.store.flush(io.host);
-        if self.store.log.is_syncing() && !self.sync_timer.is_running() {
-            self.sync_timer.start(io.host.now());
+        if self.store.log.is_syncing() && !self.health.syncs.is_running() {
+            self.health.syncs.start(io.host.now());
         }
         Ok(())
     }
 
+    fn need(&self) -> Need {
+        self.reconfiguration.need(self.me.node, self.store.log.last())
+    }
+
     fn status(&self, now: Instant) -> Status {
-        let log = &self.store.log;
+        let (log, health) = (&self.store.log, &self.health);
         Status {
             boot: self.me.boot,
             promised: log.promised(),
@@ -253,12 +262,17 @@ impl Protocol {
             voter: self.voter,
             blank: log.is_blank(),
             route: self.route,
-            hears: self.peers.heard(now).map(|(node, _)| node).collect(),
-            content: self.membership.is_some() && self.complaint(now).is_none(),
-            proposing: self.proposal.as_ref().is_some_and(Proposal::is_public),
-            level: self.membership.is_none() && self.is_level(now) && !self.sync_timer.is_slow(now),
+            hears: health.peers.heard(now).map(|(node, _)| node).collect(),
+            healthy: matches!(health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded)),
+            proposing: self.reconfiguration.is_public(),
+            caught_up: self.membership.is_none()
+                && self.catch_up.is_caught_up(&self.store, health, now)
+                && !health.is_suspect(now),
             congested: self.store.is_congested(),
-            sync_ms: (self.sync_timer.last_sync(now).as_micros() / 1_000) as u32,
+            slow: health.slow(),
+            delays: health.delays(now),
+            log_base: log.base().index,
+            clocks: health.peers.clocks(now),
         }
     }
 
@@ -268,18 +282,23 @@ impl Protocol {
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
-        self.peers.record(from, status, io.host.now());
+        let now = io.host.now();
+        self.health.peers.record(from, status, now);
+        self.sender.on_status(from, &status);
         if let Some(route) = status.route {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);
         }
         self.learn_of_start(io, status.rank.epoch);
+        if status.slow.is_some() && self.membership.is_some() {
+            self.consider_proposing(io, now);
+        }
     }
 
     fn learn_route(&mut self, route: Route) {
         if self.route.is_none_or(|known| known.epoch < route.epoch) {
             self.route = Some(route);
-            self.force = None;
+            self.reconfiguration.end_force();
         }
     }
 
@@ -290,8 +309,4 @@ impl Protocol {
             self.promise(io, epoch);
         }
     }
-}
-
-fn unbox<T: Any>(output: Box<dyn Any + Send>) -> T {
-    *output.downcast().expect("no job has another kind of output")
 }

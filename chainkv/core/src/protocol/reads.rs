@@ -4,16 +4,18 @@
 use super::Protocol;
 use super::lease::Moment;
 use super::replication::{Membership, within};
-use crate::command::LONG_BYTES;
+use super::timeouts::TICK;
+use crate::command::{self, KEYS_MAX, LONG_BYTES};
 use crate::engine::StorageError;
 use crate::io::{Io, info};
-use crate::storage::LookedUp;
-use crate::{Command, Epoch, Fact, Message, ReadId, ReadMode, Refusal};
+use crate::job::{self, JobOutput};
+use crate::storage::Found;
+use crate::{Command, Epoch, Fact, Message, ReadId, ReadMode, Refusal, Reply};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use core::mem;
-use reprise_host::{NodeId, WallTime, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, WallTime, announce, buggify, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
 const WAITING_MAX: usize = 1_024;
@@ -25,19 +27,55 @@ const LONG_BYTES_MAX: usize = 64 << 20;
 /// Beyond this many pages of `SCAN` or `DBSIZE` being read at once, more are left to be retried.
 const SCANS_MAX: usize = 8;
 
-/// The output of the job that reads such a page.
-pub(super) struct Scanned(NodeId, ReadId, Result<Message, StorageError>);
+/// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its client
+/// would be wasted, and so would every retry. So on a slow disk a long request is answered in parts.
+const LOOKUPS_PER_TIMEOUT: u64 = 8;
+/// Below this many keys, a lookup's time is not the disk's fault.
+const LOOKUP_KEYS_MIN: usize = 8;
+
+/// What outlasts a chain, since jobs do.
+pub(super) struct Reads {
+    /// The size of the long answers since the last tick.
+    long_bytes: usize,
+    /// The scans whose pages are being read.
+    scans: Vec<ReadId>,
+    lookups: Vec<Lookup>,
+    /// How many keys a lookup may have, going by how long the latest took.
+    lookup_keys: usize,
+}
+
+impl Default for Reads {
+    fn default() -> Reads {
+        Reads { long_bytes: 0, scans: Vec::new(), lookups: Vec::new(), lookup_keys: KEYS_MAX }
+    }
+}
+
+struct Lookup {
+    cold: ColdRead,
+    keys: usize,
+    began: Instant,
+}
 
 pub(super) struct Read {
-    pub(super) from: NodeId,
-    pub(super) id: ReadId,
-    pub(super) commands: Vec<u8>,
+    from: NodeId,
+    id: ReadId,
+    commands: Vec<u8>,
+    /// Whether its last commands were cut off, for its gateway to send again.
+    is_cut: bool,
+}
+
+impl Read {
+    pub(super) fn new(from: NodeId, id: ReadId, commands: Vec<u8>) -> Read {
+        Read { from, id, commands, is_cut: false }
+    }
 }
 
 /// A read that needs keys from the disk.
-pub(super) struct ColdRead {
+struct ColdRead {
     read: Read,
     then: Then,
+    /// The tick at which it began to wait.
+    tick: u64,
 }
 
 enum Then {
@@ -61,12 +99,6 @@ impl WaitingReads {
         let is_retry = self.this_round.iter().chain(&self.next_round).any(|it| it.id == read.id);
         if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {
             self.next_round.push(read);
-        }
-    }
-
-    fn add_cold(&mut self, read: Read, then: Then) {
-        if self.cold.len() < WAITING_MAX && self.cold.iter().all(|it| it.read.id != read.id) {
-            self.cold.push_back(ColdRead { read, then });
         }
     }
 }
@@ -98,25 +130,48 @@ impl Protocol {
             return self.go_on(io, read, then);
         }
         sometimes!(io.host, !self.store.can_look_up(), "read.waits_for_disk");
-        self.serving_tail().expect("checked above").reads.add_cold(read, then);
+        let is_under_way = self.reads.lookups.iter().any(|it| it.cold.read.id == read.id);
+        let tick = self.ticks;
+        let cold = &mut self.serving_tail().expect("checked above").reads.cold;
+        if !is_under_way && cold.len() < WAITING_MAX && cold.iter().all(|it| it.read.id != read.id)
+        {
+            cold.push_back(ColdRead { read, then, tick });
+        }
         Ok(())
     }
 
     pub(super) fn look_up_reads(&mut self, io: &mut Io<'_>) {
         while let Some(tail) = &mut self.membership
-            && let Some(cold) = tail.reads.cold.pop_front_if(|_| self.store.can_look_up())
+            && let Some(mut cold) = tail.reads.cold.pop_front_if(|_| self.store.can_look_up())
         {
-            let mut keys = Vec::new();
-            self.store.list_keys(&cold.read.commands, &mut keys);
-            self.store.look_up(io.host, keys, cold);
+            let (mut keys, commands) = (Vec::new(), &mut cold.read.commands);
+            let listed = self.store.list_keys(commands, self.reads.lookup_keys, &mut keys);
+            sometimes!(io.host, listed < commands.len(), "read.cut_for_slow_disk");
+            cold.read.is_cut |= listed < commands.len();
+            commands.truncate(listed);
+            let id = cold.read.id;
+            self.reads.lookups.push(Lookup { cold, keys: keys.len(), began: io.host.now() });
+            self.store.look_up(io.host, keys, move |found| JobOutput::ReadLookedUp(id, found));
         }
     }
 
     pub(super) fn read_looked_up(
         &mut self,
         io: &mut Io<'_>,
-        LookedUp(ColdRead { read, then }, found): LookedUp<ColdRead>,
+        id: ReadId,
+        found: Found,
     ) -> Result<(), StorageError> {
+        let Reads { lookups, lookup_keys, .. } = &mut self.reads;
+        let place = lookups.iter().position(|it| it.cold.read.id == id).expect("it was started");
+        let Lookup { cold: ColdRead { read, then, .. }, keys, began } = lookups.swap_remove(place);
+        let allowed = Span::millis(self.settings.request_timeout_ms) / LOOKUPS_PER_TIMEOUT;
+        let took = io.host.now().since(began);
+        let would_fit = (keys as u64 * allowed.as_micros() / took.as_micros().max(1)) as usize;
+        if took > allowed {
+            *lookup_keys = would_fit.min(*lookup_keys).max(LOOKUP_KEYS_MIN);
+        } else {
+            *lookup_keys = would_fit.min(2 * keys).max(*lookup_keys).min(KEYS_MAX);
+        }
         match self.store.learn(io.host, found)? {
             true => self.go_on(io, read, then),
             false => self.warm_up(io, read, then),
@@ -146,7 +201,7 @@ impl Protocol {
             sometimes!(io.host, "read.sent_to_wrong_node");
             return Ok(());
         }
-        if self.long_bytes >= LONG_BYTES_MAX {
+        if self.reads.long_bytes >= LONG_BYTES_MAX {
             return Ok(());
         }
         announce!(io.host, Fact::ReadArrived(read.id));
@@ -193,32 +248,43 @@ impl Protocol {
         Ok(verdict)
     }
 
-    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, replies: Vec<u8>, leased: bool) {
+    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, mut replies: Vec<u8>, leased: bool) {
+        if read.is_cut && Reply::take_partial(&mut &replies[..]).is_none() {
+            replies =
+                command::partial(Command::decode_all(&read.commands).count() as u32, &replies);
+        }
         if replies.len() >= LONG_BYTES {
-            self.long_bytes += replies.len();
+            self.reads.long_bytes += replies.len();
         }
         announce!(io.host, Fact::ReadServed { read: read.id, leased });
         let (to, id, index) = (read.from, read.id, self.store.applied().index);
         let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
         if !Command::decode_all(&read.commands).next().is_some_and(|first| first.is_scan()) {
             io.send(to, answer(replies));
-        } else if self.scans.len() < SCANS_MAX && !self.scans.contains(&id) {
+        } else if self.reads.scans.len() < SCANS_MAX && !self.reads.scans.contains(&id) {
             sometimes!(io.host, "read.scans");
-            self.scans.push(id);
+            self.reads.scans.push(id);
             let scan = self.store.scan(&read.commands);
-            self.store.spawn_viewer(io.host, move || Scanned(to, id, scan.read().map(answer)));
+            job::spawn(io.host, move |_| JobOutput::Scanned(to, id, scan.read().map(answer)));
         }
     }
 
     /// The page shows the state at the instant when the read was served, so it may be sent however
     /// late it is, and whatever has become of the chain.
-    pub(super) fn scanned(
-        &mut self,
-        io: &mut Io<'_>,
-        Scanned(to, id, answer): Scanned,
-    ) -> Result<(), StorageError> {
-        self.scans.retain(|&scan| scan != id);
-        answer.map(|answer| io.send(to, answer))
+    pub(super) fn scanned(&mut self, io: &mut Io<'_>, to: NodeId, id: ReadId, answer: Message) {
+        self.reads.scans.retain(|&scan| scan != id);
+        io.send(to, answer);
+    }
+
+    pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {
+        self.reads.long_bytes = 0;
+        if let Some(tail) = &mut self.membership {
+            // Reads that their gateways have given up would only delay the others.
+            let ticks_max =
+                Span::millis(self.settings.request_timeout_ms).as_micros() / TICK.as_micros();
+            tail.reads.cold.retain(|cold| self.ticks - cold.tick <= ticks_max);
+        }
+        self.renew_lease(io);
     }
 
     pub(super) fn renew_lease(&mut self, io: &mut Io<'_>) {

@@ -4,7 +4,6 @@
 
 use super::Protocol;
 use super::backlog::{EarlyEntries, Submissions};
-use super::congestion::Congestion;
 use super::lease::Lease;
 use super::reads::WaitingReads;
 use crate::engine::StorageError;
@@ -13,7 +12,7 @@ use crate::storage::Applied;
 use crate::{Chain, Entry, Epoch, Message, Position};
 use alloc::vec::Vec;
 
-use reprise_host::{Instant, NodeId, always, buggify, sometimes};
+use reprise_host::{NodeId, always, buggify, sometimes};
 
 /// This process's part in one epoch. It lives in memory only, from CONFIRM until the next seal.
 pub(super) struct Membership {
@@ -28,9 +27,6 @@ pub(super) struct Membership {
     synced_upstream: u64,
     /// The last index that the next member was told is synced on this one and all before it.
     synced_reported: u64,
-    pub(super) since: Instant,
-    /// When the chain was last seen to commit, or to have a good reason not to.
-    pub(super) progress_at: Instant,
     /// The committed and the sent index at the last tick.
     at_last_tick: (u64, u64),
     submissions: Submissions,
@@ -40,7 +36,7 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub(super) fn new(chain: Chain, me: NodeId, inherited: u64, now: Instant) -> Membership {
+    pub(super) fn new(chain: Chain, me: NodeId, inherited: u64) -> Membership {
         let place = chain.nodes().position(|node| node == me).expect("a member is in its chain");
         Membership {
             upstream: place.checked_sub(1).map(|before| chain.members[before].node),
@@ -50,8 +46,6 @@ impl Membership {
             sent: inherited,
             synced_upstream: if place == 0 { u64::MAX } else { inherited },
             synced_reported: inherited,
-            since: now,
-            progress_at: now,
             at_last_tick: (0, 0),
             submissions: Submissions::default(),
             early: EarlyEntries::default(),
@@ -256,30 +250,10 @@ impl Protocol {
         Ok(())
     }
 
-    pub(super) fn tick_replication(&mut self, io: &mut Io<'_>, now: Instant) {
-        let congestion = self.congestion(now);
-        let cannot_read = self.store.tick_lookups();
+    pub(super) fn tick_replication(&mut self, io: &mut Io<'_>) {
         let Some(member) = &mut self.membership else { return };
-        let (committed, last) = (self.store.committed(), self.store.log.last().index);
+        let committed = self.store.committed();
         let (was_committed, was_sent) = member.at_last_tick;
-        let epoch = member.chain.epoch;
-        // A congested head keeps requests out of the log, so its chain only looks idle. So does
-        // one that nobody writes to, whose tail's disk has stopped.
-        let is_idle = committed == last
-            && member.has_started_by(committed)
-            && congestion == Congestion::None
-            && !cannot_read;
-        let is_overloaded = congestion == Congestion::Overload;
-        sometimes!(
-            io.host,
-            is_overloaded && committed == was_committed,
-            "chain.waits_out_overload"
-        );
-        let is_forming = self.proposal.is_some()
-            || self.peers.heard(now).any(|(_, peer)| peer.proposing && peer.promised == epoch);
-        if is_idle || is_forming || is_overloaded || committed > was_committed {
-            member.progress_at = now;
-        }
         let acknowledged = committed.max(member.start - 1);
         let is_overdue = committed == was_committed && was_sent > acknowledged;
         if is_overdue || (member.sent > acknowledged && buggify!(io.host, "member.resend_early")) {

@@ -3,6 +3,7 @@
 use super::Protocol;
 use alloc::format;
 use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 
 /// A part that a node can play. It may play several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +43,15 @@ impl Protocol {
             Some(_) => Role::Middle,
         };
         match role {
-            Role::Proposer => self.proposal.is_some(),
+            Role::Proposer => self.reconfiguration.is_proposing(),
             Role::Voter => self.voter,
             _ => role == place,
         }
+    }
+
+    /// Whether a chain was serving at the last tick, as far as this node knows.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.knows_serving_chain(self.health.ticked_at())
     }
 
     /// `name:value` lines, as Redis's `INFO` has them.
@@ -55,13 +61,18 @@ impl Protocol {
         let chain = self.membership.as_ref().map(|member| member.chain.to_string());
         let tail = self.membership.as_ref().filter(|member| member.downstream.is_none());
         let has_lease = tail.is_some_and(|tail| tail.lease.refusal().is_none());
-        let snapshot = self.copier.snapshot.as_ref();
+        let now = self.health.ticked_at();
+        let (rebuild_bytes, rebuild_total_bytes) = self.catch_up.snapshot.progress();
+        let peers = self.health.peers.heard(now).map(|(node, peer)| (node, peer.slow));
+        let slow = peers.chain([(self.me.node, self.health.slow())]);
+        let slow: Vec<_> = slow.filter_map(|(node, it)| it.map(|_| node.to_string())).collect();
+        let delays = self.health.delays(now);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
             ("node", self.me.node.0.to_string()),
             ("cluster", format!("{:016x}", store.config.cluster)),
             ("boot_id", format!("{:016x}", self.me.boot.0)),
-            ("serving", flag(self.knows_serving_chain(self.ticked_at))),
+            ("serving", flag(self.is_serving())),
             ("role", role.map_or("", |(_, name)| name).into()),
             ("chain", chain.unwrap_or_else(|| "none".into())),
             ("voter", flag(self.voter)),
@@ -74,7 +85,13 @@ impl Protocol {
             ("applied_index", store.applied().index.to_string()),
             ("checkpoint_index", store.checkpoint().index.to_string()),
             ("log_base_index", log.base().index.to_string()),
-            ("snapshot_received_bytes", snapshot.map_or(0, |it| it.received_bytes).to_string()),
+            ("quorum", flag(self.sees_quorum(now))),
+            ("slow", self.health.slow().map_or("no".into(), |cause| cause.to_string())),
+            ("slow_nodes", slow.join(",")),
+            ("sync_ms", delays.sync_ms.to_string()),
+            ("round_trip_ms", delays.round_trip_ms.to_string()),
+            ("rebuild_bytes", rebuild_bytes.to_string()),
+            ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
         ];
         lines.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect()
     }

@@ -4,11 +4,12 @@ use super::batch::segment_number;
 use super::summary::{Owner, Summary};
 use crate::Config;
 use crate::engine::{Engine, StorageError};
+use crate::io::warning;
 use alloc::boxed::Box;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
+use reprise_host::{Disk, DiskError, File, Host, Instruments, sometimes};
 
 /// The engine's file.
 const STATE: &str = "state";
@@ -26,26 +27,23 @@ pub(super) fn trust(file: &dyn File) -> Result<(), DiskError> {
     file.drop_cache()
 }
 
-/// Opens the engine, first making an empty one if the directory is new.
+/// Opens the engine, first making an empty one if the directory is new. Also answers whether part
+/// of a snapshot lies beside it.
 pub(super) fn open_engine(
     disk: &dyn Disk,
     instruments: &mut dyn Instruments,
     config: &Config,
-) -> Result<Box<dyn Engine>, StorageError> {
+) -> Result<(Box<dyn Engine>, bool), StorageError> {
     disk.sync()?;
     let names = disk.list()?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
     if exists(DAMAGED) {
         return Err(StorageError::Damaged("an earlier process found damage".into()));
     }
-    if exists(INCOMING) {
-        sometimes!(instruments, "recovery.unfinished_snapshot");
-        disk.remove(INCOMING)?;
-    }
     if exists(STATE) {
         let file = disk.open(STATE)?;
         trust(&*file)?;
-        return engine_in(file, config);
+        return Ok((engine_in(file, config)?, exists(INCOMING)));
     }
     if names.iter().any(|name| segment_number(name).is_some()) {
         return Err(StorageError::Damaged("there is a log but no checkpoint".into()));
@@ -54,7 +52,7 @@ pub(super) fn open_engine(
     let mut engine = create_incoming(disk, config)?;
     engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
     adopt_incoming(disk)?;
-    Ok(engine)
+    Ok((engine, false))
 }
 
 /// An empty engine beside the present one.
@@ -63,6 +61,23 @@ pub(super) fn create_incoming(
     config: &Config,
 ) -> Result<Box<dyn Engine>, StorageError> {
     engine_in(disk.create(INCOMING)?, config)
+}
+
+/// The engine that an earlier process left beside the present one.
+pub(super) fn open_incoming(
+    disk: &dyn Disk,
+    config: &Config,
+) -> Result<Box<dyn Engine>, StorageError> {
+    let file = disk.open(INCOMING)?;
+    trust(&*file)?;
+    engine_in(file, config)
+}
+
+pub(super) fn remove_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
+    match disk.remove(INCOMING) {
+        Err(DiskError::NotFound) => Ok(()),
+        removed => removed,
+    }
 }
 
 fn engine_in(file: Arc<dyn File>, config: &Config) -> Result<Box<dyn Engine>, StorageError> {
@@ -98,9 +113,24 @@ pub(super) fn set_aside(
         disk.rename(name, &format!("{ASIDE}{earlier}.{name}"))?;
         sometimes!(instruments, "recovery.file_set_aside");
     }
+    remove_incoming(disk)?;
     disk.sync()?;
     disk.remove(DAMAGED)?;
     disk.sync()
+}
+
+/// Frees the space that damaged files take.
+pub(crate) fn remove_set_aside(host: &mut dyn Host) {
+    let disk = host.disk();
+    for name in disk.list().into_iter().flatten().filter(|name| name.starts_with(ASIDE)) {
+        sometimes!(host, "recovery.set_aside_removed");
+        match disk.remove(&name) {
+            Ok(()) => {
+                warning!(host, "removed the damaged file {name} to make room for a sound copy")
+            }
+            Err(error) => warning!(host, "the damaged file {name} could not be removed: {error}"),
+        }
+    }
 }
 
 /// Whether a boot would take this file into account.

@@ -1,7 +1,7 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{Follows, Passage, Place, Segment, SegmentCreated, Segments};
+use super::segments::{Follows, LogRange, Place, Segment, Segments};
 use crate::engine::StorageError;
 use crate::{Chain, Entry, Epoch, Position};
 use alloc::collections::VecDeque;
@@ -198,8 +198,8 @@ impl Log {
     }
 
     /// The durable entries after index `after`, up to about `limit` bytes.
-    pub(crate) fn passage(&self, after: u64, limit: u64) -> Passage {
-        self.segments.passage(after, self.durable, limit)
+    pub(crate) fn range(&self, after: u64, limit: u64) -> LogRange {
+        self.segments.range(after, self.durable, limit)
     }
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
@@ -263,12 +263,13 @@ impl Log {
         self.dirty = false;
     }
 
-    pub(crate) fn segment_created(
-        &mut self,
-        host: &mut dyn Host,
-        created: SegmentCreated,
-    ) -> Result<(), StorageError> {
-        self.segments.created(host, created)
+    pub(crate) fn segment_created(&mut self, host: &mut dyn Host, segment: Segment) {
+        self.segments.created(host, segment);
+    }
+
+    /// Has the disk sync a batch even if nothing has changed, to see how long that takes.
+    pub(crate) fn touch(&mut self) {
+        self.dirty |= !self.is_syncing();
     }
 
     pub(crate) fn synced(&mut self) {

@@ -1,4 +1,4 @@
-//! Reading the engine without waiting for the disk. Before commands are carried out, an errand
+//! Reading the engine without waiting for the disk. Before commands are carried out, an IO task
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
 //! That changes no result. If a key is missing from memory all the same, the table reads the engine.
@@ -7,10 +7,9 @@ use super::Store;
 use super::key::Key;
 use super::table::Values;
 use crate::engine::{StorageError, View};
-use crate::{Command, Entry, Position};
-use alloc::boxed::Box;
+use crate::job::{self, JobOutput};
+use crate::{Command, Entry, Position, codec};
 use alloc::vec::Vec;
-use core::any::Any;
 use reprise_host::{Host, buggify, sometimes};
 
 /// A lookup ends once it holds this much. A request that needs more reads the rest in its handler.
@@ -19,7 +18,7 @@ const WEIGHT_MAX: usize = 2 << 20;
 const KEY_WEIGHT: usize = 96;
 /// What has been found is kept, up to this fraction of `cache_bytes`.
 const CACHE_DIVISOR: u64 = 32;
-/// Each errand is a thread, and a stuck disk must not gather them without end.
+/// Each IO task is a thread, and a stuck disk must not gather them without end.
 const UNDER_WAY_MAX: usize = 32;
 /// One round of lookups serves as many entries as bring it to this many keys.
 const WRITE_KEYS: usize = 1_024;
@@ -40,12 +39,7 @@ pub(super) struct Lookups {
     ticks_waited: u64,
 }
 
-/// The output of a lookup, with whatever was waiting for it.
-pub(crate) struct LookedUp<For>(pub(crate) For, pub(crate) Found);
-
-/// What was waiting is the next entries to be applied.
-pub(crate) struct Writes;
-
+/// The output of a lookup.
 pub(crate) struct Found {
     /// The checkpoint that was read.
     of: Position,
@@ -76,29 +70,39 @@ impl Store {
 
     /// Adds the keys that these commands need of the engine. Those found earlier are among them,
     /// since they may be gone by the time the rest have come.
-    pub(crate) fn list_keys(&self, commands: &[u8], keys: &mut Vec<Key>) {
-        for command in Command::decode_all(commands) {
+    /// Stops before a command that would bring them beyond `limit`, and gives its offset.
+    pub(crate) fn list_keys(&self, commands: &[u8], limit: usize, keys: &mut Vec<Key>) -> usize {
+        let mut rest = commands;
+        loop {
+            let (offset, listed) = (commands.len() - rest.len(), keys.len());
+            let Some(command) = codec::take::<Command<'_>>(&mut rest) else {
+                return commands.len();
+            };
             command.any_key_read(|key| {
                 keys.extend((!self.table.has_changed(key)).then(|| Key::new(key).into_owned()));
                 false
             });
+            if listed > 0 && keys.len() > limit.max(listed) {
+                keys.truncate(listed);
+                return offset;
+            }
         }
     }
 
-    /// Sends an errand, which answers with [`LookedUp`]. Pass what it found to [`Store::learn`].
+    /// Starts an IO task, which answers with `output`. Pass what it found to [`Store::learn`].
     pub(crate) fn look_up(
         &mut self,
         host: &mut dyn Host,
         keys: Vec<Key>,
-        waiting: impl Any + Send,
+        output: impl FnOnce(Found) -> JobOutput + Send + 'static,
     ) {
         let (of, view, values) =
             (self.checkpoint, self.table.view().clone(), self.table.no_values());
         let limit = if buggify!(host, "read.short_lookup") { 1 } else { WEIGHT_MAX };
         self.lookups.under_way += 1;
-        host.errand(Box::new(move |_| {
-            Box::new(LookedUp(waiting, Found { of, values: find(&*view, keys, values, limit) }))
-        }));
+        job::spawn_io(host, move |_| {
+            output(Found { of, values: find(&*view, keys, values, limit) })
+        });
     }
 
     /// Answers false if a checkpoint has ended meanwhile, so that the keys must be looked up again.
@@ -132,16 +136,20 @@ impl Store {
             return true;
         }
         let mut keys = Vec::new();
-        self.list_keys(next, &mut keys);
+        self.list_keys(next, usize::MAX, &mut keys);
         while let Some(later) = ready.next().filter(|_| keys.len() < WRITE_KEYS) {
-            self.list_keys(later.commands(), &mut keys);
+            self.list_keys(later.commands(), usize::MAX, &mut keys);
         }
         drop(ready);
         let share = keys.len().div_ceil(WRITE_TASKS).max(TASK_KEYS_MIN);
         while !keys.is_empty() {
             sometimes!(host, self.lookups.for_writes > 0, "lookup.shared_out");
             self.lookups.for_writes += 1;
-            self.look_up(host, keys.split_off(keys.len().saturating_sub(share)), Writes);
+            self.look_up(
+                host,
+                keys.split_off(keys.len().saturating_sub(share)),
+                JobOutput::WritesLookedUp,
+            );
         }
         false
     }
@@ -149,7 +157,7 @@ impl Store {
     pub(crate) fn writes_looked_up(
         &mut self,
         host: &mut dyn Host,
-        LookedUp(Writes, found): LookedUp<Writes>,
+        found: Found,
     ) -> Result<(), StorageError> {
         self.lookups.for_writes -= 1;
         // A round is learnt as a whole, so that one part cannot push another out of memory.

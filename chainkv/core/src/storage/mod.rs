@@ -7,44 +7,42 @@ mod backup;
 mod batch;
 mod directory;
 mod entry;
+mod incoming;
 mod key;
 mod log;
 mod lookups;
 mod offline;
 mod outgoing;
+mod prefetch;
 mod scan;
 mod segments;
-mod snapshot;
 mod summary;
 mod table;
-mod warming;
 
 pub use backup::{BackupError, back_up, restore};
 pub use batch::{Batch, segment_number};
-pub(crate) use directory::mark_damaged;
+pub(crate) use directory::{mark_damaged, remove_set_aside};
 pub use entry::{Entry, RequestId};
-pub(crate) use lookups::{LookedUp, Writes};
+pub(crate) use incoming::Incoming;
+pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
-pub(crate) use outgoing::{Outgoing, Step};
-pub(crate) use segments::SegmentCreated;
-pub(crate) use snapshot::{Chunk, ChunkWritten, Incoming, LOT_BYTES_MIN};
-pub(crate) use table::{Checkpointed, Staging};
-pub(crate) use warming::Viewed;
+pub use outgoing::{Chunk, Cursor};
+pub(crate) use segments::Segment;
+pub(crate) use table::{Opened, Staging};
 
-use crate::engine::StorageError;
+use crate::engine::{StorageError, View};
 use crate::io::{info, warning};
+use crate::job::{self, JobOutput};
 use crate::{Chain, Config, Fact, Member, Position, command};
-use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use bytes::Bytes;
 use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
 use lookups::Lookups;
-use reprise_host::{Disk, DiskError, Host, Instruments, announce, buggify, sometimes};
+use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
 use summary::{Owner, Summary};
-use table::{Opened, Table};
+use table::Table;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// With more entries than this waiting for a lookup, a node takes no more.
@@ -64,14 +62,14 @@ pub(crate) struct Store {
     unsaved_bytes: u64,
     /// How much of the checkpoint under way has been handed to the engine.
     staged_percent: u64,
+    /// Counts the jobs that checkpoints have started.
+    checkpoint_steps: u64,
+    /// Whether the boot found part of a snapshot.
+    found_incoming: bool,
     /// Jobs that hold a view of the engine.
     viewers: usize,
     lookups: Lookups,
 }
-
-/// The outputs of the errands that remove trimmed files, and that put a snapshot in its place.
-pub(crate) struct Removed(pub(crate) Result<(), DiskError>);
-pub(crate) struct Adopted(Result<(), DiskError>);
 
 /// What the gateway that submitted an entry should be told.
 pub(crate) enum Applied<'a> {
@@ -102,7 +100,7 @@ impl Store {
         config: &Config,
         hash_key: u64,
     ) -> Result<Store, StorageError> {
-        let engine = directory::open_engine(&*disk, instruments, config)?;
+        let (engine, found_incoming) = directory::open_engine(&*disk, instruments, config)?;
         let table = Table::new(Opened::new(engine)?, hash_key);
         let summary = Summary::decode(&table.view().summary()?, Owner::of(config))?;
         let checkpoint = summary.applied;
@@ -116,6 +114,8 @@ impl Store {
             next_checkpoint: checkpoint,
             unsaved_bytes: 0,
             staged_percent: 100,
+            checkpoint_steps: 0,
+            found_incoming,
             viewers: 0,
             lookups: Lookups::default(),
         })
@@ -141,6 +141,16 @@ impl Store {
     pub(crate) fn commit(&mut self, index: u64) {
         assert!(index <= self.log.last().index, "only logged entries commit");
         self.committed = self.committed.max(index);
+    }
+
+    /// Whether this node's own data already leads to the committed position `snapshot`.
+    pub(crate) fn reaches(&self, snapshot: Position) -> bool {
+        snapshot.index <= self.committed || self.log.contains(snapshot)
+    }
+
+    /// A number that changes with each job of a checkpoint, while one is under way.
+    pub(crate) fn checkpoint_step(&self) -> Option<u64> {
+        self.table.is_checkpointing().then_some(self.checkpoint_steps)
     }
 
     /// Whether applying has fallen so far behind that no entries should be taken for now.
@@ -255,20 +265,21 @@ impl Store {
         let in_slices = self.is_large();
         self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)), in_slices);
         self.staged_percent = if in_slices { 0 } else { 100 };
+        self.checkpoint_steps += 1;
         self.next_checkpoint = self.summary.applied;
         self.unsaved_bytes = 0;
     }
 
     /// Takes a finished checkpoint into use and trims the log, sparing if it can what follows
-    /// `pinned`, the oldest snapshot that a peer is copying.
+    /// `pinned`, which a peer that is being rebuilt needs.
     pub(crate) fn end_checkpoint(
         &mut self,
         host: &mut dyn Host,
-        done: Checkpointed,
+        done: Opened,
         pinned: Option<u64>,
-    ) -> Result<Step, StorageError> {
+    ) {
         let changes = self.table.frozen().clone();
-        self.table.end_checkpoint(done.0?);
+        self.table.end_checkpoint(done);
         self.lookups.next_is_looked_up = false;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
@@ -278,7 +289,7 @@ impl Store {
         let retain =
             if buggify!(host, "log.retain_nothing") { 0 } else { settings.log_retain_bytes };
         let saved = self.checkpoint.index;
-        let mut trimmed = self.log.trim(pinned.unwrap_or(saved), retain);
+        let mut trimmed = self.log.trim(pinned.map_or(saved, |it| it.min(saved)), retain);
         if pinned.is_some() {
             sometimes!(host, "snapshot.pins_log");
             trimmed.extend(self.log.trim(saved, retain + settings.log_pin_bytes));
@@ -287,26 +298,30 @@ impl Store {
         if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");
             announce!(host, Fact::LogTrimmed);
-            host.errand(Box::new(move |host| {
+            job::spawn_io(host, move |host| {
                 let disk = host.disk();
-                Box::new(Removed(trimmed.into_iter().try_for_each(|it| it.remove(&*disk))))
-            }));
+                JobOutput::SegmentsRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
+            });
         }
-        Ok(Step { position: self.checkpoint, view: self.table.view().clone(), changes })
-    }
-
-    /// Drops something in a job, if it may be large. Freeing a checkpoint's changes would
-    /// hold up the event loop for many milliseconds.
-    pub(crate) fn discard(&mut self, host: &mut dyn Host, litter: impl Send + 'static) {
         if self.is_large() {
-            self.spawn_viewer(host, move || drop(litter));
+            // Freeing a checkpoint's changes would hold up the event loop for many milliseconds.
+            let garbage = (changes, self.lend_view());
+            job::spawn(host, move |_| {
+                drop(garbage);
+                JobOutput::ViewReleased
+            });
         }
     }
 
-    /// The last checkpoint, to be read from its start. It must be dropped before a snapshot is installed.
-    pub(crate) fn outgoing(&self) -> Outgoing {
-        let (view, owner) = (self.table.view().clone(), Owner::of(&self.config));
-        Outgoing { view, owner, next_key: Some(Bytes::new()), owed: Vec::new() }
+    /// The last checkpoint, for a job. Until [`Store::view_released`] has been called for it, no
+    /// snapshot replaces the engine, so the view stays usable.
+    pub(crate) fn lend_view(&mut self) -> Arc<dyn View> {
+        self.viewers += 1;
+        self.table.view().clone()
+    }
+
+    pub(crate) fn view_released(&mut self) {
+        self.viewers -= 1;
     }
 
     /// Whether no disk work is under way that an installed snapshot would undercut.
@@ -317,36 +332,30 @@ impl Store {
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.
     ///
-    /// The disk follows in an errand, which answers with [`Adopted`]. Until then the log is not
+    /// The disk follows in an IO task, which answers with [`JobOutput::SnapshotAdopted`]. Until then the log is not
     /// settled, so the node reports and confirms nothing, and no other snapshot may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         let (engine, summary) = incoming.complete.expect("it is complete");
         let position = summary.applied;
-        assert!(self.can_install() && position.index > self.committed);
+        assert!(self.can_install() && !self.reaches(position));
         let outdated = core::mem::replace(&mut self.table, Table::new(engine, host.random()));
         self.summary = summary;
         self.log.restart_after(position);
         self.log.awaits_snapshot = true;
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
         self.lookups = Lookups::default();
-        host.errand(Box::new(move |host| {
+        job::spawn_io(host, move |host| {
             sometimes!(host, "snapshot.installing");
             let adopted = directory::adopt_incoming(&*host.disk());
             // Closing the old file frees its blocks, which takes the disk too.
             drop(outdated);
-            Box::new(Adopted(adopted))
-        }));
+            JobOutput::SnapshotAdopted(adopted)
+        });
     }
 
-    pub(crate) fn adopted(
-        &mut self,
-        host: &mut dyn Host,
-        adopted: Adopted,
-    ) -> Result<(), StorageError> {
-        adopted.0?;
+    pub(crate) fn adopted(&mut self, host: &mut dyn Host) {
         self.log.awaits_snapshot = false;
         announce!(host, Fact::SnapshotInstalled);
         info!(host, "installed a snapshot up to {:?}", self.checkpoint);
-        Ok(())
     }
 }

@@ -45,9 +45,10 @@ impl Recovered {
         while self.store.applied().index < index.min(self.rank.index) {
             self.store.apply_next(&mut Unwatched)?;
         }
-        let saved = self.store.outgoing().chunk(u64::MAX)?.changes.into_iter();
-        let mut contents: BTreeMap<_, _> =
-            saved.filter_map(|(key, value)| Some((key, value?))).collect();
+        let mut contents = BTreeMap::new();
+        self.store.table.view().scan(&[], &mut |key, value| {
+            contents.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).is_none()
+        })?;
         for (key, value) in self.store.table.changes() {
             match value {
                 Some(value) => contents.insert(key, value),

@@ -1,89 +1,199 @@
 //! Reading the state for a peer, in chunks, while checkpoints go on changing it.
 //!
 //! While a view is held the engine reuses no page, and under load its file would soon double. So
-//! the reader moves on to each new checkpoint, and sends again whatever that changed among the keys
-//! that it has passed. The chunks, applied in order, give the checkpoint that the last was read from.
+//! each chunk is read from the latest checkpoint. Before it goes on to new keys, it repeats the keys
+//! already sent that the log has written to since. The sender thus needs no memory of the transfer:
+//! the [`Cursor`] and the log are enough, and any replica has both.
 
-use super::snapshot::Chunk;
+use super::Store;
+use super::log::Log;
+use super::segments::LogRange;
 use super::summary::{Owner, Summary};
-use super::table::Changes;
+use crate::codec::layout;
 use crate::engine::{Change, StorageError, View};
-use crate::{Position, codec};
+use crate::{Command, Position, Settings, codec};
+use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
+use reprise_host::{Host, buggify, sometimes};
 
-/// A checkpoint, and how it differs from the one before.
-#[derive(Clone)]
-pub(crate) struct Step {
-    pub(crate) position: Position,
-    pub(super) view: Arc<dyn View>,
-    pub(super) changes: Arc<Changes>,
+/// However small checkpoints are, a job may write this much of a snapshot. Less would make a rebuild
+/// crawl.
+const WRITE_BYTES_MIN: u64 = 2 << 10;
+/// One chunk looks through up to this many times its size of log, which mostly names keys that have
+/// not been sent yet, or names one key many times.
+const LOG_BYTES_PER_BYTE: u64 = 4;
+
+/// How far a snapshot has got. The receiver holds exactly the keys before `next_key`. Each value is
+/// from some checkpoint no later than `newest`, and reflects every entry up to `log_index`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    /// `None` once every key has been sent.
+    pub next_key: Option<Bytes>,
+    /// The last entry whose keys have been sent again.
+    pub log_index: u64,
+    /// How many of the next entry's keys have been too.
+    pub keys_done: usize,
+    /// The checkpoint that the last chunk was read from.
+    pub newest: Position,
+    /// The size of all chunks so far.
+    pub bytes: u64,
 }
 
-/// How far a peer has been served.
+layout!(struct Cursor { next_key, log_index, keys_done, newest, bytes });
+
+impl Default for Cursor {
+    fn default() -> Cursor {
+        let (next_key, newest) = (Some(Bytes::new()), Position::default());
+        Cursor { next_key, log_index: 0, keys_done: 0, newest, bytes: 0 }
+    }
+}
+
+impl Cursor {
+    pub(crate) fn has_begun(&self) -> bool {
+        self.next_key.as_ref().is_none_or(|key| !key.is_empty())
+    }
+
+    /// Whether the receiver holds exactly the checkpoint `newest`.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.next_key.is_none() && self.log_index == self.newest.index
+    }
+}
+
+/// Part of a snapshot. A key may come again in a later chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    /// Whether the snapshot starts from nothing here, so that earlier chunks are void.
+    pub is_first: bool,
+    /// Keys to set or delete.
+    pub changes: Vec<Change>,
+    /// Where these leave the receiver.
+    pub next: Cursor,
+    /// The encoded position, sessions and chain, if the snapshot is then complete.
+    pub summary: Option<Bytes>,
+    /// The size of the sender's file, for showing progress.
+    pub total_bytes: u64,
+}
+
+layout!(struct Chunk { is_first, changes, next, summary, total_bytes });
+
+impl Chunk {
+    /// Whether it holds as much as one checkpoint should.
+    pub(crate) fn is_full(&self, settings: &Settings) -> bool {
+        self.changes.len() as u64 >= settings.checkpoint_keys
+            || self.changes.iter().map(weight).sum::<u64>()
+                >= settings.checkpoint_bytes.max(WRITE_BYTES_MIN)
+    }
+
+    /// Adds the chunk that follows.
+    pub(crate) fn extend(&mut self, next: Chunk) {
+        assert!(self.summary.is_none() && !next.is_first, "chunks come in order");
+        self.changes.extend(next.changes);
+        (self.next, self.summary) = (next.next, next.summary);
+    }
+}
+
+fn weight((key, value): &Change) -> u64 {
+    (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
+}
+
+/// One chunk, to be read by an IO task.
 pub(crate) struct Outgoing {
-    pub(super) view: Arc<dyn View>,
-    pub(super) owner: Owner,
-    /// Keys from this one on have not been sent. `None` once all have.
-    pub(super) next_key: Option<Bytes>,
-    /// What the peer lacks of `view`, among the keys before that. The greatest comes first.
-    pub(super) owed: Vec<Change>,
+    view: Arc<dyn View>,
+    owner: Owner,
+    cursor: Cursor,
+    /// The entries after the cursor's, if the view is newer than that.
+    log: Option<LogRange>,
+    limit: u64,
+}
+
+impl Store {
+    /// Whether the log can bring a peer that has reached this cursor up to date.
+    pub(crate) fn can_resume(&self, cursor: &Cursor) -> bool {
+        let log: &Log = &self.log;
+        log.base().index <= cursor.log_index && log.contains(cursor.newest)
+    }
+
+    /// The chunk after a cursor that [`Store::can_resume`], or else the first. The task that reads it
+    /// holds a view.
+    pub(crate) fn outgoing(&mut self, host: &mut dyn Host, after: Option<Cursor>) -> Outgoing {
+        let (newest, chunk_bytes) = (self.checkpoint, self.config.settings.chunk_bytes);
+        let cursor = after.unwrap_or(Cursor { log_index: newest.index, ..Cursor::default() });
+        assert!(cursor.log_index <= newest.index && cursor.newest.index <= newest.index);
+        let short = buggify!(host, "snapshot.short_chunk");
+        let limit = chunk_bytes.min(if short { 2_048 } else { u64::MAX });
+        let reads_log = cursor.log_index < newest.index
+            && !(cursor.next_key.is_some() && buggify!(host, "snapshot.stays"));
+        sometimes!(host, reads_log, "snapshot.moves_on");
+        let log = reads_log.then(|| self.log.range(cursor.log_index, LOG_BYTES_PER_BYTE * limit));
+        let (view, owner) = (self.lend_view(), Owner::of(&self.config));
+        Outgoing { view, owner, cursor: Cursor { newest, ..cursor }, log, limit }
+    }
 }
 
 impl Outgoing {
-    /// Whether the peer will have all of the present view, as far as it has been read.
-    pub(crate) fn can_step(&self) -> bool {
-        self.owed.is_empty()
+    pub(crate) fn log_index(&self) -> u64 {
+        self.cursor.log_index
     }
 
-    /// Moves on to the checkpoint that followed the present one.
-    pub(crate) fn step(&mut self, step: Step) {
-        assert!(self.can_step());
-        let is_passed = |key: &[u8]| self.next_key.as_ref().is_none_or(|next| key < &next[..]);
-        let passed = step.changes.iter().filter(|(key, _)| is_passed(key));
-        let shared = Bytes::copy_from_slice;
-        self.owed =
-            passed.map(|(key, value)| (shared(key), value.as_deref().map(shared))).collect();
-        self.owed.sort_unstable_by(|a, b| b.0.cmp(&a.0));
-        self.view = step.view;
-    }
-
-    /// So many chunks, or fewer if the last is among them.
-    pub(crate) fn chunks(&mut self, count: usize, limit: u64) -> Result<Vec<Chunk>, StorageError> {
-        let mut chunks = Vec::<Chunk>::new();
-        while chunks.len() < count && chunks.last().is_none_or(|chunk| chunk.last.is_none()) {
-            chunks.push(self.chunk(limit)?);
-        }
-        Ok(chunks)
-    }
-
-    /// About `limit` bytes. New keys get half, or the copy might never get past its debts.
-    pub(super) fn chunk(&mut self, limit: u64) -> Result<Chunk, StorageError> {
-        let (mut changes, mut weight) = (Vec::new(), 0);
-        let share = if self.next_key.is_some() { limit / 2 } else { limit };
-        while let Some(change) = self.owed.pop_if(|_| weight < share) {
-            weight += Chunk::weight(&change);
-            changes.push(change);
-        }
-        if let Some(first) = self.next_key.take() {
-            self.view.scan(&first, &mut |key, value| {
-                let change = (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)));
+    /// About `limit` bytes. The log comes first, since a copy that cannot keep up with it never ends.
+    pub(crate) fn read(mut self) -> Result<Chunk, StorageError> {
+        let (is_first, mut changes, mut size) = (!self.cursor.has_begun(), Vec::new(), 0);
+        let log = self.log.take();
+        let is_up_to_date = match log {
+            Some(log) => self.repeat_written_keys(log, &mut changes, &mut size)?,
+            None => true,
+        };
+        let Outgoing { view, owner, mut cursor, limit, .. } = self;
+        if let Some(first) = cursor.next_key.take_if(|_| is_up_to_date && size < limit) {
+            view.scan(&first, &mut |key, value| {
                 assert!(key >= &first[..], "a scan goes forwards");
-                weight += Chunk::weight(&change);
+                let change = (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)));
+                size += weight(&change);
                 changes.push(change);
-                self.next_key = (weight >= limit).then(|| [key, &[0]].concat().into());
-                weight < limit
+                cursor.next_key = (size >= limit).then(|| [key, &[0]].concat().into());
+                size < limit
             })?;
         }
-        // The last key that is sent again may overshoot, and so may the last new one.
-        let largest = changes.iter().map(Chunk::weight).max().unwrap_or(0);
-        assert!(weight.saturating_sub(2 * largest) <= limit, "a chunk is cut off at its limit");
-        if self.next_key.is_some() || !self.owed.is_empty() {
-            return Ok(Chunk { changes, last: None });
-        }
+        assert!(size - changes.last().map_or(0, weight) < limit, "a chunk is cut off at its limit");
+        cursor.bytes += size;
         let mut summary = Vec::new();
-        codec::encode(&Summary::decode(&self.view.summary()?, self.owner)?, &mut summary);
-        Ok(Chunk { changes, last: Some(summary.into()) })
+        if cursor.is_complete() {
+            codec::encode(&Summary::decode(&view.summary()?, owner)?, &mut summary);
+        }
+        let summary = cursor.is_complete().then(|| summary.into());
+        Ok(Chunk { is_first, changes, next: cursor, summary, total_bytes: view.file_bytes() })
+    }
+
+    /// Adds the present values of the keys that the peer holds and that these entries may have
+    /// written. Answers whether that reached the view's checkpoint.
+    fn repeat_written_keys(
+        &mut self,
+        log: LogRange,
+        changes: &mut Vec<Change>,
+        size: &mut u64,
+    ) -> Result<bool, StorageError> {
+        let (cursor, mut repeated) = (&mut self.cursor, BTreeSet::new());
+        for entry in log.read()?.iter().take((cursor.newest.index - cursor.log_index) as usize) {
+            let mut keys = Vec::new();
+            for command in Command::decode_all(entry.commands()) {
+                command.for_each_key_written(|key| keys.push(Bytes::copy_from_slice(key)));
+            }
+            for key in keys.drain(..).skip(cursor.keys_done) {
+                if *size >= self.limit {
+                    return Ok(false);
+                }
+                cursor.keys_done += 1;
+                let is_held = cursor.next_key.as_ref().is_none_or(|next| key < *next);
+                if is_held && repeated.insert(key.clone()) {
+                    let value = self.view.get(&key)?;
+                    changes.push((key, value));
+                    *size += changes.last().map_or(0, weight);
+                }
+            }
+            (cursor.log_index, cursor.keys_done) = (cursor.log_index + 1, 0);
+        }
+        Ok(cursor.log_index == cursor.newest.index)
     }
 }

@@ -30,10 +30,11 @@ pub(crate) struct Scan {
 impl Store {
     /// Captures the applied state for an encoded scan. That holds a view, so read it with
     /// [`Store::spawn_viewer`].
-    pub(crate) fn scan(&self, command: &[u8]) -> Scan {
+    pub(crate) fn scan(&mut self, command: &[u8]) -> Scan {
         let (_, from, count) = decode(command);
+        let view = self.lend_view();
         let (recent, frozen) = self.table.unsaved();
-        let (view, recent) = (self.table.view().clone(), first_changes(recent, from, count));
+        let (view, recent) = (view, first_changes(recent, from, count));
         Scan { command: command.into(), view, frozen: frozen.cloned(), recent }
     }
 }

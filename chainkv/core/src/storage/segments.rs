@@ -4,8 +4,8 @@
 
 use super::batch::{Batch, ReadBatch, segment_name, segment_number};
 use crate::engine::StorageError;
+use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
-use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -13,7 +13,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File, Host, Instruments, JobHost, buggify, sometimes};
 
-pub(super) struct Segment {
+pub(crate) struct Segment {
     number: u64,
     file: Arc<dyn File>,
     size: u64,
@@ -24,9 +24,6 @@ impl Segment {
         disk.remove(&segment_name(self.number))
     }
 }
-
-/// The output of the errand that durably creates the next segment.
-pub(crate) struct SegmentCreated(Result<Segment, DiskError>);
 
 /// Where a batch is.
 #[derive(Clone, Copy)]
@@ -104,7 +101,7 @@ impl Segments {
     }
 
     /// Starts to write and sync a batch. Once that is done, pass the place to [`Self::add`].
-    /// If it needs a new segment, an errand first answers with [`SegmentCreated`].
+    /// If it needs a new segment, an IO task first answers with [`SegmentCreated`].
     pub(super) fn write(
         &mut self,
         host: &mut dyn Host,
@@ -119,21 +116,16 @@ impl Segments {
         }
         batch.encode(segment, offset, &mut self.buffer);
         if is_new {
-            host.errand(Box::new(move |host| Box::new(SegmentCreated(create(host, segment)))));
+            job::spawn_io(host, move |host| JobOutput::SegmentCreated(create(host, segment)));
         } else {
             self.write_buffer(host);
         }
         Place { after: batch.after, segment, offset, size: self.buffer.len() }
     }
 
-    pub(super) fn created(
-        &mut self,
-        host: &mut dyn Host,
-        created: SegmentCreated,
-    ) -> Result<(), StorageError> {
-        self.segments.push_back(created.0?);
+    pub(super) fn created(&mut self, host: &mut dyn Host, segment: Segment) {
+        self.segments.push_back(segment);
         self.write_buffer(host);
-        Ok(())
     }
 
     fn write_buffer(&mut self, host: &mut dyn Host) {
@@ -161,7 +153,7 @@ impl Segments {
     }
 
     /// Where the durable entries are that follow index `after`, up to `last` or about `limit` bytes.
-    pub(super) fn passage(&self, after: u64, last: u64, limit: u64) -> Passage {
+    pub(super) fn range(&self, after: u64, last: u64, limit: u64) -> LogRange {
         let (mut batches, mut size, mut reached) = (Vec::new(), 0, after);
         // Entries weigh less than their batches, and most of a batch may be void or not wanted. Naming
         // too many costs little, since reading stops at the limit.
@@ -173,7 +165,7 @@ impl Segments {
             reached = self.places.get(next).map_or(last, |next| next.after.index.min(last));
             batches.push((segment.file.clone(), place, reached));
         }
-        Passage { after, limit, batches }
+        LogRange { after, limit, batches }
     }
 
     /// Gives up the oldest segment if it holds nothing after index `up_to`, and at least `retain`
@@ -200,17 +192,17 @@ fn create(host: &mut dyn JobHost, number: u64) -> Result<Segment, DiskError> {
     Ok(Segment { number, file, size: 0 })
 }
 
-/// Part of the log, to be read by an errand. Durable batches never change, and their files stay open.
-pub(crate) struct Passage {
+/// Part of the log, to be read by an IO task. Durable batches never change, and their files stay open.
+pub(crate) struct LogRange {
     after: u64,
     limit: u64,
     /// Each with the last index that is wanted of it.
     batches: Vec<(Arc<dyn File>, Place, u64)>,
 }
 
-impl Passage {
+impl LogRange {
     pub(crate) fn read(self) -> Result<Vec<Entry>, StorageError> {
-        let Passage { mut after, limit, batches } = self;
+        let LogRange { mut after, limit, batches } = self;
         let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());
         for (file, place, end) in batches {
             bytes.resize(place.size, 0);

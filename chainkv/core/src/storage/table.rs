@@ -3,6 +3,7 @@
 use super::key::Key;
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
+use crate::job::{self, JobOutput};
 use alloc::borrow::ToOwned;
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -18,7 +19,7 @@ pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 pub(super) type Values = hashbrown::HashMap<Key, Option<Bytes>, FixedState>;
 
 /// An engine with a view of its latest checkpoint. Making one reads the disk, so jobs do that.
-pub(super) struct Opened {
+pub(crate) struct Opened {
     view: Arc<dyn View>,
     engine: Box<dyn Engine>,
 }
@@ -40,9 +41,6 @@ pub(super) struct Table {
     /// `None` while that job owns it. Declared after `view`, which must be dropped first.
     engine: Option<Box<dyn Engine>>,
 }
-
-/// A checkpoint job's output.
-pub(crate) struct Checkpointed(pub(super) Result<Opened, StorageError>);
 
 /// A large checkpoint between two of its jobs.
 pub(crate) struct Staging {
@@ -114,8 +112,8 @@ impl Table {
         sorted(&self.recent)
     }
 
-    /// Hands the recent changes and the engine to a job, which answers with [`Checkpointed`].
-    /// With `in_slices` it only begins, and answers with [`Staging`].
+    /// Hands the recent changes and the engine to a job, which answers with [`JobOutput::Checkpointed`].
+    /// With `in_slices` it only begins, and answers with [`JobOutput::Staged`].
     pub(super) fn begin_checkpoint(
         &mut self,
         host: &mut dyn Host,
@@ -127,19 +125,20 @@ impl Table {
             Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         self.frozen = Some(frozen.clone());
-        host.spawn(Box::new(move |host| {
+        job::spawn(host, move |host| {
             sometimes!(host, "checkpoint.writing");
             let changes = sorted(&frozen);
             if !in_slices {
-                return Box::new(Checkpointed(
-                    engine.checkpoint(changes, &summary).and_then(|()| Opened::new(engine)),
-                ));
+                let written = engine.checkpoint(changes, &summary);
+                return JobOutput::Checkpointed(written.and_then(|()| Opened::new(engine)));
             }
             match engine.begin(changes) {
-                Ok(due) => Box::new(Staging { engine, changes: due.into(), staged: 0, summary }),
-                Err(error) => Box::new(Checkpointed(Err(error))),
+                Ok(due) => {
+                    JobOutput::Staged(Staging { engine, changes: due.into(), staged: 0, summary })
+                }
+                Err(error) => JobOutput::Checkpointed(Err(error)),
             }
-        }));
+        });
     }
 
     pub(super) fn end_checkpoint(&mut self, Opened { view, engine }: Opened) {

@@ -1,5 +1,5 @@
 //! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep. Only a
-//! node that has lately sent a snapshot may keep `log_pin_bytes` too.
+//! node that has heard of a rebuild may keep `log_pin_bytes` too, until that has ended.
 //!
 //! Removals need not be synced, so a checkpoint is judged only once a later log file has been
 //! created, which syncs the directory. It leaves alone the engine's file, and a log cut too short.
@@ -10,7 +10,7 @@ use chainkv_core::{NODES, Settings};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
-/// A sender cannot know at once that its receiver has gone, and may be paused meanwhile.
+/// A node cannot know at once that a rebuild has ended, and may be paused or cut off meanwhile.
 const PINNED_FOR: Span = Span::secs(180);
 
 pub struct LogSize {
@@ -38,14 +38,17 @@ impl LogSize {
     /// The node's log must just have been followed.
     pub fn checkpointed(
         &mut self,
-        View { world, logs, .. }: &View<'_>,
+        View { world, logs, chains, .. }: &View<'_>,
         node: NodeId,
         index: u64,
     ) -> Result<(), Violation> {
         let (newest, unjudged) = (logs.newest_file(node), &mut self.unjudged[node.index()]);
         // One more file may have been on its way at the time.
         let due = unjudged.take_if(|&mut (_, then, _)| newest > then + 1);
-        let transfer = self.transfers[node.index()].filter(|&at| world.now() < at + PINNED_FOR);
+        let transfer = self.transfers[node.index()].filter(|&at| {
+            let whole = chains.current().filter(|_| chains.is_whole());
+            whole.is_none_or(|(_, created)| world.now() < at.max(created.at) + PINNED_FOR)
+        });
         let pinned = transfer.map_or(0, |_| self.settings.log_pin_bytes);
         unjudged.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
         let Some((checkpoint, _, kept_max)) = due else { return Ok(()) };

@@ -47,7 +47,11 @@ impl Rebuilds {
     ) -> Result<(), Violation> {
         let (now, slot) = (world.now(), &mut self.under_way[node.index()]);
         let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
-        *slot = Some(Rebuild { began: slot.map_or(now, |it| it.began), saved_at: now, bytes });
+        *slot = (bytes > 0).then(|| Rebuild {
+            began: slot.map_or(now, |it| it.began),
+            saved_at: now,
+            bytes,
+        });
         let is_judged = |lost: &Rebuild| self.is_judged && lost.saved_at >= lost.began + LOST_MIN;
         let Some(lost) = lost.filter(is_judged) else { return Ok(()) };
         let faults = faults_since(world, lost.began + LOST_MIN / 2);

@@ -127,7 +127,7 @@ impl Operator {
         }
         let node = &self.nodes[at];
         let applied = number(node, "applied_index:").zip(self.target_index).map(|(a, b)| a.min(b));
-        if let Some(reached) = applied.zip(number(node, "snapshot_received_bytes:"))
+        if let Some(reached) = applied.zip(number(node, "rebuild_bytes:"))
             && reached > self.furthest[at]
         {
             (self.furthest[at], self.progress_at) = (reached, Some(now));

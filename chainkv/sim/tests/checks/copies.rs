@@ -1,52 +1,77 @@
-//! A copy of a large state takes minutes, and must not be begun again without need.
+//! A copy of a large state takes days, and must not be begun again without need.
 
 use crate::saboteur::{Sabotage, Sabotaged};
 use crate::{run, slow_copies};
-use chainkv_core::Message;
-use reprise_host::{Host, NodeId, Span};
-use serde_json::json;
-use std::collections::BTreeSet;
-use std::sync::Mutex;
+use chainkv_core::Fact;
+use reprise_host::{Disk, NodeId, Span};
+use serde_json::{Value, json};
+use std::cell::RefCell;
 
-/// The lender and the number of each loan of which a chunk has arrived.
-static LOANS: Mutex<BTreeSet<(NodeId, u64)>> = Mutex::new(BTreeSet::new());
+thread_local! {
+    /// How much of its snapshot the node had saved, each time that it saved some.
+    static SAVED: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
+}
 
 #[derive(Default)]
-struct Counts;
+struct Follows {
+    is_rebuilt: bool,
+}
 
-impl Sabotage for Counts {
-    fn receive(
-        &mut self,
-        _host: &mut dyn Host,
-        from: NodeId,
-        message: Message,
-    ) -> Vec<(NodeId, Message)> {
-        if let Message::SnapshotChunk { loan, .. } = message {
-            LOANS.lock().unwrap().insert((from, loan));
-        }
-        vec![(from, message)]
+impl Sabotage for Follows {
+    fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
+        self.is_rebuilt = me == NodeId(4);
     }
+
+    fn announce(&mut self, fact: Fact) -> Option<Fact> {
+        if let Fact::SnapshotSaved { bytes: bytes @ 1.. } = fact
+            && self.is_rebuilt
+        {
+            SAVED.with_borrow_mut(|saved| saved.push(bytes));
+        }
+        Some(fact)
+    }
+}
+
+/// Node 4 loses its disk, and these faults strike while it is being rebuilt under load.
+fn is_rebuilt_once(interruptions: &[Value]) {
+    let wipe = json!({ "at": "40s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
+    let outcome = run::<Sabotaged<Follows>>(&slow_copies(
+        [&[wipe], interruptions].concat().into(),
+        Span::secs(70),
+    ));
+    assert_eq!(outcome.violation, None);
+    let saved = SAVED.take();
+    assert!(!saved.is_empty() && saved.is_sorted(), "the rebuild began again: {saved:?}");
+}
+
+fn fault(at: &str, lasts: &str, nodes: &[u8], action: Value) -> Value {
+    json!({ "at": at, "lasts": lasts, "target": { "nodes": nodes }, "do": action })
+}
+
+#[test]
+fn a_rebuild_survives_three_interruptions_of_its_own_node() {
+    is_rebuilt_once(&[
+        fault("44s", "1s", &[4], json!("crash")),
+        fault("47s", "4s", &[4], json!("power_loss")),
+        fault("53s", "12s", &[4], json!({ "partition": {} })),
+    ]);
+}
+
+#[test]
+fn a_rebuild_survives_a_restart_of_every_node() {
+    is_rebuilt_once(&[fault("46s", "1s", &[0, 1, 2, 3, 4], json!("power_loss"))]);
 }
 
 /// A forced recovery puts every node in the chain, however far behind, and so does this buggify.
 #[test]
-fn a_node_that_is_put_in_a_chain_goes_on_with_the_copy_that_it_has_begun() {
+fn a_rebuild_survives_the_loss_of_its_sender_and_being_put_in_a_chain() {
     let takes_all =
         json!({ "buggify": { "site": "chain.take_laggards", "per_million": 1_000_000 } });
-    let mut lenders_that_stayed_up = 0;
     for crashed in 0..4 {
-        let faults = json!([
-            { "at": "20s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" },
-            { "at": "26s", "lasts": "30s", "target": "all", "do": takes_all },
-            { "at": "26s", "lasts": "1s", "target": { "nodes": [crashed] }, "do": "crash" },
+        is_rebuilt_once(&[fault("46s", "20s", &[crashed], json!("crash"))]);
+        is_rebuilt_once(&[
+            fault("46s", "20s", &[0, 1, 2, 3, 4], takes_all.clone()),
+            fault("46s", "1s", &[crashed], json!("crash")),
         ]);
-        let plan = slow_copies(faults, Span::secs(60));
-        assert_eq!(run::<Sabotaged<Counts>>(&plan).violation, None);
-        let loans = std::mem::take(&mut *LOANS.lock().unwrap());
-        if loans.iter().all(|&(lender, _)| lender != NodeId(crashed)) {
-            lenders_that_stayed_up += 1;
-            assert_eq!(loans.len(), 1, "{loans:?}");
-        }
     }
-    assert!(lenders_that_stayed_up > 0);
 }

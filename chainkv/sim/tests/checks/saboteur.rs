@@ -11,6 +11,7 @@ use reprise_sim::{
     ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System,
 };
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -119,6 +120,10 @@ impl<S: Sabotage> System for Sabotaged<S> {
         ChainKv::survives(damage)
     }
 
+    fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        self.0.stats(stats);
+    }
+
     fn has_role(node: &Victim<S>, role: &str) -> bool {
         ChainKv::has_role(&node.replica, role)
     }
@@ -138,7 +143,8 @@ impl<S: Sabotage> Node for Victim<S> {
                 let event = Event::Message { from, bytes: &encoded(&message) };
                 replica.handle(&mut Tap { host, sabotage }, event);
             }
-        } else {
+        } else if !matches!(&event, Event::JobDone(output) if output.is::<()>()) {
+            // That would be the output of a job of the sabotage's own.
             replica.handle(&mut Tap { host, sabotage }, event);
         }
     }

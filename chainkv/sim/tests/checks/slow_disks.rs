@@ -1,6 +1,7 @@
-//! What clients see when syncs take a large part of a second, on one node or on all.
+//! What clients see when disks or links are slow, on one node or on all.
 
 use reprise_host::Span;
+use reprise_plan::{Chance, Pick};
 use reprise_test::{Action, Outcome, Simulation, Story, Target};
 
 /// The store as it is shipped, on machines that are otherwise quick.
@@ -45,26 +46,43 @@ fn on_slow_disks_one_change_drops_a_dead_member_and_one_takes_it_back() {
     }
 }
 
-#[test]
-fn a_node_with_a_slowish_disk_rejoins_at_the_first_try() {
-    let away = Story::new().wait("3s").inject(3, slow_by(300)).crash(3).wait("5s");
-    for outcome in play(&away.restart(3).wait("30s")) {
-        assert_eq!(outcome.stats["chain_changes"], 2);
+/// One change drops the node and one takes it back. Until the first, throughput may fall.
+fn is_dropped_once(story: &Story, degraded_seconds_max: u64) {
+    for Outcome { stats, .. } in play(story) {
+        assert_eq!(stats["chain_changes"], 2, "{stats:?}");
+        assert!(stats["degraded_seconds"] <= degraded_seconds_max, "{stats:?}");
+        assert!(stats["longest_wait_ms"] < 4_000, "{stats:?}");
     }
 }
 
 #[test]
-fn a_member_with_a_far_slower_disk_is_dropped_and_stays_out_until_that_recovers() {
-    let story = Story::new().wait("3s").inject("middle", slow_by(3_000)).wait("30s");
-    for outcome in play(&story) {
-        assert_eq!(outcome.stats["chain_changes"], 2);
+fn a_node_that_returns_with_a_slow_disk_stays_out_until_that_recovers() {
+    let away = Story::new().wait("3s").inject(3, slow_by(300)).crash(3).wait("5s");
+    is_dropped_once(&away.restart(3).wait("30s"), 5);
+}
+
+#[test]
+fn a_member_with_a_slow_disk_is_dropped_and_stays_out_until_that_recovers() {
+    for (role, millis) in
+        [("head", 45), ("tail", 180), ("middle", 450), ("head", 900), ("tail", 3_000)]
+    {
+        is_dropped_once(&Story::new().wait("3s").inject(role, slow_by(millis)).wait("30s"), 5);
     }
 }
 
 #[test]
 fn a_member_whose_disk_gets_slower_step_by_step_is_dropped_all_the_same() {
-    let slowish = Story::new().wait("3s").inject(2, slow_by(600)).wait("5s");
-    for outcome in play(&slowish.inject(2, slow_by(2_300)).wait("30s")) {
-        assert_eq!(outcome.stats["chain_changes"], 2);
+    let slowish = Story::new().wait("3s").inject(2, slow_by(900)).wait("1s");
+    is_dropped_once(&slowish.inject(2, slow_by(2_650)).wait("30s"), 5);
+}
+
+/// Its own clients still wait for the link, so throughput is not judged.
+#[test]
+fn a_member_with_a_slow_link_is_dropped_and_stays_out_until_that_recovers() {
+    let pick = Pick { per_million: Chance::CERTAIN, to: None, kind: None };
+    let slow = Action::Reorder { pick, by: Span::millis(400) };
+    for role in ["head", "middle", "tail"] {
+        let story = Story::new().wait("3s").inject(role, slow.clone()).wait("30s");
+        is_dropped_once(&story.reaches("proposal.to_drop_slow_link"), u64::MAX);
     }
 }

@@ -50,7 +50,7 @@ fn a_node_whose_disk_is_frozen_serves_its_clients_through_the_others() {
 
 #[test]
 fn a_tail_that_cannot_read_is_replaced_although_nobody_writes() {
-    play(stall("tail").reaches("proposal.after_stall"), "{ get = 1 }");
+    play(stall("tail").reaches("proposal.to_drop_slow_disk"), "{ get = 1 }");
 }
 
 #[test]

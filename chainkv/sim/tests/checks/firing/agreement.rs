@@ -32,7 +32,11 @@ fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
     struct AddsKey;
     impl Sabotage for AddsKey {
         fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::SnapshotChunk { changes, last: Some(_), .. } = &mut message {
+            if let Message::SnapshotChunk {
+                chunk: chainkv_core::Chunk { changes, summary: Some(_), .. },
+                ..
+            } = &mut message
+            {
                 changes.push(("stowaway".into(), Some("1".into())));
             }
             Some(message)

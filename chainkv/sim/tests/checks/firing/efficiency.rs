@@ -1,10 +1,12 @@
 //! Sabotages that `efficiency` must catch.
 
 use super::{absence, fires, quiet, restarts, unloaded};
+use crate::plan;
 use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::{Message, Status};
 use reprise_host::{Disk, Host, NodeId, Span};
 use reprise_plan::Plan;
+use serde_json::json;
 use std::collections::BTreeSet;
 
 fn idle() -> Plan {
@@ -86,7 +88,9 @@ fn efficiency_catches_sound_members_that_are_left_out() {
 fn efficiency_catches_a_chain_that_changes_under_load() {
     // Now and then in its first twenty seconds, it seems to have restarted.
     says!(|status, nth| status.boot.0 ^= u64::from(nth < 40 && nth % 5 == 4));
-    fires::<Says>(&quiet(), "efficiency", "the chain changes for no reason");
+    fires::<Says>(&quiet(), "efficiency", "the chain changes with no fault");
+    let pause = json!([{ "at": "0s", "lasts": "1ms", "target": "all", "do": "pause" }]);
+    fires::<Says>(&plan(pause), "efficiency", "the chain changes for no reason");
 }
 
 #[test]

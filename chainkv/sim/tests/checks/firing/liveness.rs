@@ -4,8 +4,8 @@ use super::{absence, fires, snapshot, unloaded};
 use crate::saboteur::Sabotage;
 use crate::{plan, run};
 use chainkv_core::{Entry, Message};
-use reprise_host::{Disk, File, Span};
-use reprise_plan::Plan;
+use reprise_host::{Disk, File, NodeId, Span};
+use reprise_plan::{Plan, Target};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -28,18 +28,19 @@ fn liveness_catches_a_node_that_never_catches_up() {
 }
 
 #[test]
-fn a_steady_copy_may_outlast_the_deadline_but_one_that_keeps_starting_again_may_not() {
+fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not() {
     let mut plan = snapshot();
     (plan.calm_at, plan.calm_for) = (Span::secs(21), Span::secs(8));
     let steady = run::<chainkv_sim::ChainKv>(&plan);
     assert!(steady.simulated > plan.calm_at + plan.calm_for);
 
-    /// Withholds each transfer's twentieth chunk.
+    /// Asks for no more than the first few thousand bytes of a snapshot.
     #[derive(Default)]
     struct NeverFinishes;
     impl Sabotage for NeverFinishes {
         fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message).filter(|it| !matches!(it, Message::SnapshotChunk { number: 20, .. }))
+            Some(message)
+                .filter(|it| !matches!(it, Message::SnapshotFetch { after } if after.bytes > 5_000))
         }
     }
     fires::<NeverFinishes>(&plan, "liveness", "a node never rejoins the chain");
@@ -103,5 +104,7 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     }
     let mut plan = absence("26s");
     plan.calm_at = Span::secs(30);
+    fires::<Loyal>(&plan, "availability", "one failure stops writes for too long");
+    plan.faults[0].target = Target::Nodes(vec![NodeId(3), NodeId(4)]);
     fires::<Loyal>(&plan, "availability", "writes stop though a quorum is well");
 }

@@ -3,25 +3,19 @@
 //! Three voters overlap every earlier chain in a process that remembers it, and five nodes include
 //! the intact replica. Either way, the quorum's highest-ranked log holds all that was committed.
 
-use super::Protocol;
-use super::lease::LEASE_WAIT;
-use super::lineup::{Report, keep_tail, line_up, member};
-use super::trigger::Reason;
+use super::Reason;
+use super::selection::{Report, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
+use crate::protocol::Protocol;
+use crate::protocol::lease::LEASE_WAIT;
+use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
 use crate::{Chain, Entry, Epoch, Fact, Member, Message, NODES, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
 
-/// How long a quorum waits for nodes that seem alive, so that they are not left out of the chain.
-/// Like the next, it is lengthened for slow disks.
-const GRACE: Span = Span::millis(150);
-/// How long a proposal may go without progress. It is longer than the lease wait.
-const PATIENCE: Span = Span::secs(2);
-
 pub(super) struct Proposal {
     epoch: Epoch,
-    reason: Reason,
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
     reports: Vec<Report>,
     phase: Phase,
@@ -92,20 +86,22 @@ impl Proposal {
 impl Protocol {
     pub(super) fn propose(&mut self, io: &mut Io<'_>, reason: Reason) {
         let now = io.host.now();
-        let promises = self.peers.heard(now).map(|(_, peer)| peer.promised);
+        let promises = self.health.peers.heard(now).map(|(_, peer)| peer.promised);
         let highest = promises.fold(self.store.log.promised(), Epoch::max);
         let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
         info!(io.host, "proposing {epoch:?} because {reason}");
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
-        self.proposal =
-            Some(Proposal { epoch, reason, reports: Vec::new(), phase, progress_at: now });
+        self.reconfiguration.proposal =
+            Some(Proposal { epoch, reports: Vec::new(), phase, progress_at: now });
         io.send(io.me, Message::Seal { epoch });
     }
 
-    pub(super) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
+    pub(in crate::protocol) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
         self.on_status(io, from, status);
-        let Some(proposal) = self.proposal.as_mut().filter(|it| it.epoch == status.promised) else {
+        let Some(proposal) =
+            self.reconfiguration.proposal.as_mut().filter(|it| it.epoch == status.promised)
+        else {
             return;
         };
         if !matches!(proposal.phase, Phase::Sealing { .. }) {
@@ -122,8 +118,14 @@ impl Protocol {
         }
     }
 
-    pub(super) fn on_confirmed(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch) {
-        if let Some(proposal) = self.proposal.as_mut().filter(|proposal| proposal.epoch == epoch)
+    pub(in crate::protocol) fn on_confirmed(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        epoch: Epoch,
+    ) {
+        if let Some(proposal) =
+            self.reconfiguration.proposal.as_mut().filter(|proposal| proposal.epoch == epoch)
             && let Phase::Confirming { waiting_for, .. } = &mut proposal.phase
         {
             waiting_for.remove(from);
@@ -132,19 +134,19 @@ impl Protocol {
     }
 
     pub(super) fn tick_proposal(&mut self, io: &mut Io<'_>, now: Instant) {
-        let Some(proposal) = &self.proposal else { return };
-        let patience = PATIENCE + self.answer_time(now, |_| true);
-        if now.since(proposal.progress_at) >= patience || buggify!(io.host, "proposal.give_up") {
+        let Some(proposal) = &self.reconfiguration.proposal else { return };
+        let timeout = PROPOSAL_TIMEOUT + self.health.answer_time(now, |_| true);
+        if now.since(proposal.progress_at) >= timeout || buggify!(io.host, "proposal.give_up") {
             sometimes!(io.host, "proposal.abandoned");
             info!(io.host, "gave up on {:?}", proposal.epoch);
-            self.proposal = None;
+            self.reconfiguration.proposal = None;
         } else {
             proposal.ask(io);
         }
     }
 
-    pub(super) fn advance_proposal(&mut self, io: &mut Io<'_>) {
-        if self.proposal.is_some() {
+    pub(in crate::protocol) fn advance_proposal(&mut self, io: &mut Io<'_>) {
+        if self.reconfiguration.proposal.is_some() {
             let now = io.host.now();
             self.freeze_quorum(io, now);
             self.pick_chain(io, now);
@@ -153,14 +155,14 @@ impl Protocol {
     }
 
     fn freeze_quorum(&mut self, io: &mut Io<'_>, now: Instant) {
-        let Some(proposal) = &self.proposal else { return };
-        let reachable = self.peers.reachable(now).map(|(node, _)| node);
+        let Some(proposal) = &self.reconfiguration.proposal else { return };
+        let reachable = self.health.peers.reachable(now).map(|(node, _)| node);
         let stragglers: NodeSet = reachable.filter(|&node| !proposal.has_report(node)).collect();
-        let grace = GRACE + self.answer_time(now, |node| stragglers.contains(node));
-        let Some(proposal) = &mut self.proposal else { return };
+        let grace = GRACE + self.health.answer_time(now, |node| stragglers.contains(node));
+        let Some(proposal) = &mut self.reconfiguration.proposal else { return };
         let Phase::Sealing { quorum_since } = &mut proposal.phase else { return };
         let reports = || proposal.reports.iter().map(|(_, status)| status);
-        let is_forced = self.force.as_ref().is_some_and(|force| {
+        let is_forced = self.reconfiguration.force.as_ref().is_some_and(|force| {
             force.boots.iter().all(|&boot| reports().any(|status| status.boot == boot))
         });
         if !is_forced && !is_quorum(reports()) {
@@ -194,27 +196,26 @@ impl Protocol {
         );
         proposal.phase = Phase::Fetching { frozen_at: now, source, best };
         proposal.progress_at = now;
-        self.copier.wake();
+        self.catch_up.wake();
     }
 
     /// Any log that ranks with the quorum's best will do, since it too holds all that committed.
     fn pick_chain(&mut self, io: &mut Io<'_>, now: Instant) {
-        let Some(proposal) = &mut self.proposal else { return };
+        let Some(proposal) = &mut self.reconfiguration.proposal else { return };
         let Phase::Fetching { frozen_at, best, .. } = proposal.phase else { return };
         let log = self.store.log.last();
         if log < best || !self.store.log.is_settled() {
             return;
         }
         let enough = log.index.saturating_sub(self.settings.join_lag_entries);
-        // Any node may be congested for a moment, so that counts only if it stalled the last chain.
-        let needs_room = matches!(proposal.reason, Reason::Straggling(_));
         let last_members = self.store.last_chain().map_or(&[][..], |chain| &chain.members);
         let is_ready = |report @ (_, status): &Report| {
             // A member of the last chain lacks no more than was on its way down.
-            let is_near = status.level || status.rank.index >= enough;
-            (is_near || last_members.contains(&member(report))) && !(needs_room && status.congested)
+            let is_near = status.caught_up || status.rank.index >= enough;
+            (is_near || last_members.contains(&member(report))) && status.slow.is_none()
         };
-        let mut members = line_up(io, &proposal.reports, is_ready, self.force.is_some());
+        let mut members =
+            select_members(io, &proposal.reports, is_ready, self.reconfiguration.force.is_some());
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
@@ -223,7 +224,7 @@ impl Protocol {
         // The last START was created only after all earlier leases had ended. If its tail is
         // sealed, has restarted or has left, then no lease is left.
         let lease_may_stand = self.store.last_chain().is_some_and(|last| {
-            !proposal.has_report(last.route().tail) && !self.peers.tail_has_left(last)
+            !proposal.has_report(last.route().tail) && !self.health.peers.tail_has_left(last)
         });
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
         let wait = if waits { LEASE_WAIT } else { Span::ZERO };
@@ -236,13 +237,13 @@ impl Protocol {
         proposal.progress_at = now;
         proposal.ask(io);
         io.set_timer(Timer::Proposer, start_at.since(now));
-        self.copier.stop();
+        self.catch_up.stop();
     }
 
     fn start_chain(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(Proposal {
             phase: Phase::Confirming { chain, waiting_for, start_at, .. }, ..
-        }) = &self.proposal
+        }) = &self.reconfiguration.proposal
         else {
             return;
         };
@@ -250,7 +251,7 @@ impl Protocol {
             return;
         }
         let chain = chain.clone();
-        (self.proposal, self.force) = (None, None);
+        (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);
         announce!(io.host, Fact::ChainStarted(chain.clone()));

@@ -1,8 +1,8 @@
 //! A node's side of someone's chain change: it seals, reports, and confirms.
 
-use super::Protocol;
-use super::replication::Membership;
 use crate::io::{Io, info};
+use crate::protocol::Protocol;
+use crate::protocol::replication::Membership;
 use crate::{Chain, Epoch, Member, Message, Position};
 use reprise_host::{NodeId, buggify, sometimes};
 
@@ -16,22 +16,23 @@ pub(super) enum Duty {
 
 impl Protocol {
     /// Leaves every epoch below `epoch`, and with it any lease.
-    pub(super) fn promise(&mut self, io: &mut Io<'_>, epoch: Epoch) {
+    pub(in crate::protocol) fn promise(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         self.store.log.promise(epoch);
-        self.duty = None;
-        if self.proposal.take().is_some() {
+        self.reconfiguration.duty = None;
+        if self.reconfiguration.proposal.take().is_some() {
             sometimes!(io.host, "proposal.overtaken");
         }
         if let Some(member) = self.membership.take() {
             info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
-            if self.sync_timer.is_stuck(io.host.now()) {
-                // It cannot report, but the others need wait neither for it nor for its lease.
+            self.health.left();
+            if self.health.is_suspect(io.host.now()) {
+                // It may not report in time, but the others need wait neither for it nor for its lease.
                 self.heartbeat(io);
             }
         }
     }
 
-    pub(super) fn on_seal(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch) {
+    pub(in crate::protocol) fn on_seal(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch) {
         let promised = self.store.log.promised();
         if epoch < promised || buggify!(io.host, "seal.ignore") {
             sometimes!(io.host, epoch < promised, "seal.too_low");
@@ -42,15 +43,15 @@ impl Protocol {
             sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");
             self.promise(io, epoch);
         }
-        if self.membership.is_none() && self.duty.is_none() {
-            self.peers.note_proposer(from);
-            self.duty = Some(Duty::Report { proposer: from });
+        if self.membership.is_none() && self.reconfiguration.duty.is_none() {
+            self.health.peers.note_proposer(from);
+            self.reconfiguration.duty = Some(Duty::Report { proposer: from });
         }
     }
 
     /// A confirmation shows that the process which reported is still running and still sealed.
     /// All of them together show that the whole quorum was sealed at one instant.
-    pub(super) fn on_confirm(
+    pub(in crate::protocol) fn on_confirm(
         &mut self,
         io: &mut Io<'_>,
         chain: Chain,
@@ -61,19 +62,19 @@ impl Protocol {
             sometimes!(io.host, "confirm.refused");
         } else if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
-            self.duty = Some(Duty::Join { chain, log });
-            self.copier.wake();
+            self.reconfiguration.duty = Some(Duty::Join { chain, log });
+            self.catch_up.wake();
         } else if !buggify!(io.host, "confirm.ignore") {
             io.send(chain.route().head, Message::Confirmed { epoch: chain.epoch });
         }
     }
 
-    pub(super) fn advance_duty(&mut self, io: &mut Io<'_>) {
-        if self.duty.is_none() || !self.store.log.is_settled() {
+    pub(in crate::protocol) fn advance_duty(&mut self, io: &mut Io<'_>) {
+        if self.reconfiguration.duty.is_none() || !self.store.log.is_settled() {
             return;
         }
         let last = self.store.log.last();
-        match self.duty.take() {
+        match self.reconfiguration.duty.take() {
             Some(Duty::Report { proposer }) => {
                 let status = self.status(io.host.now());
                 io.send(proposer, Message::Sealed(status));
@@ -82,8 +83,9 @@ impl Protocol {
             Some(Duty::Join { chain, log }) if last == log => {
                 let (head, epoch) = (chain.route().head, chain.epoch);
                 info!(io.host, "confirmed chain {chain} of {epoch:?} with a log to {log:?}");
-                self.copier.stop();
-                self.membership = Some(Membership::new(chain, io.me, log.index, io.host.now()));
+                self.catch_up.stop();
+                self.health.joined(chain.clone(), io.host.now());
+                self.membership = Some(Membership::new(chain, io.me, log.index));
                 io.send(head, Message::Confirmed { epoch });
                 sometimes!(io.host, "confirm.joined");
             }
@@ -91,7 +93,7 @@ impl Protocol {
                 sometimes!(io.host, "confirm.log_outranks");
                 info!(io.host, "will not confirm {:?}: {last:?} outranks {log:?}", chain.epoch);
             }
-            still_copying => self.duty = still_copying,
+            still_copying => self.reconfiguration.duty = still_copying,
         }
     }
 }

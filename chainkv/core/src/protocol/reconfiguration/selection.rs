@@ -1,9 +1,9 @@
 //! Which of a quorum's nodes form the chain. Any three or more are safe; the choice only decides
 //! how soon the chain starts and how long it lasts.
 
-use super::peers::are_linked;
 use crate::chain::{MAJORITY, NodeSet};
 use crate::io::Io;
+use crate::protocol::health::are_linked;
 use crate::{Chain, Member, NODES, Status};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
@@ -18,7 +18,7 @@ pub(super) fn member(&(node, status): &Report) -> Member {
 
 /// This node as head, then as many as possible of those that are ready and linked to each other.
 /// With `take_all`, or to reach the shortest length, nodes are taken regardless.
-pub(super) fn line_up(
+pub(super) fn select_members(
     io: &mut Io<'_>,
     quorum: &[Report],
     is_ready: impl Fn(&Report) -> bool,

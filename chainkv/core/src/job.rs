@@ -1,0 +1,61 @@
+//! Work that is done off the event loop, and what it hands back.
+
+use crate::engine::StorageError;
+use crate::storage::{Found, Incoming, Opened, Segment, Staging};
+use crate::{Message, ReadId};
+use alloc::boxed::Box;
+use core::any::Any;
+use reprise_host::{DiskError, Host, JobHost, NodeId};
+
+/// The result of a background job or an IO task.
+pub(crate) enum JobOutput {
+    /// The log's next file exists durably.
+    SegmentCreated(Result<Segment, DiskError>),
+    /// Trimmed log files are gone.
+    SegmentsRemoved(Result<(), DiskError>),
+    /// One step of a large checkpoint is done, and more are to come.
+    Staged(Staging),
+    Checkpointed(Result<Opened, StorageError>),
+    /// Pages are in the cache, or something that held a view of the engine has been freed.
+    ViewReleased,
+    /// Keys for the next entries to be applied.
+    WritesLookedUp(Found),
+    /// Keys for a read at the tail.
+    ReadLookedUp(ReadId, Found),
+    /// A page of `SCAN` or `DBSIZE`, for this gateway.
+    Scanned(NodeId, ReadId, Result<Message, StorageError>),
+    /// Part of the log, or of a snapshot, for a peer that is catching up.
+    LogRead(NodeId, Result<Message, StorageError>),
+    ChunkRead(NodeId, Result<Message, StorageError>),
+    /// The file of the snapshot that is being received has been reopened, added to or removed.
+    SnapshotWritten(Result<Incoming, StorageError>),
+    /// That file has taken the place of this node's state.
+    SnapshotAdopted(Result<(), DiskError>),
+}
+
+impl JobOutput {
+    pub(crate) fn unbox(output: Box<dyn Any + Send>) -> JobOutput {
+        *output.downcast().expect("every job is started by this module")
+    }
+
+    /// Whether the job had been counted by [`Store::lend_view`](crate::storage::Store::lend_view).
+    pub(crate) fn held_view(&self) -> bool {
+        matches!(self, Self::ViewReleased | Self::Scanned(..) | Self::ChunkRead(..))
+    }
+}
+
+/// Starts a background job, which may take long and use much processor time.
+pub(crate) fn spawn(
+    host: &mut dyn Host,
+    work: impl FnOnce(&mut dyn JobHost) -> JobOutput + Send + 'static,
+) {
+    host.spawn(Box::new(move |host| Box::new(work(host))));
+}
+
+/// Starts an IO task, which mostly waits for the disk.
+pub(crate) fn spawn_io(
+    host: &mut dyn Host,
+    work: impl FnOnce(&mut dyn JobHost) -> JobOutput + Send + 'static,
+) {
+    host.errand(Box::new(move |host| Box::new(work(host))));
+}

@@ -1,0 +1,296 @@
+//! Catching up: a node outside the chain copies any log that outranks its own. If that log has been
+//! trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` is the other side of both.
+//!
+//! The node may be the last intact replica, so it drops only entries that the other log contradicts.
+
+mod sender;
+mod snapshot;
+
+pub(super) use sender::Sender;
+
+use super::health::Health;
+use super::timeouts::{CAUGHT_UP_FOR, SOURCE_TIMEOUT, TICK};
+use crate::io::{Io, info};
+use crate::storage::{Chunk, Cursor, Store};
+use crate::{Entry, Fact, Message, Position, Status};
+use alloc::vec::Vec;
+use reprise_host::{Instant, NodeId, always, announce, buggify, sometimes};
+use snapshot::SnapshotReceiver;
+
+/// Which log a non-member needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// The best that it hears of.
+    Best,
+    /// One that a chain change is waiting for, from this node, unless it is still choosing or has it.
+    Awaited(Option<NodeId>),
+}
+
+pub(super) struct CatchUp {
+    source: Option<Source>,
+    /// Whether to ask for more as soon as the last of it is durable.
+    wants_more: bool,
+    caught_up_at: Option<Instant>,
+    pub(super) snapshot: SnapshotReceiver,
+}
+
+struct Source {
+    node: NodeId,
+    /// The index up to which its log is known to be the same as ours.
+    matched: u64,
+    /// Its rank in its last answer, which is fresher than its heartbeats.
+    rank: Option<Position>,
+    /// Whether its log begins too late for us, so that we are copying its snapshot.
+    sends_snapshot: bool,
+    answered_at: Instant,
+    asked_at: Option<Instant>,
+}
+
+pub(super) struct Fetched {
+    pub(super) after: Position,
+    pub(super) entries: Vec<Entry>,
+    pub(super) rank: Position,
+    pub(super) committed: u64,
+}
+
+impl CatchUp {
+    pub(super) fn new(io: &mut Io<'_>, store: &Store) -> CatchUp {
+        let snapshot = SnapshotReceiver::new(io, store);
+        CatchUp { source: None, wants_more: false, caught_up_at: None, snapshot }
+    }
+
+    pub(super) fn wake(&mut self) {
+        self.wants_more = true;
+    }
+
+    /// Forgets the source. What has been received of a snapshot is kept.
+    pub(super) fn stop(&mut self) {
+        (self.source, self.wants_more, self.caught_up_at) = (None, false, None);
+    }
+
+    fn is_copying_snapshot(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.sends_snapshot)
+    }
+
+    /// Whether this node would need only a moment to join a chain.
+    pub(super) fn is_caught_up(&self, store: &Store, health: &Health, now: Instant) -> bool {
+        let best = health.peers.heard(now).map(|(_, peer)| peer.rank).max();
+        let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 2;
+        let was_caught_up = self.caught_up_at.is_some_and(|at| now.since(at) < lasts);
+        !self.is_copying_snapshot()
+            && (was_caught_up || best.is_some_and(|best| best <= store.log.last()))
+    }
+
+    /// Notes that `from` answered. Gives `None` unless that is whom this node is copying from.
+    fn source_answered(&mut self, io: &mut Io<'_>, from: NodeId) -> Option<&mut Source> {
+        let source = self.source.as_mut().filter(|source| source.node == from)?;
+        (source.answered_at, source.asked_at) = (io.host.now(), None);
+        Some(source)
+    }
+
+    pub(super) fn tick(&mut self, io: &mut Io<'_>, store: &Store, is_member: bool, now: Instant) {
+        if let Some(source) = &self.source {
+            let is_mute =
+                source.asked_at.is_some() && now.since(source.answered_at) >= SOURCE_TIMEOUT;
+            if is_mute || buggify!(io.host, "copy.change_source") {
+                sometimes!(io.host, source.sends_snapshot, "snapshot.abandoned");
+                self.stop();
+            }
+        }
+        self.snapshot.tick(io, store, is_member);
+        self.wake();
+    }
+
+    /// Writes and installs what has come of a snapshot, and asks for more of that or of the log.
+    pub(super) fn advance(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        health: &Health,
+        need: Need,
+    ) {
+        self.wants_more |= self.snapshot.write(io, store);
+        if let Some(source) = self.source.as_mut().filter(|source| source.sends_snapshot)
+            && self.snapshot.finish(io, store)
+        {
+            (source.sends_snapshot, self.wants_more) = (false, true);
+        }
+        if !self.wants_more || !can_take_more(store, need) {
+            return;
+        }
+        self.wants_more = false;
+        let now = io.host.now();
+        let Some(node) = self.best_source(store, health, need, now) else { return };
+        self.source.take_if(|source| source.node != node);
+        let source = self.source.get_or_insert(Source {
+            node,
+            matched: 0,
+            rank: None,
+            sends_snapshot: false,
+            answered_at: now,
+            asked_at: None,
+        });
+        let request = if source.sends_snapshot {
+            self.snapshot.request(store)
+        } else {
+            let matched = source.matched.max(store.committed());
+            Some(Message::Fetch { last: store.log.last(), matched })
+        };
+        // One request at a time, repeated if it goes unanswered.
+        if let Some(request) =
+            request.filter(|_| source.asked_at.is_none_or(|at| now.since(at) >= TICK))
+        {
+            if source.asked_at.replace(now).is_none() {
+                source.answered_at = now;
+            }
+            io.send(node, request);
+        }
+    }
+
+    fn best_source(
+        &self,
+        store: &Store,
+        health: &Health,
+        need: Need,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let last = store.log.last();
+        let present = self.source.as_ref().map(|source| source.node);
+        // A copy that ended at the last heartbeat's rank would never catch up under load.
+        let has_more = self.source.as_ref().is_some_and(|source| source.rank > Some(last));
+        let peers = health.peers.reachable(now);
+        let ahead =
+            peers.filter(|&(node, it)| it.rank > last || (has_more && Some(node) == present));
+        let resumes = |peer: &Status| self.snapshot.can_resume_at(peer.log_base);
+        let best = ahead.max_by_key(|&(node, peer)| {
+            (resumes(peer), peer.slow.is_none(), Some(node) == present, peer.rank)
+        });
+        match (need, best) {
+            (Need::Best, _) => best.map(|(node, _)| node),
+            // A snapshot holds only what is committed, so anybody's leads towards the awaited log.
+            (Need::Awaited(Some(_)), Some((node, peer))) if resumes(peer) => Some(node),
+            (Need::Awaited(source), _) => source,
+        }
+    }
+
+    /// Answers whether that moved the copy on. A mere answer does not: the source may have lost the
+    /// log for which it was chosen.
+    pub(super) fn on_fetched(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        need: Need,
+        from: NodeId,
+        Fetched { after, entries, rank, committed }: Fetched,
+    ) -> bool {
+        if self.is_copying_snapshot() {
+            return false;
+        }
+        let Some(source) = self.source_answered(io, from) else { return false };
+        source.rank = Some(rank);
+        if rank <= store.log.last() {
+            sometimes!(io.host, rank < store.log.last(), "copy.source_is_behind");
+            return false;
+        }
+        if !can_take_more(store, need) {
+            self.wake();
+            return false;
+        }
+        let matched = if store.log.contains(after) {
+            let matched = merge(io, store, after, entries);
+            store.commit(committed.min(matched));
+            matched.max(source.matched)
+        } else {
+            sometimes!(io.host, "copy.chunk_does_not_fit");
+            0
+        };
+        // A repeated chunk must not lead to a request, or each repeat starts a stream of its own.
+        let is_news = matched > core::mem::replace(&mut source.matched, matched);
+        if store.log.last() < rank {
+            self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
+        } else {
+            let now = io.host.now();
+            if self.caught_up_at.replace(now).is_none_or(|at| now.since(at) >= CAUGHT_UP_FOR) {
+                sometimes!(io.host, "copy.level");
+                announce!(io.host, Fact::CaughtUp);
+                info!(io.host, "caught up with {from}, to {rank:?}");
+            }
+        }
+        is_news
+    }
+
+    pub(super) fn on_snapshot_offer(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        from: NodeId,
+        snapshot: Position,
+    ) {
+        if self.is_copying_snapshot() {
+            return;
+        }
+        let Some(source) = self.source_answered(io, from) else { return };
+        if store.reaches(snapshot) {
+            // What follows it in our log may be the last copy of something, so the log stays.
+            sometimes!(io.host, "snapshot.not_needed");
+            if snapshot.index <= store.committed() {
+                return;
+            }
+            store.commit(snapshot.index);
+        } else {
+            sometimes!(io.host, "snapshot.begun");
+            source.sends_snapshot = true;
+            let (bytes, _) = self.snapshot.progress();
+            info!(io.host, "copying a snapshot from {from}, with {bytes} bytes copied already");
+        }
+        self.wake();
+    }
+
+    /// Answers whether that moved the copy on.
+    pub(super) fn on_snapshot_chunk(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &Store,
+        from: NodeId,
+        after: &Cursor,
+        chunk: Chunk,
+    ) -> bool {
+        // A chunk that follows our cursor is right whoever read it, and however long ago.
+        let is_wanted = self.is_copying_snapshot() || after.has_begun();
+        if !is_wanted || !self.snapshot.add(io, store, after, chunk) {
+            sometimes!(io.host, "snapshot.stray_chunk");
+            return false;
+        }
+        self.source_answered(io, from);
+        self.wants_more |= !buggify!(io.host, "snapshot.slowly");
+        true
+    }
+}
+
+/// No chain serves while a node is awaited, so it does not wait for its checkpoint if it can help it.
+fn can_take_more(store: &Store, need: Need) -> bool {
+    let has_room = || !store.is_congested() || (need != Need::Best && store.can_hold_unapplied());
+    store.log.is_settled() && has_room()
+}
+
+/// Adds part of a higher-ranked log to ours, and gives the index at which that part ends.
+fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<Entry>) -> u64 {
+    for entry in entries {
+        let (position, last) = (entry.position_after(after), store.log.last());
+        if !store.log.contains(position) {
+            if after != last {
+                sometimes!(io.host, "copy.truncates_log");
+                info!(io.host, "cutting the log back from {last:?} to {after:?} for {position:?}");
+                let is_uncommitted = after.index >= store.committed();
+                always!(io.host, is_uncommitted, "committed_entries_are_final");
+                if !is_uncommitted {
+                    break;
+                }
+                store.log.truncate(after);
+            }
+            store.log.append(entry);
+        }
+        after = position;
+    }
+    after.index
+}

@@ -1,0 +1,113 @@
+//! The other side of catching up: serving the log, or a snapshot, to whoever asks. Each request says
+//! all that its answer depends on, so a peer can change senders at any time.
+
+use crate::chain::NodeSet;
+use crate::io::Io;
+use crate::job::{self, JobOutput};
+use crate::storage::{Cursor, Store};
+use crate::{Message, NODES, Position, Status};
+use alloc::vec::Vec;
+use reprise_host::{NodeId, always, buggify, sometimes};
+
+#[derive(Default)]
+pub(in crate::protocol) struct Sender {
+    /// The peers for which an IO task is reading.
+    reading_for: NodeSet,
+    /// For each peer that is being rebuilt, the index after which it needs the log. This lasts while
+    /// the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
+    pins: [Option<u64>; NODES],
+}
+
+impl Sender {
+    /// The oldest index after which some peer needs the log.
+    pub(in crate::protocol) fn pinned(&self) -> Option<u64> {
+        self.pins.iter().flatten().copied().min()
+    }
+
+    pub(in crate::protocol) fn on_keep(&mut self, store: &Store, from: NodeId, after: u64) {
+        self.pins[from.index()] = Some(after.max(store.log.base().index));
+    }
+
+    pub(in crate::protocol) fn on_status(&mut self, from: NodeId, status: &Status) {
+        let pin = &mut self.pins[from.index()];
+        // Once it has installed its snapshot, it needs only what follows its own log.
+        *pin = pin
+            .filter(|_| !status.caught_up && !status.healthy)
+            .map(|it| it.max(status.rank.index));
+    }
+
+    pub(in crate::protocol) fn on_fetch(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &Store,
+        from: NodeId,
+        (last, matched): (Position, u64),
+    ) {
+        let log = &store.log;
+        let rank = log.rank();
+        let ours = log.position(last.index);
+        sometimes!(io.host, ours.is_some_and(|ours| ours != last), "fetch.logs_diverge");
+        let shared = if ours == Some(last) { last.index } else { matched };
+        let Some(after) = log.position(shared.min(rank.index)) else {
+            return io.send(from, Message::SnapshotOffer { snapshot: store.checkpoint() });
+        };
+        let committed = store.committed();
+        if after == rank {
+            return io.send(from, Message::Fetched { after, entries: Vec::new(), rank, committed });
+        }
+        if !self.begin_reading(io, from) {
+            return;
+        }
+        let short = buggify!(io.host, "fetch.short");
+        let range =
+            log.range(after.index, if short { 64 } else { store.config.settings.chunk_bytes });
+        job::spawn_io(io.host, move |host| {
+            let answer = range.read().map(|entries| {
+                let end = after.index + entries.len() as u64;
+                always!(host, end <= rank.index, "only_durable_entries_are_copied");
+                Message::Fetched { after, entries, rank, committed }
+            });
+            JobOutput::LogRead(from, answer)
+        });
+    }
+
+    pub(in crate::protocol) fn on_snapshot_fetch(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        from: NodeId,
+        after: Cursor,
+    ) {
+        let can_resume = after.has_begun() && store.can_resume(&after);
+        sometimes!(io.host, after.has_begun() && !can_resume, "snapshot.loan_ended");
+        if can_resume && store.checkpoint().index < after.newest.index {
+            // The peer has values from a later checkpoint than ours, and will ask again.
+            sometimes!(io.host, "snapshot.waits_for_checkpoint");
+            return store.begin_checkpoint(io.host);
+        }
+        if !self.begin_reading(io, from) {
+            return;
+        }
+        sometimes!(io.host, can_resume, "snapshot.several_chunks");
+        let outgoing = store.outgoing(io.host, can_resume.then(|| after.clone()));
+        let pin = &mut self.pins[from.index()];
+        *pin = pin.filter(|_| can_resume).or(Some(outgoing.log_index()));
+        job::spawn_io(io.host, move |_| {
+            let answer = outgoing.read().map(|chunk| Message::SnapshotChunk { after, chunk });
+            JobOutput::ChunkRead(from, answer)
+        });
+    }
+
+    fn begin_reading(&mut self, io: &mut Io<'_>, peer: NodeId) -> bool {
+        let is_busy = self.reading_for.contains(peer);
+        sometimes!(io.host, is_busy, "fetch.already_under_way");
+        self.reading_for.insert(peer);
+        !is_busy
+    }
+
+    /// The answer is as of the request. To the peer, it has merely been long on its way.
+    pub(in crate::protocol) fn read(&mut self, io: &mut Io<'_>, peer: NodeId, answer: Message) {
+        self.reading_for.remove(peer);
+        io.send(peer, answer);
+    }
+}

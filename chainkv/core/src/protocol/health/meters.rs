@@ -1,0 +1,89 @@
+//! Times this node's own syncs and checkpoints.
+
+use super::Sample;
+use crate::protocol::timeouts::{CHECKPOINT_MEMORY, TICK};
+use reprise_host::{Instant, Span};
+
+/// Times the syncs of the log.
+#[derive(Default)]
+pub(in crate::protocol) struct SyncMeter {
+    began: Option<Instant>,
+    /// The syncs that ended within one tick: the last tick in which any did.
+    total: Span,
+    count: u64,
+    has_ticked: bool,
+}
+
+impl SyncMeter {
+    pub(in crate::protocol) fn is_running(&self) -> bool {
+        self.began.is_some()
+    }
+
+    pub(in crate::protocol) fn start(&mut self, now: Instant) {
+        self.began = Some(now);
+    }
+
+    pub(in crate::protocol) fn stop(&mut self, now: Instant) {
+        if core::mem::take(&mut self.has_ticked) {
+            (self.total, self.count) = (Span::ZERO, 0);
+        }
+        (self.total, self.count, self.began) = (self.total + self.age(now), self.count + 1, None);
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.has_ticked = true;
+    }
+
+    pub(super) fn age(&self, now: Instant) -> Span {
+        now.since(self.began.unwrap_or(now))
+    }
+
+    /// The mean of the latest syncs, or the age of the one under way if that is more.
+    pub(in crate::protocol) fn latency(&self, now: Instant) -> Span {
+        (self.total / self.count.max(1)).max(self.age(now))
+    }
+}
+
+/// Times the steps of checkpoints, to the nearest tick. A step is one background job.
+#[derive(Default)]
+pub(super) struct CheckpointMeter {
+    step: Option<u64>,
+    age: Span,
+    holding_up_for: Span,
+    /// The longest recent step, and when it was last under way.
+    longest: Option<(Span, Instant)>,
+}
+
+impl CheckpointMeter {
+    pub(super) fn tick(&mut self, now: Instant, elapsed: Span, sample: &Sample) {
+        if core::mem::replace(&mut self.step, sample.checkpoint_step) != self.step {
+            (self.age, self.holding_up_for) = (Span::ZERO, Span::ZERO);
+        }
+        self.longest.take_if(|(_, at)| now.since(*at) >= CHECKPOINT_MEMORY);
+        if self.step.is_none() {
+            return;
+        }
+        self.age += elapsed;
+        if sample.is_congested {
+            self.holding_up_for += elapsed;
+        }
+        if self.age >= self.longest_step() {
+            self.longest = Some((self.age, now));
+        }
+    }
+
+    /// How long the present step has been under way.
+    pub(super) fn step_age(&self) -> Span {
+        self.age
+    }
+
+    /// For how much of that the node has taken no entries.
+    pub(super) fn holding_up_for(&self) -> Span {
+        self.holding_up_for
+    }
+
+    /// A step that no tick saw was shorter than a tick.
+    pub(super) fn longest_step(&self) -> Span {
+        self.longest.map_or(Span::ZERO, |(took, _)| took).max(TICK / 2)
+    }
+}

@@ -1,0 +1,299 @@
+//! Judges nodes and chains, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`]
+//! comes out. Any verdict is safe. A good one keeps the chain serving.
+//!
+//! A new chain helps only if it can leave the trouble behind. So "slow" is always relative: a node
+//! compares its [`Delays`] with the third best of the five, which even the best chain must put up
+//! with. When all nodes are slow or overloaded, none stands out, and the chain stays as it is.
+
+mod meters;
+mod peers;
+#[cfg(test)]
+mod tests;
+
+pub(super) use peers::{Peers, are_linked};
+
+use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, TICK};
+use crate::chain::MAJORITY;
+use crate::{Chain, Delays, NODES, Settings, Slowness};
+use meters::{CheckpointMeter, SyncMeter};
+use reprise_host::{Instant, NodeId, Span};
+
+/// A delay is too long if it exceeds this many times the usual one, by more than a setting allows.
+const TIMES_USUAL: u64 = 4;
+/// An answer may wait for the sync under way and then for its own, and a sync that begins a new log
+/// file is really two.
+const SYNCS_PER_ANSWER: u64 = 4;
+
+/// What a member makes of its chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Healthy,
+    /// A member takes no entries until it has applied more, and a new chain would do no better.
+    Overloaded,
+    /// Nothing commits, and no node is known to be the cause.
+    Stalled,
+    Evict(NodeId, Trouble),
+}
+
+/// Why a chain should go on without a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Trouble {
+    #[error("is silent")]
+    Silent,
+    #[error("no longer hears this node")]
+    OneWayLink,
+    #[error("has left the chain")]
+    Left,
+    #[error("has a slow {0}")]
+    Slow(Slowness),
+}
+
+/// This node's state at a tick.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    pub(super) committed: u64,
+    /// Whether its chain has nothing to commit, or is still being started by this node.
+    pub(super) is_idle: bool,
+    pub(super) is_voter: bool,
+    pub(super) is_congested: bool,
+    /// A number that changes with each step of a checkpoint, while one is under way.
+    pub(super) checkpoint_step: Option<u64>,
+}
+
+pub(super) struct Health {
+    me: NodeId,
+    settings: Settings,
+    pub(super) peers: Peers,
+    pub(super) syncs: SyncMeter,
+    checkpoints: CheckpointMeter,
+    sample: Sample,
+    ticked_at: Instant,
+    /// Rises while this node is slow and falls while it is not. Once it is high enough `slow` is
+    /// set, until it has fallen to zero.
+    score: Span,
+    slow: Option<Slowness>,
+    probation: Span,
+    recovered_at: Option<Instant>,
+    watched: Option<Watched>,
+}
+
+/// The chain that this node is in.
+struct Watched {
+    chain: Chain,
+    since: Instant,
+    /// When it was last seen to commit, or to have a good reason not to.
+    progress_at: Instant,
+}
+
+impl Health {
+    pub(super) fn new(me: NodeId, settings: Settings) -> Health {
+        Health {
+            me,
+            settings,
+            peers: Peers::new(me, Span::millis(settings.silence_ms)),
+            syncs: SyncMeter::default(),
+            checkpoints: CheckpointMeter::default(),
+            sample: Sample::default(),
+            ticked_at: Instant(Span::ZERO),
+            score: Span::ZERO,
+            slow: None,
+            probation: PROBATION,
+            recovered_at: None,
+            watched: None,
+        }
+    }
+
+    pub(super) fn joined(&mut self, chain: Chain, now: Instant) {
+        self.watched = Some(Watched { chain, since: now, progress_at: now });
+    }
+
+    pub(super) fn left(&mut self) {
+        self.watched = None;
+    }
+
+    /// How long this node has been in its chain.
+    pub(super) fn member_for(&self, now: Instant) -> Span {
+        self.watched.as_ref().map_or(Span::ZERO, |watched| now.since(watched.since))
+    }
+
+    pub(super) fn ticked_at(&self) -> Instant {
+        self.ticked_at
+    }
+
+    pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
+        // Time that the process spent paused says nothing about its disk or its links.
+        let elapsed = now.since(self.ticked_at).min(TICK + TICK / 4);
+        let has_committed = sample.committed > self.sample.committed;
+        (self.sample, self.ticked_at) = (sample, now);
+        self.checkpoints.tick(now, elapsed, &sample);
+        self.judge_self(now, elapsed);
+        self.syncs.tick();
+
+        let Some(Watched { chain, .. }) = &self.watched else { return };
+        let is_forming =
+            self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
+        if has_committed || sample.is_idle || is_forming || self.is_congested(chain, now) {
+            self.watched.iter_mut().for_each(|watched| watched.progress_at = now);
+        }
+    }
+
+    fn judge_self(&mut self, now: Instant, elapsed: Span) {
+        let stall = Span::millis(self.settings.stall_ms);
+        let step_max = stall.max(self.usual(now, |it| it.checkpoint_ms) * TIMES_USUAL);
+        let (cause, score) = match self.slow {
+            None if self.checkpoints.holding_up_for() >= step_max => {
+                (Some(Slowness::Checkpoint), stall.max(SLOW_FOR_MIN))
+            }
+            Some(_) if self.checkpoints.step_age() >= step_max => {
+                (Some(Slowness::Checkpoint), self.probation)
+            }
+            _ => match self.slowness_now(now) {
+                None => (None, self.score.saturating_sub(elapsed)),
+                // On probation, being slow a third of the time is enough to stay out.
+                cause if self.slow.is_some() => (cause, self.score + elapsed * 2),
+                cause => (cause, self.score + elapsed),
+            },
+        };
+        self.score = score;
+        if self.slow.is_some() {
+            self.score = score.min(self.probation);
+            self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
+            self.recovered_at = Some(now);
+        } else if score >= stall.max(SLOW_FOR_MIN) {
+            let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE);
+            self.probation = match (is_relapse, &self.watched) {
+                (false, _) => PROBATION,
+                (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
+                (true, None) => self.probation,
+            };
+            (self.slow, self.score) = (cause, self.probation);
+        }
+    }
+
+    /// What is slow about this node at this moment. A node that has been found slow must get down
+    /// to half of the limit, so that one right at the limit does not go in and out.
+    fn slowness_now(&self, now: Instant) -> Option<Slowness> {
+        let (own, divisor) = (self.delays(now), if self.slow.is_some() { 2 } else { 1 });
+        let floor = Span::millis(2 * self.settings.slow_ms);
+        let round_trip_max = floor + self.usual(now, |it| it.round_trip_ms) * TIMES_USUAL;
+        if millis(own.sync_ms) > self.sync_max(now) / divisor {
+            Some(Slowness::Disk)
+        } else {
+            (millis(own.round_trip_ms) > round_trip_max / divisor).then_some(Slowness::Link)
+        }
+    }
+
+    fn sync_max(&self, now: Instant) -> Span {
+        Span::millis(self.settings.slow_ms) + self.usual(now, |it| it.sync_ms) * TIMES_USUAL
+    }
+
+    /// The third shortest of the nodes' delays of one kind, or the longest if fewer are heard.
+    fn usual(&self, now: Instant, kind: fn(Delays) -> u32) -> Span {
+        let mut delays = [None; NODES];
+        self.all_delays(now).for_each(|(node, it)| delays[node.index()] = Some(kind(it)));
+        delays.sort_unstable();
+        millis(delays.into_iter().flatten().take(MAJORITY).last().unwrap_or(0))
+    }
+
+    fn all_delays(&self, now: Instant) -> impl Iterator<Item = (NodeId, Delays)> {
+        let others = self.peers.heard(now).map(|(node, status)| (node, status.delays));
+        others.chain([(self.me, self.delays(now))])
+    }
+
+    /// This node's own.
+    pub(super) fn delays(&self, now: Instant) -> Delays {
+        let ms = |span: Span| (span.as_micros() / 1_000).try_into().unwrap_or(u32::MAX);
+        Delays {
+            sync_ms: ms(self.syncs.latency(now)),
+            round_trip_ms: ms(self.peers.round_trip(now)),
+            checkpoint_ms: ms(self.checkpoints.longest_step()),
+        }
+    }
+
+    /// Why no chain should have this node.
+    pub(super) fn slow(&self) -> Option<Slowness> {
+        self.slow
+    }
+
+    /// Whether this node is slow, or may be about to be found so.
+    pub(super) fn is_suspect(&self, now: Instant) -> bool {
+        self.score > Span::ZERO || self.slowness_now(now).is_some()
+    }
+
+    /// Whether an idle disk should be made to sync, since a judgement depends on how long that takes.
+    pub(super) fn wants_sync(&self, now: Instant) -> bool {
+        let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
+        let floor = Span::millis(self.settings.slow_ms);
+        let stands_out = |took| took > floor && took > self.sync_max(now);
+        self.score > Span::ZERO || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)))
+    }
+
+    /// How long the disks and links of these nodes may hold up an answer. A disk that is far slower
+    /// than most is not waited for, since a chain could do without it.
+    pub(super) fn answer_time(&self, now: Instant, is_awaited: impl Fn(NodeId) -> bool) -> Span {
+        let sync_max = self.sync_max(now);
+        let syncs = self.all_delays(now).filter(|&(node, _)| is_awaited(node));
+        let slowest =
+            syncs.map(|(_, it)| millis(it.sync_ms)).filter(|&took| took <= sync_max).max();
+        slowest.unwrap_or(Span::ZERO) * SYNCS_PER_ANSWER
+            + self.usual(now, |it| it.round_trip_ms) * 2
+    }
+
+    /// Whether three voters, none of them slow, are ready to form a chain without `node`.
+    pub(super) fn can_do_without(&self, node: NodeId, now: Instant) -> bool {
+        let is_member = |node| {
+            self.watched.as_ref().is_some_and(|it| it.chain.nodes().any(|member| member == node))
+        };
+        let others = self.peers.reachable(now).filter(|&(other, it)| {
+            let is_ready = it.caught_up || it.healthy || is_member(other);
+            other != node && it.voter && it.slow.is_none() && is_ready
+        });
+        let counts = self.me != node && self.sample.is_voter && self.slow.is_none();
+        others.count() + usize::from(counts) >= MAJORITY
+    }
+
+    fn is_congested(&self, chain: &Chain, now: Instant) -> bool {
+        let mut congested = self.peers.heard(now).filter(|(_, peer)| peer.congested);
+        self.sample.is_congested || congested.any(|(node, _)| chain.nodes().any(|it| it == node))
+    }
+
+    /// `None` if this node is in no chain.
+    pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
+        let Watched { chain, since, progress_at } = self.watched.as_ref()?;
+        let silence = Span::millis(self.settings.silence_ms);
+        let mut slow = self.slow.map(|cause| (self.me, cause));
+        for other in chain.members.iter().filter(|other| other.node != self.me) {
+            let evict = |trouble| Some(Verdict::Evict(other.node, trouble));
+            let latest = self.peers.latest(other.node).filter(|(_, at)| at > since);
+            let heard_at = latest.map_or(*since, |(_, at)| at);
+            if now.since(heard_at) >= silence {
+                return evict(Trouble::Silent);
+            }
+            let Some((status, _)) = latest else { continue };
+            if status.boot != other.boot || status.promised > chain.epoch {
+                return evict(Trouble::Left);
+            }
+            // It finds this node silent, but can form no quorum. If it is the head, nothing stalls.
+            if !status.hears.contains(self.me) && heard_at.since(*since) >= silence {
+                return evict(Trouble::OneWayLink);
+            }
+            slow = slow.or(status.slow.map(|cause| (other.node, cause)));
+        }
+        let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
+        let is_member = |node| chain.nodes().any(|member| member == node);
+        Some(match slow {
+            Some((node, cause)) if self.can_do_without(node, now) => {
+                Verdict::Evict(node, Trouble::Slow(cause))
+            }
+            _ if self.is_congested(chain, now) => Verdict::Overloaded,
+            _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {
+                Verdict::Stalled
+            }
+            _ => Verdict::Healthy,
+        })
+    }
+}
+
+fn millis(count: u32) -> Span {
+    Span::millis(count.into())
+}

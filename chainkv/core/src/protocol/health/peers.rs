@@ -1,0 +1,100 @@
+//! What heartbeats say about the other nodes. It steers liveness only, but for
+//! [`Peers::tail_has_left`], which rests on what was said and not on when.
+
+use crate::chain::all_nodes;
+use crate::{Chain, NODES, Status};
+use reprise_host::{Instant, NodeId, Span};
+
+pub(in crate::protocol) struct Peers {
+    me: NodeId,
+    silence: Span,
+    latest: [Option<(Status, Instant)>; NODES],
+    /// As each one's latest status showed.
+    round_trips: [Span; NODES],
+}
+
+impl Peers {
+    pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
+        Peers { me, silence, latest: [None; NODES], round_trips: [Span::ZERO; NODES] }
+    }
+
+    pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
+        if node == self.me {
+            return;
+        }
+        // A peer that was new to us may be echoing an earlier process on this machine.
+        let was_known = self.latest[node.index()].replace((status, now)).is_some();
+        let is_ours = was_known && status.hears.contains(self.me);
+        // Clocks that drift can make a short round trip come out negative.
+        let took = clock(now).wrapping_sub(status.clocks[self.me.index()]).cast_signed();
+        let took = u64::try_from(took).ok().filter(|_| is_ours);
+        self.round_trips[node.index()] = Span::millis(took.unwrap_or(0));
+    }
+
+    /// The [`Status::clocks`] to send now.
+    pub(in crate::protocol) fn clocks(&self, now: Instant) -> [u16; NODES] {
+        core::array::from_fn(|node| match &self.latest[node] {
+            Some((status, at)) => {
+                status.clocks[node].wrapping_add(clock(now).wrapping_sub(clock(*at)))
+            }
+            None => clock(now),
+        })
+    }
+
+    /// The second longest of the latest round trips.
+    pub(super) fn round_trip(&self, now: Instant) -> Span {
+        let mut longest = [Span::ZERO; 2];
+        for took in self.heard(now).map(|(node, _)| self.round_trips[node.index()]) {
+            longest = [longest[0].max(took), longest[1].max(longest[0].min(took))];
+        }
+        longest[1]
+    }
+
+    /// A seal shows that its sender is proposing, before any heartbeat can.
+    pub(in crate::protocol) fn note_proposer(&mut self, node: NodeId) {
+        if let Some((status, _)) = &mut self.latest[node.index()] {
+            status.proposing = true;
+        }
+    }
+
+    /// A peer's last status, and when it came.
+    pub(in crate::protocol) fn latest(&self, node: NodeId) -> Option<(&Status, Instant)> {
+        self.latest[node.index()].as_ref().map(|(status, at)| (status, *at))
+    }
+
+    /// Whether the very process that was this chain's tail has told of a later promise. A lease
+    /// lives in memory, so that ended it even if the promise never reaches the disk.
+    pub(in crate::protocol) fn tail_has_left(&self, chain: &Chain) -> bool {
+        let tail = chain.members.last().expect("a chain has members");
+        let latest = self.latest(tail.node);
+        latest.is_some_and(|(it, _)| it.boot == tail.boot && it.promised > chain.epoch)
+    }
+
+    /// The peers that have been heard from lately.
+    pub(in crate::protocol) fn heard(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (NodeId, &Status)> {
+        all_nodes().filter_map(move |node| {
+            let (status, at) = self.latest(node)?;
+            (now.since(at) < self.silence).then_some((node, status))
+        })
+    }
+
+    /// Those of them that hear this node too.
+    pub(in crate::protocol) fn reachable(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (NodeId, &Status)> {
+        self.heard(now).filter(|(_, status)| status.hears.contains(self.me))
+    }
+}
+
+fn clock(time: Instant) -> u16 {
+    (time.0.as_micros() / 1_000) as u16
+}
+
+/// Whether two nodes, as they describe themselves, hear each other.
+pub(in crate::protocol) fn are_linked(a: (NodeId, &Status), b: (NodeId, &Status)) -> bool {
+    a.1.hears.contains(b.0) && b.1.hears.contains(a.0)
+}

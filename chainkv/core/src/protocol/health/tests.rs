@@ -1,0 +1,141 @@
+//! One row for each incident. Five nodes form a chain and tick together, and each row says what
+//! their disks, links and checkpoints do from the first second on.
+
+use super::*;
+use crate::chain::{NodeSet, all_nodes};
+use crate::{BootId, Epoch, Member, Status};
+use Slowness::{Checkpoint, Disk, Link};
+use Verdict::{Evict, Healthy, Overloaded, Stalled};
+use alloc::vec::Vec;
+
+const VICTIM: NodeId = NodeId(2);
+const FOREVER: u64 = 1_000_000;
+
+/// What one node is doing at one moment.
+#[derive(Clone, Copy)]
+struct State {
+    sync_ms: u64,
+    /// Added to each message that it sends.
+    delay_ms: u64,
+    /// How long each step of a checkpoint takes, if one is under way.
+    step_ms: Option<u64>,
+    is_congested: bool,
+    is_up: bool,
+    hears_peers: bool,
+    commits: bool,
+}
+
+const WELL: State = State {
+    sync_ms: 1,
+    delay_ms: 0,
+    step_ms: None,
+    is_congested: false,
+    is_up: true,
+    hears_peers: true,
+    commits: true,
+};
+
+const fn syncs_in(sync_ms: u64) -> State {
+    State { sync_ms, ..WELL }
+}
+
+const fn checkpoints(step_ms: u64, is_congested: bool) -> State {
+    State { step_ms: Some(step_ms), is_congested, commits: false, ..WELL }
+}
+
+/// A node's state, by the milliseconds since the incident began.
+type Script = fn(u64) -> State;
+
+/// Node 0's verdict each time that it changes, with the milliseconds since the incident began.
+fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
+    let members = all_nodes().map(|node| Member { node, boot: BootId::default() }).collect();
+    let chain = Chain { epoch: Epoch::default(), members };
+    let mut nodes: Vec<_> = all_nodes().map(|me| Health::new(me, Settings::default())).collect();
+    nodes.iter_mut().for_each(|node| node.joined(chain.clone(), Instant(Span::ZERO)));
+    let (mut seen, mut sent, mut committed) = (Vec::new(), Vec::new(), 0);
+    for time in 1..=60_000_u64 {
+        let now = Instant(Span::millis(time));
+        let script = |node| if node == VICTIM { victim } else { others };
+        let state = |node| time.checked_sub(1_000).map_or(WELL, script(node));
+        committed += u64::from(all_nodes().all(|node| state(node).commits));
+        for (me, node) in all_nodes().zip(&mut nodes).filter(|&(me, _)| state(me).is_up) {
+            let State { sync_ms, delay_ms, step_ms, is_congested, .. } = state(me);
+            if node.syncs.age(now) >= Span::millis(sync_ms) || !node.syncs.is_running() {
+                node.syncs.stop(now);
+                node.syncs.start(now);
+            }
+            if time % 250 == 0 {
+                let checkpoint_step = step_ms.map(|step| time / step);
+                let sample = Sample {
+                    committed,
+                    is_idle: false,
+                    is_voter: true,
+                    is_congested,
+                    checkpoint_step,
+                };
+                node.tick(now, sample);
+                sent.push((time + delay_ms, me, status(node, is_congested, now)));
+            }
+        }
+        for (_, from, status) in sent.extract_if(.., |(due, ..)| *due <= time) {
+            let hearers = all_nodes().zip(&mut nodes).filter(|&(me, _)| state(me).hears_peers);
+            hearers.for_each(|(_, node)| node.peers.record(from, status, now));
+        }
+        let verdict = nodes[0].verdict(now).expect("it is in a chain");
+        if seen.last().map_or(Healthy, |&(_, last)| last) != verdict {
+            seen.push((time - 1_000, verdict));
+        }
+    }
+    seen
+}
+
+fn status(node: &Health, congested: bool, now: Instant) -> Status {
+    let hears: NodeSet = node.peers.heard(now).map(|(peer, _)| peer).collect();
+    let (slow, delays, clocks) = (node.slow(), node.delays(now), node.peers.clocks(now));
+    Status { voter: true, hears, congested, slow, delays, clocks, ..Status::default() }
+}
+
+/// The incident, the victim's script, the other nodes' script, and the verdicts.
+type Row<'a> = (&'a str, Script, Script, &'a [(u64, Verdict)]);
+
+#[test]
+fn each_incident_gets_its_verdict_in_time() {
+    let slow = |cause| Evict(VICTIM, Trouble::Slow(cause));
+    let well: Script = |_| WELL;
+    // Each verdict comes with the time by which it must have been reached. No other may be.
+    #[rustfmt::skip]
+    let table: [Row<'_>; 18] = [
+        ("nothing is wrong", well, well, &[]),
+        ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, Trouble::Silent))]),
+        ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, Trouble::OneWayLink))]),
+        ("appends are lost", |_| State { commits: false, ..WELL }, well, &[(2_250, Stalled)]),
+        ("a disk freezes", |_| syncs_in(FOREVER), well, &[(2_250, slow(Disk))]),
+        ("a disk does 10 operations a second", |_| syncs_in(900), well, &[(2_250, slow(Disk))]),
+        ("a disk does 200 operations a second", |_| syncs_in(45), well, &[(2_250, slow(Disk))]),
+        ("a disk slows by steps, which once stopped writes for 5.3 s", |at| syncs_in(if at < 900 { 900 } else { 2_650 }), well, &[(2_250, slow(Disk))]),
+        ("one sync in a while takes a second", |at| syncs_in(if at % 5_000 < 1_000 { 1_000 } else { 1 }), well, &[]),
+        ("a disk is only somewhat slower", |_| syncs_in(20), well, &[]),
+        ("a slow disk recovers", |at| syncs_in(if at < 10_000 { 900 } else { 1 }), well, &[(2_250, slow(Disk)), (12_500, Healthy)]),
+        ("a disk hovers at the limit", |at| syncs_in(if at % 8_000 < 4_000 { 35 } else { 25 }), well, &[(2_250, slow(Disk))]),
+        ("every disk is slow", |_| syncs_in(900), |_| syncs_in(700), &[]),
+        ("a link is slow", |_| State { delay_ms: 100, ..WELL }, well, &[(3_000, slow(Link))]),
+        ("every link is slow", |_| State { delay_ms: 150, ..WELL }, |_| State { delay_ms: 100, ..WELL }, &[]),
+        ("one node's checkpoint stops", |_| checkpoints(FOREVER, true), well, &[(0, Overloaded), (2_250, slow(Checkpoint))]),
+        ("every checkpoint stops, and one node fills up first", |_| checkpoints(FOREVER, true), |_| checkpoints(FOREVER, false), &[(0, Overloaded)]),
+        ("a bulk load outruns all checkpoints, and one most", |_| checkpoints(6_000, true), |_| checkpoints(3_000, false), &[(0, Overloaded)]),
+    ];
+    for (incident, victim, others, expected) in table {
+        let seen = verdicts(victim, others);
+        let is_met =
+            |(&(at, seen), &(by, expected)): (&(u64, Verdict), _)| at <= by && seen == expected;
+        let agree = seen.len() == expected.len() && seen.iter().zip(expected).all(is_met);
+        assert!(agree, "{incident}: {seen:?}");
+    }
+}
+
+#[test]
+fn a_disk_whose_slowness_comes_and_goes_is_soon_left_out_for_good() {
+    let seen = verdicts(|at| syncs_in(if at % 8_000 < 3_000 { 300 } else { 1 }), |_| WELL);
+    let (at, last) = seen[seen.len() - 1];
+    assert!(at < 20_000 && last == Evict(VICTIM, Trouble::Slow(Disk)), "{seen:?}");
+}

@@ -1,0 +1,227 @@
+//! Changing the chain. This file decides when to propose a new one, from what `health` finds. Any
+//! answer is safe; a good one keeps the chain serving.
+
+mod acceptor;
+mod proposer;
+mod selection;
+
+use super::Protocol;
+use super::catch_up::Need;
+use super::health::{Trouble, Verdict, are_linked};
+use super::timeouts::{BACKOFF, FORCE_STANDS, SETTLING};
+use crate::chain::MAJORITY;
+use crate::io::{Io, Timer, warning};
+use crate::{BootId, NODES, Position, Slowness, Status};
+use acceptor::Duty;
+use alloc::vec::Vec;
+use core::iter;
+use proposer::{Proposal, is_quorum};
+use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
+
+/// This node's part in a chain change, its own or another's.
+#[derive(Default)]
+pub(super) struct Reconfiguration {
+    /// What it still owes the proposer of the epoch that it has promised.
+    duty: Option<Duty>,
+    proposal: Option<Proposal>,
+    /// Whether the proposer's timer is running down a backoff.
+    backing_off: bool,
+    force: Option<Force>,
+}
+
+impl Reconfiguration {
+    pub(super) fn is_proposing(&self) -> bool {
+        self.proposal.is_some()
+    }
+
+    /// Whether others have been asked to seal for this node's proposal.
+    pub(super) fn is_public(&self) -> bool {
+        self.proposal.as_ref().is_some_and(Proposal::is_public)
+    }
+
+    /// The log that this node must copy, if its own ends at `last`.
+    pub(super) fn need(&self, me: NodeId, last: Position) -> Need {
+        match (&self.duty, &self.proposal) {
+            (Some(Duty::Join { chain, log }), _) => {
+                Need::Awaited((last < *log).then(|| chain.route().head))
+            }
+            (_, Some(proposal)) => Need::Awaited(proposal.source().filter(|&source| source != me)),
+            _ => Need::Best,
+        }
+    }
+
+    /// A copy has moved on, at this node or else at `peer`. A proposal that waits for it may go on
+    /// waiting.
+    pub(super) fn copy_advanced(&mut self, io: &mut Io<'_>, peer: Option<NodeId>) {
+        let waits = |proposal: &&mut Proposal| peer.is_none_or(|peer| proposal.awaits(peer));
+        if let Some(proposal) = self.proposal.as_mut().filter(waits) {
+            proposal.note_progress(io.host.now());
+        }
+    }
+
+    /// A newer chain is serving, so an operator's order has done its work or is not needed.
+    pub(super) fn end_force(&mut self) {
+        self.force = None;
+    }
+}
+
+/// An operator's order to take these processes for a quorum.
+struct Force {
+    boots: Vec<BootId>,
+    until: Instant,
+}
+
+/// Why a node proposes.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Reason {
+    #[error("{0} {1}")]
+    Evict(NodeId, Trouble),
+    #[error("the chain has stopped committing")]
+    Stalled,
+    #[error("{0} has caught up")]
+    Joining(NodeId),
+    #[error("no chain is serving")]
+    NoChain,
+    #[error("an operator forced recovery")]
+    Forced,
+    #[error("testing asked for it")]
+    Injected,
+}
+
+/// Why `CHAINKV RECOVER` was refused.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ForceError {
+    #[error("name {MAJORITY} to {NODES} different boot IDs, as CHAINKV STATUS gives them")]
+    Count,
+    #[error("this node's own boot ID must be among those named; it may have restarted")]
+    NotNamed,
+    #[error("a chain is serving, so there is nothing to recover")]
+    Serving,
+}
+
+impl Protocol {
+    /// Waives the quorum rule once, for the processes with these IDs.
+    pub(crate) fn force(
+        &mut self,
+        io: &mut Io<'_>,
+        mut boots: Vec<BootId>,
+    ) -> Result<(), ForceError> {
+        let now = io.host.now();
+        boots.sort_unstable();
+        boots.dedup();
+        if !(MAJORITY..=NODES).contains(&boots.len()) {
+            return Err(ForceError::Count);
+        } else if !boots.contains(&self.me.boot) {
+            return Err(ForceError::NotNamed);
+        } else if self.knows_serving_chain(now) {
+            return Err(ForceError::Serving);
+        }
+        // `chainkv recover` repeats its order until a chain serves.
+        if self.reconfiguration.force.as_ref().is_none_or(|standing| standing.boots != boots) {
+            warning!(io.host, "an operator forces recovery with {boots:?}");
+        }
+        self.reconfiguration.force = Some(Force { boots, until: now + FORCE_STANDS });
+        if self.reconfiguration.proposal.is_none() {
+            self.propose(io, Reason::Forced);
+        }
+        Ok(())
+    }
+
+    /// Whether this node, or one that it hears, is in a chain that it finds no fault with.
+    pub(super) fn knows_serving_chain(&self, now: Instant) -> bool {
+        let is_serving = |status: &Status| status.healthy && status.route.is_some();
+        is_serving(&self.status(now))
+            || self.health.peers.heard(now).any(|(_, peer)| is_serving(peer))
+    }
+
+    pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
+        self.reconfiguration.force.take_if(|force| force.until <= now);
+        self.tick_proposal(io, now);
+        self.consider_proposing(io, now);
+        if self.ticks.is_multiple_of(128)
+            && !self.reconfiguration.backing_off
+            && self.reconfiguration.proposal.is_none()
+            && self.sees_quorum(now)
+            && buggify!(io.host, "proposal.needless")
+        {
+            self.propose(io, Reason::Injected);
+        }
+    }
+
+    pub(super) fn consider_proposing(&mut self, io: &mut Io<'_>, now: Instant) {
+        if self.reconfiguration.backing_off || self.reconfiguration.proposal.is_some() {
+            return;
+        }
+        if self.reason_to_propose(now).is_some() {
+            self.reconfiguration.backing_off = true;
+            let hasty = buggify!(io.host, "proposal.no_backoff");
+            let backoff = if hasty { Span::ZERO } else { io.jitter(BACKOFF) };
+            io.set_timer(Timer::Proposer, backoff);
+        }
+    }
+
+    pub(crate) fn proposer_timer(&mut self, io: &mut Io<'_>) {
+        // A proposal's own waits are checked against the clock when the protocol next advances.
+        if core::mem::take(&mut self.reconfiguration.backing_off)
+            && self.reconfiguration.proposal.is_none()
+            && let Some(reason) = self.reason_to_propose(io.host.now())
+        {
+            let slow =
+                if let Reason::Evict(_, Trouble::Slow(it)) = reason { Some(it) } else { None };
+            sometimes!(io.host, matches!(reason, Reason::Stalled), "proposal.after_stall");
+            sometimes!(io.host, slow == Some(Slowness::Checkpoint), "proposal.to_drop_straggler");
+            sometimes!(io.host, slow == Some(Slowness::Disk), "proposal.to_drop_slow_disk");
+            sometimes!(io.host, slow == Some(Slowness::Link), "proposal.to_drop_slow_link");
+            sometimes!(io.host, matches!(reason, Reason::Joining(_)), "proposal.to_grow");
+            self.propose(io, reason);
+        }
+    }
+
+    fn reason_to_propose(&self, now: Instant) -> Option<Reason> {
+        let reason = match self.health.verdict(now) {
+            Some(Verdict::Evict(node, trouble)) => Reason::Evict(node, trouble),
+            Some(Verdict::Stalled) => Reason::Stalled,
+            Some(Verdict::Healthy | Verdict::Overloaded) => Reason::Joining(self.joiner(now)?),
+            None if self.health.peers.heard(now).any(|(_, peer)| peer.healthy) => return None,
+            None if self.reconfiguration.force.is_some() => Reason::Forced,
+            None => Reason::NoChain,
+        };
+        let has_rival = self.health.peers.heard(now).any(|(_, peer)| peer.proposing);
+        // The proposer becomes the head, so a slow node leaves proposing to others if they can do it.
+        let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
+        let is_fit = !yields && (self.membership.is_some() || self.is_close(now));
+        (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
+            .then_some(reason)
+    }
+
+    /// A node that the head should add to the chain.
+    fn joiner(&self, now: Instant) -> Option<NodeId> {
+        let head = self.membership.as_ref().filter(|member| member.upstream.is_none())?;
+        if !head.has_started_by(self.store.committed()) || self.health.member_for(now) < SETTLING {
+            return None;
+        }
+        let is_member = |node| head.chain.nodes().any(|member| member == node);
+        let members = || self.health.peers.heard(now).filter(|&(node, _)| is_member(node));
+        self.health
+            .peers
+            .reachable(now)
+            .filter(|&(node, status)| !is_member(node) && status.caught_up && !status.congested)
+            .find(|&outsider| members().all(|member| are_linked(member, outsider)))
+            .map(|(node, _)| node)
+    }
+
+    /// Sealing without a quorum would stop a chain that might otherwise recover.
+    pub(super) fn sees_quorum(&self, now: Instant) -> bool {
+        let mine = self.status(now);
+        is_quorum(
+            self.health.peers.reachable(now).map(|(_, status)| status).chain(iter::once(&mine)),
+        )
+    }
+
+    /// A node that is far behind leaves proposing to others, or all would wait while it copied.
+    fn is_close(&self, now: Instant) -> bool {
+        let reach = self.store.log.last().index + self.settings.join_lag_entries;
+        self.catch_up.is_caught_up(&self.store, &self.health, now)
+            || self.health.peers.reachable(now).all(|(_, peer)| peer.rank.index <= reach)
+    }
+}

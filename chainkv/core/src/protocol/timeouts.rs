@@ -1,0 +1,53 @@
+//! Every time on which the protocol's liveness depends. An operator sets four more in
+//! [`Settings`](crate::Settings): `silence_ms`, `stall_ms`, `slow_ms` and `request_timeout_ms`.
+//!
+//! Any value here is safe. The times that safety depends on are in `lease.rs`, with their argument.
+
+use reprise_host::Span;
+
+/// The time between ticks, at which a node renews its lease, resends, and checks all that follows.
+pub(crate) const TICK: Span = Span::millis(250);
+
+/// Heartbeats go at every other tick. With a `silence_ms` below this they go at every tick, so that
+/// one late heartbeat does not make a node seem dead.
+pub(super) const SHORT_SILENCE: Span = Span::secs(1);
+
+/// A node counts as slow once it has been so for `stall_ms`, and at least this long. That outlasts
+/// a few unlucky syncs, and leaves time to drop the node within five seconds.
+pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);
+
+/// How long a slow node must then be quick before it may join a chain.
+pub(super) const PROBATION: Span = Span::secs(2);
+
+/// The probation doubles, up to this, for a member that is slow again within [`RELAPSE`]. So a
+/// fault that comes and goes does not keep changing the chain.
+pub(super) const PROBATION_MAX: Span = Span::secs(16);
+pub(super) const RELAPSE: Span = Span::secs(60);
+
+/// How long a node reports its longest checkpoint step. Members checkpoint at the same entries, so
+/// this need only outlast the slowest member's checkpoint.
+pub(super) const CHECKPOINT_MEMORY: Span = Span::secs(30);
+
+/// The longest random wait before proposing, which makes rival proposals rare.
+pub(super) const BACKOFF: Span = Span::millis(200);
+
+/// How long a quorum waits for nodes that seem alive, so that they are not left out of the chain.
+/// It is lengthened by what their disks need.
+pub(super) const GRACE: Span = Span::millis(150);
+
+/// How long a proposal may go without progress. It is longer than the lease wait, and is lengthened
+/// by what the disks need.
+pub(super) const PROPOSAL_TIMEOUT: Span = Span::secs(2);
+
+/// A chain gets this long to settle before it is changed merely to grow.
+pub(super) const SETTLING: Span = Span::secs(1);
+
+/// How long an operator's order to recover stands if no chain comes of it.
+pub(super) const FORCE_STANDS: Span = Span::secs(10);
+
+/// Under load a non-member is always a little behind. It counts as caught up if it had all of a
+/// peer's log this recently, apart from two syncs.
+pub(super) const CAUGHT_UP_FOR: Span = Span::secs(1);
+
+/// A node that is catching up chooses its source afresh if that has not answered for this long.
+pub(super) const SOURCE_TIMEOUT: Span = Span::secs(3);

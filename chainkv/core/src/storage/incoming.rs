@@ -1,0 +1,124 @@
+//! A peer's snapshot, written into a new engine beside this node's own. Each write is one of that
+//! engine's checkpoints, and saves the cursor that it reached.
+
+use super::outgoing::{Chunk, Cursor};
+use super::summary::{Owner, Summary};
+use super::table::Opened;
+use super::{Store, directory};
+use crate::engine::{Engine, StorageError};
+use crate::job::{self, JobOutput};
+use crate::{Config, codec};
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use reprise_host::{Disk, Host, JobHost, sometimes};
+
+/// The file of a snapshot that is being received, if there is one.
+#[derive(Default)]
+pub(crate) struct Incoming {
+    cursor: Cursor,
+    engine: Option<Box<dyn Engine>>,
+    /// In its place, once the last chunk is durable.
+    pub(super) complete: Option<(Opened, Summary)>,
+}
+
+impl Incoming {
+    /// `None` if an earlier process left a file. A job then reopens it, and hands it back.
+    pub(crate) fn at_boot(host: &mut dyn Host, store: &Store) -> Option<Incoming> {
+        if !store.found_incoming {
+            return Some(Incoming::default());
+        }
+        sometimes!(host, "recovery.unfinished_snapshot");
+        let config = store.config.clone();
+        job::spawn(host, move |host| {
+            let disk = host.disk();
+            // Power loss may have torn the file before its first checkpoint. It can be copied again.
+            JobOutput::SnapshotWritten(match Incoming::reopen(&*disk, &config) {
+                Err(StorageError::Damaged(_)) => Incoming::default().remove(&*disk),
+                reopened => reopened,
+            })
+        });
+        None
+    }
+
+    fn reopen(disk: &dyn Disk, config: &Config) -> Result<Incoming, StorageError> {
+        let (engine, owner) = (directory::open_incoming(disk, config)?, Owner::of(config));
+        let saved = engine.view()?.summary()?;
+        match codec::decode::<((u8, Owner), Cursor)>(&saved) {
+            Some((stamp, cursor)) if stamp == (PARTIAL, owner) => {
+                Incoming::new(engine, cursor, None)
+            }
+            _ => {
+                let unusable = |_| StorageError::Damaged("the snapshot has no cursor".into());
+                let summary = Summary::decode(&saved, owner).map_err(unusable)?;
+                let (newest, bytes) = (summary.applied, engine.view()?.file_bytes());
+                let log_index = newest.index;
+                let cursor = Cursor { next_key: None, log_index, keys_done: 0, newest, bytes };
+                Incoming::new(engine, cursor, Some(summary))
+            }
+        }
+    }
+
+    fn new(
+        engine: Box<dyn Engine>,
+        cursor: Cursor,
+        summary: Option<Summary>,
+    ) -> Result<Incoming, StorageError> {
+        let Some(summary) = summary else {
+            return Ok(Incoming { cursor, engine: Some(engine), complete: None });
+        };
+        assert!(cursor.is_complete() && cursor.newest == summary.applied);
+        Ok(Incoming { cursor, engine: None, complete: Some((Opened::new(engine)?, summary)) })
+    }
+
+    /// How far it is durable.
+    pub(crate) fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    /// Adds a chunk in a job, which hands the file back.
+    pub(crate) fn write(self, host: &mut dyn Host, config: &Config, chunk: Chunk) {
+        let config = config.clone();
+        job::spawn(host, move |host| JobOutput::SnapshotWritten(self.add(host, &config, chunk)));
+    }
+
+    fn add(
+        self,
+        host: &mut dyn JobHost,
+        config: &Config,
+        Chunk { is_first, mut changes, next, summary, .. }: Chunk,
+    ) -> Result<Incoming, StorageError> {
+        sometimes!(host, "snapshot.writing_chunk");
+        let mut engine = match self.engine.filter(|_| !is_first) {
+            Some(engine) => engine,
+            None => directory::create_incoming(&*host.disk(), config)?,
+        };
+        // The sort is stable, so a key's last change stays last.
+        changes.sort_by(|a, b| a.0.cmp(&b.0));
+        let summary: Option<Summary> =
+            summary.map(|bytes| codec::decode(&bytes).expect("a peer encoded this summary"));
+        let (owner, mut saved) = (Owner::of(config), Vec::new());
+        match &summary {
+            Some(summary) => saved = summary.encode(owner),
+            None => codec::encode(&((PARTIAL, owner), &next), &mut saved),
+        }
+        engine.checkpoint(changes, &saved)?;
+        if is_first && summary.is_none() {
+            host.disk().sync()?;
+        }
+        Incoming::new(engine, next, summary)
+    }
+
+    /// Removes the file in an IO task, which hands back an empty one.
+    pub(crate) fn discard(self, host: &mut dyn Host) {
+        job::spawn_io(host, move |host| JobOutput::SnapshotWritten(self.remove(&*host.disk())));
+    }
+
+    fn remove(self, disk: &dyn Disk) -> Result<Incoming, StorageError> {
+        drop(self);
+        directory::remove_incoming(disk)?;
+        Ok(Incoming::default())
+    }
+}
+
+/// Comes before a saved cursor. A summary begins with a format version, which is never this.
+const PARTIAL: u8 = 0;
