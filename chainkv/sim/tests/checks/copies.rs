@@ -5,12 +5,12 @@ use crate::{run, slow_copies};
 use chainkv_core::Fact;
 use reprise_host::{Disk, NodeId, Span};
 use serde_json::{Value, json};
-use std::cell::RefCell;
+use std::sync::Mutex;
 
-thread_local! {
-    /// How much of its snapshot the node had saved, each time that it saved some.
-    static SAVED: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
-}
+/// How much of its snapshot the node had saved, each time that it saved some.
+static SAVED: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+/// Held by the test that is using that.
+static TURN: Mutex<()> = Mutex::new(());
 
 #[derive(Default)]
 struct Follows {
@@ -26,7 +26,7 @@ impl Sabotage for Follows {
         if let Fact::SnapshotSaved { bytes: bytes @ 1.. } = fact
             && self.is_rebuilt
         {
-            SAVED.with_borrow_mut(|saved| saved.push(bytes));
+            SAVED.lock().unwrap().push(bytes);
         }
         Some(fact)
     }
@@ -34,13 +34,14 @@ impl Sabotage for Follows {
 
 /// Node 4 loses its disk, and these faults strike while it is being rebuilt under load.
 fn is_rebuilt_once(interruptions: &[Value]) {
+    let _turn = TURN.lock().unwrap();
     let wipe = json!({ "at": "40s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
     let outcome = run::<Sabotaged<Follows>>(&slow_copies(
         [&[wipe], interruptions].concat().into(),
         Span::secs(70),
     ));
     assert_eq!(outcome.violation, None);
-    let saved = SAVED.take();
+    let saved = std::mem::take(&mut *SAVED.lock().unwrap());
     assert!(!saved.is_empty() && saved.is_sorted(), "the rebuild began again: {saved:?}");
 }
 
