@@ -78,7 +78,7 @@ function effectRows(event) {
     const rest = html("dd", { class: effect.verb }, effect.text, " ");
     if (effect.arrives) rest.append(linkTo(effect.arrives, `→ handled ${roughly(effect.arrives.at - event.at)} later`));
     if (effect.lost) rest.append(html("span", { class: "lost" }, "× never handled"));
-    rest.append(...(effect.places ?? []).map(placeOf));
+    if (effect.places) rest.append(placesOf(effect.places));
     return [html("dt", {}, effect.verb), rest];
   });
 }

@@ -80,7 +80,7 @@ function diskCallsOf(node) {
   const events = run.events.filter((event) => event.who === node && event.n <= report.failed_event);
   const rows = events.flatMap((event) => event.effects.filter(changes)
     .map((effect) => cells("td", clock(event.at), eventButton(event.n), effect.text)));
-  return table("disk-calls", ["time", "event", "call"], rows.slice(-200));
+  return table("disk-calls", ["time", "event", "call"], rows.slice(-200).reverse());
 }
 
 function showDisks() {
@@ -89,7 +89,7 @@ function showDisks() {
     ...powerCutsOf(nodes[index]),
     html("h2", {}, "Files"), filesOf(nodes[index]),
     note("To copy these files out, add --disk-at EVENT --export DIR to the replay command."),
-    html("h2", {}, "Its last changes to the disk"), diskCallsOf(nodes[index]),
+    html("h2", {}, "Its changes to the disk, latest first"), diskCallsOf(nodes[index]),
   ];
   const changes = faults.flatMap((fault) => fault.changes);
   const first = (changes.find((change) => change.needed) ?? changes[0])?.node ?? view.selected?.who;
@@ -104,10 +104,13 @@ function sourceBlock(excerpt) {
   return html("pre", { class: "source" }, lines);
 }
 
-/** A place such as "src/log.rs:12 in append", which opens on the lines around it. */
-function placeOf(text) {
-  const excerpt = report.sources.find((excerpt) => excerpt.place === text.split(" ")[0]);
-  return excerpt ? html("details", { class: "place" }, html("summary", {}, text), sourceBlock(excerpt)) : note(text);
+/** Places such as "src/log.rs:12 in append", innermost first, which open on the lines around them. */
+function placesOf(places) {
+  const parts = places.flatMap((text) => {
+    const excerpt = report.sources.find((excerpt) => excerpt.place === text.split(" ")[0]);
+    return [note(text), excerpt ? sourceBlock(excerpt) : ""];
+  });
+  return html("details", { class: "place" }, html("summary", {}, places[0].split(" ")[0].split("/").at(-1)), parts);
 }
 
 function showSources() {

@@ -167,7 +167,7 @@ fn marked_lines(case: &Case<'_>, selected: &Selected<'_>) -> Vec<StepLine> {
     }
     // Of many lines in one event, the last usually states the outcome.
     let logged = lines.iter_mut().skip(1).rev();
-    logged.zip(0..).for_each(|(line, later)| line.share *= 0.9 * 0.4f64.powi(later));
+    logged.zip(0..).for_each(|(line, later)| line.share *= 0.9 * 0.7f64.powi(later));
     lines.extend((!details.text.is_empty()).then_some(details));
     lines
 }
