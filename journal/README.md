@@ -89,3 +89,5 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [Auditing the store from outside](outside-audit.md)
 - [Auditing every promise](auditing-every-promise.md), the tester's above all
+- [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
+- [Explanations that follow the data](following-the-data.md)

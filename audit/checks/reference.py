@@ -73,7 +73,7 @@ def the_readme(t):
 
 @promise
 def the_same_build_elsewhere(t):
-    """A copy of the tree in another directory gives the same build ID, tuning included."""
+    """A copy of the tree in another directory gives the same build ID."""
     files = t.start("git", "ls-files", "--cached", "--others", "--exclude-standard", cwd=ROOT)
     files.wait()
     copy = t.directory / "a copy"

@@ -30,11 +30,7 @@ This is a simulation build. It is usually run by `reprise`. By hand:
     BUILD run PLAN.json [EVENT]
 
 runs a plan with no traps or watchdog, and prints the outcome. Given an event's number, it calls
-`reprise_stop` just before that handler, for a debugger to break on.
-
-    BUILD train
-
-runs the seeds from which `reprise tune` takes its counts.";
+`reprise_stop` just before that handler, for a debugger to break on.";
 
 /// Runs system `S` as the command line asks.
 pub fn main<S: System + 'static>() -> ! {
@@ -44,7 +40,6 @@ pub fn main<S: System + 'static>() -> ! {
     logging::install();
     let result = match words[..] {
         ["serve", variant] => serve::serve::<S>(variant),
-        ["train"] => serve::train::<S>(),
         ["run", _] => standalone::run::<S>(arguments[1].as_ref(), None),
         ["run", _, event] => standalone::run::<S>(arguments[1].as_ref(), Some(event)),
         _ => Err(USAGE.into()),

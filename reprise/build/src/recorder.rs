@@ -27,11 +27,6 @@ impl Recorder {
         Ok(Recorder::over(words))
     }
 
-    /// A recorder that nobody reads.
-    pub fn unshared() -> Recorder {
-        Recorder::over((0..layout::WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>().leak())
-    }
-
     fn over(words: &'static [AtomicU64]) -> Recorder {
         Recorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] }
     }

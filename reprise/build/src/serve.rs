@@ -5,7 +5,7 @@ use crate::recorder::Recorder;
 use crate::sys::{self, Statics};
 use crate::{Status, channel, death, output, system_calls, watchdog};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
-use reprise_plan::{Plan, PlanError, SearchStep, Seed};
+use reprise_plan::{Plan, PlanError, SearchStep};
 use reprise_sim::{Attempt, Profile, Search, System};
 use std::borrow::Cow;
 use std::fs::File;
@@ -16,8 +16,6 @@ use std::sync::mpsc;
 
 /// Fixed, so that the same recursion overflows on every machine.
 pub const STACK_BYTES: usize = 8 << 20;
-/// Far from any that a hunt or a benchmark is likely to use.
-const TRAINING_SEEDS: std::ops::Range<u64> = 1 << 62..(1 << 62) + 32;
 
 /// Processes of different variants lay out their memory differently.
 pub fn serve<S: System + 'static>(variant: &str) -> Status {
@@ -47,20 +45,6 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
         sys::exit_now()
     })?;
     watchdog::watch(&introduction.recv()?, socket)
-}
-
-/// Runs some reference seeds along the paths that served runs take, and then returns, so that an
-/// instrumented build can write down what it counted.
-pub fn train<S: System>() -> Status {
-    sys::vary_heap(1);
-    sys::find_generators();
-    let (recorder, statics) = (Recorder::unshared(), Statics::snapshot());
-    let mut server = Server { recorder, statics, profile: None, search: None };
-    for seed in TRAINING_SEEDS {
-        let subject = Subject::Seed(Seed(seed), None);
-        server.answer::<S>(Request::Run(subject, Tracing::Off, Limits::default()))?;
-    }
-    Ok(0)
 }
 
 /// Address randomisation moves whole pages. This changes the low bits of stack addresses too.

@@ -13,7 +13,6 @@ mod replay;
 mod report;
 mod seeds;
 mod shrink;
-mod tune;
 mod verify;
 mod zoo;
 
@@ -39,8 +38,6 @@ pub enum Command {
     Plan(plan::Args),
     /// Compile the system under the simulator, and keep the result
     Build(build::Args),
-    /// Count what a few seeds execute, so that the compiler can make later builds faster
-    Tune(tune::Args),
     /// List the findings of all campaigns
     Findings(findings::Args),
     /// List the campaigns
@@ -68,7 +65,6 @@ impl Command {
             Command::Replay(args) => replay::run(cx, args),
             Command::Plan(args) => plan::run(cx, args),
             Command::Build(args) => build::run(cx, args),
-            Command::Tune(args) => tune::run(args),
             Command::Findings(args) => findings::run(cx, args),
             Command::Campaigns(args) => campaigns::run(cx, args),
             Command::Report(args) => report::run(cx, args),

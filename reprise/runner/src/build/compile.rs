@@ -1,12 +1,12 @@
 //! Running cargo so that the same source gives the same executable in any directory.
 //!
 //! Compilation happens in slots under `target/reprise/`, each with its own lock and its own
-//! compiled dependencies: one for the working tree, one for tuning it, and a few for patched copies.
+//! compiled dependencies: one for the working tree, and a few for patched copies.
 
 use super::error::At;
 use super::freshness::Watch;
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Mode, Source, generators, patched, sources, tuning};
+use super::{BuildError, Mode, Source, generators, patched, sources};
 use cargo_config2::Config;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -19,10 +19,8 @@ struct Profile(&'static str, &'static [&'static str]);
 
 const INCREMENTAL: Profile =
     Profile("reprise-incremental", &["debug='line-tables-only'", "lto=false"]);
-/// One codegen unit makes a rebuild too slow. With many, an edit often moves functions between
-/// them, which renames those in the tuning.
-const TUNED: Profile =
-    Profile("reprise", &["debug='line-tables-only'", "lto='thin'", "codegen-units=4"]);
+const OPTIMISED: Profile =
+    Profile("reprise", &["debug='line-tables-only'", "lto='fat'", "codegen-units=1"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
 /// Backtraces need the symbols, and `always!` unwinds.
 const EVERY_PROFILE: [&str; 5] = [
@@ -35,45 +33,24 @@ const EVERY_PROFILE: [&str; 5] = [
 
 /// Returns the executable's contents.
 pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
-    compile_as(source, false)
-}
-
-/// Likewise, but the executable counts what it does, for a tuning.
-pub fn compile_to_count(source: &Source) -> Result<Vec<u8>, BuildError> {
-    compile_as(source, true)
-}
-
-fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let workspace = Workspace::of(source)?;
-    let slot = Slot::take(&workspace, source, counts)?;
+    let slot = Slot::take(&workspace, source)?;
     let tree = match source.patches[..] {
         [] => workspace.root.clone(),
         _ => patched::copy(&workspace, &source.patches, &slot.directory)?,
     };
-    let tuning = tree.join(&workspace.tuning);
-    let is_tuned = !counts && source.mode == Mode::Optimised && tuning.exists();
     let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
     let names = folder_names(&config, &workspace, &tree, &slot.directory)?;
-    let mut flags = flags(&config, &names)?;
-    let Profile(profile, settings) = if counts {
-        flags.push("-Cprofile-generate".into());
-        TUNED
-    } else if is_tuned {
-        flags.push(format!("-Cprofile-use={}", tuning.display()));
-        // A function that has been edited since merely goes without.
-        flags.push("-Cllvm-args=-no-pgo-warn-mismatch".into());
-        TUNED
-    } else {
-        match source.mode {
-            Mode::Incremental => INCREMENTAL,
-            Mode::Optimised => TUNED,
-            Mode::Debuggable => DEBUGGABLE,
-        }
+    let flags = flags(&config, &names)?;
+    let Profile(profile, settings) = match source.mode {
+        Mode::Incremental => INCREMENTAL,
+        Mode::Optimised => OPTIMISED,
+        Mode::Debuggable => DEBUGGABLE,
     };
     let output_directory = slot.directory.join("target");
 
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-    let is_incremental = !counts && source.mode == Mode::Incremental;
+    let is_incremental = source.mode == Mode::Incremental;
     cargo.current_dir(&tree).env("CARGO_INCREMENTAL", if is_incremental { "1" } else { "0" });
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
@@ -90,9 +67,6 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let wrap = |name| format!(",--undefined={name},--wrap={name}");
     let wraps: String = workspace.wrapped.iter().map(wrap).collect();
     cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
-    if (counts || is_tuned) && links_with_own_lld(&config, &workspace)? {
-        cargo.args(caching_flags(&slot.directory.join("optimised")));
-    }
     if source.show_progress {
         cargo.stderr(Stdio::inherit());
     }
@@ -113,42 +87,11 @@ fn compile_as(source: &Source, counts: bool) -> Result<Vec<u8>, BuildError> {
     let mut executable = fs::read(&executable).at(&executable)?;
     sources::append(&mut executable, &dep_info, &names);
     generators::record(&mut executable, &workspace.generators)?;
-    if is_tuned
-        && source.show_progress
-        && tuning::is_stale(&fs::read(&tuning).at(&tuning)?, &executable, &workspace.package)
-    {
-        eprintln!(
-            "{} is out of date, so seeds cost more. Run `reprise tune`.",
-            workspace.tuning.display()
-        );
-    }
     Ok(executable)
 }
 
 fn unreadable(error: cargo_config2::Error) -> BuildError {
     BuildError::Workspace(format!("cargo's configuration: {error}"))
-}
-
-/// Whether the linker is the one that comes with the compiler, and so can read its bitcode.
-fn links_with_own_lld(config: &Config, workspace: &Workspace) -> Result<bool, BuildError> {
-    let flags = config.rustflags(TARGET).map_err(unreadable)?.unwrap_or_default().flags;
-    let is_chosen = config.linker(TARGET).map_err(unreadable)?.is_some()
-        || flags.iter().any(|flag| flag.contains("link"));
-    let sysroot = ask_rustc(config, workspace, "--print=sysroot")?;
-    let lld = Path::new(sysroot.trim()).join("lib/rustlib").join(TARGET).join("bin/gcc-ld/ld.lld");
-    Ok(!is_chosen && lld.exists())
-}
-
-/// Leaves link-time optimisation to the linker. The compiler would redo it for every dependency
-/// after each edit; the linker keeps in `cache` what the edit has not touched.
-fn caching_flags(cache: &Path) -> Vec<String> {
-    let options = [
-        "-Xlinker".into(),
-        format!("--thinlto-cache-dir={}", cache.display()),
-        "-Wl,--thinlto-cache-policy=cache_size_bytes=128m:prune_interval=0s".into(),
-    ];
-    let options = options.map(|option| format!("-Clink-arg={option}"));
-    ["-Clinker-plugin-lto".into()].into_iter().chain(options).collect()
 }
 
 /// The user's own flags, static linking, and fixed names for every directory that varies.
@@ -208,10 +151,9 @@ struct Slot {
 
 impl Slot {
     /// Takes the first free slot, since that is the likeliest to have compiled dependencies.
-    fn take(workspace: &Workspace, source: &Source, counts: bool) -> Result<Slot, BuildError> {
+    fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let names: Vec<String> = match source.patches[..] {
-            [] if counts => vec!["counting".into()],
             [] => vec!["tree".into()],
             _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
         };

@@ -55,9 +55,6 @@ pub enum BuildError {
         /// What the compiler said, unless it has been shown already.
         messages: String,
     },
-    /// The counts that guide the compiler could not be made.
-    #[error("{0}")]
-    Tuning(String),
     /// A file or program could not be used.
     #[error("{path}: {problem}")]
     Io {

@@ -68,9 +68,7 @@ impl<'a> Watch<'a> {
     }
 
     fn digests(&self, steps: &[Step]) -> Digests {
-        // Every crate reads the tuning, so a first build that is killed would otherwise be wasted.
-        let tuning = self.tree.join(&self.workspace.tuning);
-        let inputs: BTreeSet<_> = steps.iter().flat_map(|it| &it.inputs).chain([&tuning]).collect();
+        let inputs: BTreeSet<_> = steps.iter().flat_map(|it| &it.inputs).collect();
         inputs.into_iter().filter_map(|input| Some((name(input), self.digest(input)?))).collect()
     }
 

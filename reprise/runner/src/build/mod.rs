@@ -10,7 +10,6 @@ mod patched;
 mod sources;
 mod steps;
 mod symbols;
-mod tuning;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE};
@@ -62,12 +61,6 @@ impl Source {
     /// The root of its workspace.
     pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
         Ok(workspace::Workspace::of(self)?.root)
-    }
-
-    /// Runs some seeds in a build that counts what it executes, and saves the counts beside the
-    /// package's manifest, to guide the compiler from then on. Gives the file's path.
-    pub fn tune(&self) -> Result<PathBuf, BuildError> {
-        tuning::tune(self)
     }
 
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.

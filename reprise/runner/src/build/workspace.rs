@@ -1,6 +1,6 @@
 //! What cargo knows about the workspace that holds a simulation.
 
-use super::{BuildError, Source, tuning};
+use super::{BuildError, Source};
 use cargo_metadata::{Metadata, MetadataCommand, Package, Target};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -15,8 +15,6 @@ pub struct Workspace {
     pub package: String,
     /// Its one binary.
     pub binary: String,
-    /// Where its tuning belongs, from the root.
-    pub tuning: PathBuf,
     /// The C functions that its version of `reprise-build` wants wrapped.
     pub wrapped: Vec<String>,
     /// The paths of variables that keep entropy, beyond the well-known ones.
@@ -61,10 +59,6 @@ impl Workspace {
             target_directory: metadata.target_directory.clone().into(),
             package: package.name.to_string(),
             binary: binary.name.clone(),
-            tuning: folder(package)
-                .strip_prefix(&root)
-                .unwrap_or(&folder(package))
-                .join(tuning::FILE),
             wrapped: wrapped(&metadata),
             generators: strings(package, "/reprise/generators"),
             downloads: downloads.collect(),
