@@ -47,7 +47,8 @@ pub struct Fault {
 #[serde(deny_unknown_fields)]
 pub struct CrashPoint {
     /// The fault waits for this sync, creation, rename or removal, and strikes just before it. The
-    /// call is spelled as in a trace, with `#` for each number. Without one, it strikes at once.
+    /// call is spelled as in a trace, with `#` for each number, or is [`CrashPoint::ANY_CALL`].
+    /// Without one, the fault strikes at once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<String>,
     /// How many such calls it lets pass first.
@@ -57,6 +58,11 @@ pub struct CrashPoint {
     /// oldest first. The last entry holds for all further changes. With none, luck decides.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsynced: Vec<Fate>,
+}
+
+impl CrashPoint {
+    /// Matches every sync, creation, rename and removal.
+    pub const ANY_CALL: &str = "*";
 }
 
 /// What a power loss does to one unsynced change.

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const FIRST_VALUE: Value = 700_000_000;
 const TIMEOUT: Span = Span::millis(500);
-/// A node that is paused should still find a directed read waiting when it wakes.
-const DIRECTED_READ_TIMEOUT: Span = Span::secs(10);
+/// A node that was paused or deposed should still find directed requests waiting when it returns.
+const DIRECTED_TIMEOUT: Span = Span::secs(10);
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
@@ -203,7 +203,8 @@ impl RegisterClients {
 
     fn send(&mut self, clients: &mut dyn Clients, attempt: Attempt) {
         let request = (self.encode)(&attempt.request);
-        let timeout = if attempt.stays_with_its_node() { DIRECTED_READ_TIMEOUT } else { TIMEOUT };
+        let timeout =
+            if let Source::Directed(_) = attempt.source { DIRECTED_TIMEOUT } else { TIMEOUT };
         self.calls.set_timeout(timeout);
         self.calls.call(clients, attempt.client, attempt.node, &request, attempt);
     }

@@ -9,6 +9,7 @@ use crate::DiskPoint;
 use crate::digest::hash_bytes;
 use crate::luck::mix;
 use reprise_host::Span;
+use reprise_plan::CrashPoint;
 
 /// A fault that waits for a call, and how many such calls it has yet to let pass.
 pub(crate) struct AwaitedCall {
@@ -31,7 +32,8 @@ impl Drive {
     }
 
     fn reach_named_call(&mut self, call: String) -> bool {
-        if let Some(awaited) = self.orders.awaited_call.take_if(|it| it.call == call) {
+        let matches = |it: &mut AwaitedCall| it.call == call || it.call == CrashPoint::ANY_CALL;
+        if let Some(awaited) = self.orders.awaited_call.take_if(matches) {
             match awaited.skip.checked_sub(1) {
                 Some(skip) => self.orders.awaited_call = Some(AwaitedCall { skip, ..awaited }),
                 None => {

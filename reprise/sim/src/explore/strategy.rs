@@ -15,7 +15,7 @@ use reprise_plan::{Catalog, NodeId, Outcome, Plan, PlanError, Seed, Span};
 use std::collections::BTreeMap;
 
 /// So many runs are made before any is mutated, so that what is rare can be told from what is not.
-const RUNS_BEFORE_MUTATIONS: u64 = 100;
+const RUNS_BEFORE_MUTATIONS: u64 = 40;
 /// Describing nodes is dear, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
 const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
@@ -88,7 +88,7 @@ impl Strategy {
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
-        candidate.specialist.into_iter().for_each(|it| self.shares.charge(it, outcome.events));
+        candidate.specialist.into_iter().for_each(|it| self.shares.charge(it, extractor.cost()));
         Ok((outcome, Observation(extractor.hits)))
     }
 

@@ -26,7 +26,7 @@ const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
 const FRESH_FAULTS_MAX: u32 = 40;
 /// Among the plans that read their writes back, the shares that have each optional part.
 const REPEATED_WRITES_PERCENT: u32 = 50;
-const POLLS_PERCENT: u32 = 40;
+const POLLS_PERCENT: u32 = 70;
 const READ_ALL_PERCENT: u32 = 60;
 
 /// A point in a run, around which faults are placed.

@@ -15,6 +15,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The senders of so many events are remembered. It bounds the memory.
 const EVENTS_MAX: u64 = 1 << 17;
+/// A sync or a rename for which the caller waits usually ends a large piece of work, such as a
+/// checkpoint, that is only one event.
+const EVENTS_PER_BLOCKING_CALL: u64 = 25;
 const MESSAGE_MARKERS_PERCENT: u32 = 100;
 const LOG_MARKERS_PERCENT: u32 = 100;
 
@@ -46,6 +49,7 @@ pub(in crate::explore) struct Extractor<'a> {
     may_stop: bool,
     present: Moment,
     events: u64,
+    blocking_calls: u64,
     /// When each event was, and on which node.
     history: Vec<(Span, NodeId)>,
     /// The first events of the last idle gap and of this one, and when this one ends.
@@ -86,6 +90,7 @@ impl<'a> Extractor<'a> {
             may_stop: false,
             present: Moment::plain(Span::ZERO, NodeId(0)),
             events: 0,
+            blocking_calls: 0,
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
@@ -102,6 +107,11 @@ impl<'a> Extractor<'a> {
         }
     }
 
+    /// What the run has cost so far, in events.
+    pub fn cost(&self) -> u64 {
+        self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL
+    }
+
     fn counts(&self, signal: Signal) -> bool {
         self.is_serving && !self.may_stop && self.signals & 1 << signal as u32 != 0
     }
@@ -112,7 +122,7 @@ impl<'a> Extractor<'a> {
 
     fn hit_with(&mut self, signal: Signal, feature: u64, detail: Detail) {
         if self.counts(signal) && self.listed.insert(mix(signal as u64, feature)) {
-            let (moment, events) = (self.present, self.events);
+            let (moment, events) = (self.present, self.cost());
             self.hits.push(Hit { signal, feature, moment, detail, events });
         }
     }
@@ -238,10 +248,10 @@ impl Watcher for Extractor<'_> {
 
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
+        (self.events, self.present.at) = (handler.number, handler.at);
         if self.signals == 0 {
             return;
         }
-        (self.events, self.present.at) = (handler.number, handler.at);
         self.disk_calls.clear();
         if handler.at >= self.gaps.2 {
             self.gaps = (self.gaps.1, handler.number, handler.at + self.idle_gap);
@@ -301,6 +311,7 @@ impl Watcher for Extractor<'_> {
         let name = point.call.as_ref().map_or(0, |call| hash_bytes(call.as_bytes()));
         let skip = self.disk_calls.iter().filter(|&&earlier| earlier == name).count() as u32;
         self.disk_calls.push(name);
+        self.blocking_calls += u64::from(point.call.is_some());
         if point.at >= self.calm_at {
             return;
         }

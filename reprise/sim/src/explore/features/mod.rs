@@ -23,7 +23,7 @@ pub(super) struct Hit {
     pub feature: u64,
     pub moment: Moment,
     pub detail: Detail,
-    /// The events that it took to get there.
+    /// What it cost to get there, in events.
     pub events: u64,
 }
 

@@ -15,14 +15,25 @@ const SMALL: usize = 3;
 /// when it reaches the point.
 const EVERY_NODE_PERCENT: u32 = 35;
 
+/// The same calls are another matter in a rare state, which the points alone do not tell apart. So
+/// this share of plans cuts the power at one of the calls that follow a rare feature.
+const AFTER_RARE_FEATURE_PERCENT: u32 = 40;
+
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let entry = context.features.least_tried(Signal::CrashPoints, 8, context.dice)?;
-    let Detail::Disk { before, skip, unsynced } = entry.detail.clone() else { return None };
+    let entry = match context.dice.percent(AFTER_RARE_FEATURE_PERCENT) {
+        true => context.rare_feature()?.1,
+        false => context.features.least_tried(Signal::CrashPoints, 8, context.dice)?,
+    };
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
     let at = moment.at.saturating_sub(Span::micros(1));
     mutator.keep_until(at);
+    let (before, skip, listed) = match entry.detail {
+        Detail::Disk { before, skip, unsynced } => {
+            (before, skip, outcomes(unsynced).into_iter().nth(entry.mutations as usize))
+        }
+        _ => (Some(CrashPoint::ANY_CALL.into()), mutator.dice.log_uniform(0, 12) as u32, None),
+    };
 
-    let listed = outcomes(unsynced).into_iter().nth(entry.mutations as usize);
     // A process that is only killed leaves its changes in the cache, for a later cut to lose.
     let action = mutator.plain(match listed {
         Some(_) => &["power_loss"],

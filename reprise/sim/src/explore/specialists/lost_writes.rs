@@ -5,7 +5,7 @@
 use super::Context;
 use crate::expand::{Moment, Mutator};
 use crate::profile::Signal;
-use reprise_plan::{CrashPoint, Fate, NodeId, Plan, Span, Target};
+use reprise_plan::{Action, CrashPoint, Fate, NodeId, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let is_after_write = context.dice.percent(35);
@@ -18,16 +18,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         mutator.keep_until(moment.at);
         moment.at += Span::micros(1);
         cut_power(&mut mutator, &moment)?;
-    } else if mutator.dice.percent(40) {
-        // Whatever the node promises while its syncs are held up is lost with the power.
+    } else if mutator.dice.percent(50) {
         mutator.keep_until(moment.at);
-        let (stall, lasts) = (mutator.plain(&["disk_stall"])?, mutator.reaction_times(1, 50));
-        let target = match mutator.dice.percent(50) {
-            true => Target::Nodes(vec![moment.node]),
-            false => Target::All,
-        };
-        mutator.add(moment.at, lasts + Span::micros(1), target, stall);
-        moment.at += lasts;
+        moment.at += leave_changes_in_cache(&mut mutator, &moment)?;
         cut_power(&mut mutator, &moment)?;
     } else {
         moment.at += mutator.reaction_times(1, 100);
@@ -37,8 +30,24 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     Some(mutator.close(moment.at))
 }
 
+/// Holds up or fails a sync, or kills a process before one. A node that then relies on what is only
+/// in its cache makes promises that a power loss will break. Returns how long it is given for that.
+fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
+    let action = mutator.plain(&["disk_stall", "disk_stall", "sync_failure", "crash"])?;
+    let target = match mutator.dice.percent(40) {
+        true => Target::Nodes(vec![moment.node]),
+        false => Target::All,
+    };
+    let (lasts, then) = match action {
+        Action::DiskStall => (mutator.reaction_times(1, 50), Span::ZERO),
+        _ => (mutator.reaction_times(0, 2), mutator.reaction_times(15, 100)),
+    };
+    mutator.add(moment.at, lasts + Span::micros(1), target, action);
+    Some(lasts + then)
+}
+
 /// Cuts the power of every node or of a majority, and drops all that they had not synced. A minority
-/// stays away afterwards, so that the rest must recover without it.
+/// may stay away afterwards or lose its disks, so that the rest must recover without it.
 fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
     let action = mutator.plain(&["power_loss"])?;
     let (away, rest) = minority_without(mutator, moment.node);
@@ -49,6 +58,12 @@ fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
         CrashPoint { unsynced: vec![Fate::Dropped], ..CrashPoint::default() },
     );
     mutator.add_at_crash_point((moment.at, down_for), target, action, point);
+    if let Some(wipe) = mutator.plain(&["wipe"]).filter(|_| mutator.dice.percent(25))
+        && !away.is_empty()
+    {
+        mutator.add(moment.at, down_for, Target::Nodes(away), wipe);
+        return Some(down_for);
+    }
     let stays_away = mutator.can_shift_quorum() && mutator.dice.percent(50);
     Some(if stays_away { mutator.cut_off(&away, moment.at) } else { down_for })
 }

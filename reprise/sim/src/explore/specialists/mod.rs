@@ -20,16 +20,17 @@ macro_rules! specialists {
 }
 
 specialists! {
-    random: 15,
+    random: 14,
     extreme_settings: 12,
-    rare_features: 25,
-    targeted_faults: 7,
-    role_changes: 10,
-    message_races: 10,
-    stale_reads: 9,
-    near_misses: 5,
-    crash_points: 9,
-    lost_writes: 8,
+    unreliable_cluster: 8,
+    rare_features: 16,
+    targeted_faults: 5,
+    role_changes: 7,
+    message_races: 8,
+    stale_reads: 6,
+    near_misses: 9,
+    crash_points: 8,
+    lost_writes: 7,
 }
 
 pub(crate) struct Specialist {
@@ -68,7 +69,11 @@ impl<'a> Context<'a> {
 
     /// Begins a plan as a copy of the one that shows a feature.
     pub fn mutate(&mut self, entry: &Entry) -> Mutator<'a> {
-        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), Some(&entry.plan))
+        self.mutate_plan(&entry.plan)
+    }
+
+    pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {
+        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), Some(parent))
     }
 
     /// A feature that few runs have shown. Signals take turns, so that one with countless features

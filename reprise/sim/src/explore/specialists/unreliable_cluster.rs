@@ -1,0 +1,44 @@
+//! Keeps the network or the disks bad for a whole run, with ordinary faults on top. When a third of
+//! all messages are lost or late, every step of a protocol is often left half done. When syncs are
+//! as slow as elections, nodes often act on state that is not durable yet.
+
+use super::Context;
+use crate::expand::Mutator;
+use reprise_plan::{Action, Chance, Pick, Plan, Target};
+
+const ROLE_CHANGES_PERCENT: u32 = 50;
+
+pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
+    let plan = match context.dice.percent(ROLE_CHANGES_PERCENT) {
+        true => super::role_changes::propose(context),
+        false => None,
+    };
+    let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
+    let mut mutator = context.mutate_plan(&plan);
+    let from = mutator.reaction_times(25, 50);
+    for _ in 0..mutator.dice.between(1, 3) {
+        let action = bad_condition(&mut mutator, &context.catalog.message_kinds)?;
+        // The profile limits how long one fault lasts, so several follow each other.
+        let longest = context.rules.faults[action.kind()].lasts.high.max(mutator.reaction_time());
+        let mut at = from;
+        while at < plan.calm_at {
+            mutator.add(at, longest.min(plan.calm_at - at), Target::All, action.clone());
+            at += longest;
+        }
+    }
+    mutator.plan.faults.sort_by_key(|fault| fault.at);
+    Some(mutator.plan)
+}
+
+fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> {
+    let kind = mutator.dice.pick(kinds).filter(|_| mutator.dice.percent(30)).cloned();
+    let highest = if kind.is_some() { 900_000 } else { 450_000 };
+    let per_million = Chance(mutator.dice.between(100_000, highest) as u32);
+    let (pick, by) = (Pick { per_million, to: None, kind }, mutator.reaction_times(5, 100));
+    Some(match mutator.one_of(&["loss", "loss", "reorder", "reorder", "duplicate", "disk_slow"])? {
+        "loss" => Action::Loss(pick),
+        "reorder" => Action::Reorder { pick, by },
+        "duplicate" => Action::Duplicate(pick),
+        _ => Action::DiskSlow { by: by / 3 },
+    })
+}
