@@ -47,6 +47,9 @@ pub struct Workload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReadAfterWrite {
+    /// When this load begins.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub from: Span,
     /// The number of keys for these writes, which the other operations leave alone.
     pub keys: u32,
     /// Further writes follow at this interval. With zero, none does.

@@ -27,6 +27,9 @@ fn remap(plan: &mut Plan, map: impl Fn(Span) -> Span) {
         }
         windows.retain(|window| window.from < window.until);
     }
+    if let Some(load) = &mut plan.workload.read_after_write {
+        load.from = map(load.from);
+    }
     for change in &mut plan.luck_changes {
         change.at = map(change.at);
     }

@@ -23,8 +23,8 @@ fn steered_by(signals: &str) -> Vec<Plan> {
 }
 
 #[test]
-fn ignorance_and_echoes_each_steer_a_search() {
+fn stale_views_and_the_same_probe_across_nodes_each_steer_a_search() {
     let unsteered = steered_by("[]");
-    assert!(steered_by("['ignorance']") != unsteered);
+    assert!(steered_by("['stale_view']") != unsteered);
     assert!(steered_by("['echoes']") != unsteered);
 }

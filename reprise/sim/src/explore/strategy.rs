@@ -68,8 +68,9 @@ impl Strategy {
 
     /// A mutation of `parent` around something that happened on `node` at time `at`.
     pub fn branch(&mut self, parent: &Plan, at: Span, node: NodeId) -> Candidate {
-        let mutator =
+        let mut mutator =
             Mutator::new(&self.rules, &self.catalog, Seed(self.dice.roll()), Some(parent));
+        mutator.read_after_write_from(at);
         let plan = match self.dice.percent(20) {
             true => mutator.small_mutation(&Moment::plain(at, node)),
             false => mutator.large_mutation(&Moment::plain(at, node)),

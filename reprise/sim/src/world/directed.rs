@@ -125,7 +125,8 @@ impl World<'_> {
                 let is_open = |windows: &Vec<Window>| {
                     windows.iter().any(|window| window.contains(Span::micros(now)))
                 };
-                let is_wanted = self.plan.workload.only_during.as_ref().is_none_or(is_open);
+                let is_wanted = now >= load.from.as_micros()
+                    && self.plan.workload.only_during.as_ref().is_none_or(is_open);
                 return is_wanted.then(|| (directed, self.directed_dice()));
             }
             Step::Write => self.write_through(writer),

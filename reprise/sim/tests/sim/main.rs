@@ -1,5 +1,6 @@
 //! The simulator, seen from a system that runs inside it.
 
+mod aiming;
 mod clocks;
 mod connections;
 mod determinism;
@@ -10,5 +11,6 @@ mod network;
 mod processes;
 mod reads;
 mod reporting;
+mod specialists;
 mod tcp;
 mod ticker;

@@ -24,10 +24,11 @@ const NODES_MAX: usize = 16;
 const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
 const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
 const FRESH_FAULTS_MAX: u32 = 40;
+/// The last fault holds for at least this share of the reaction time before the calm ends it.
+const LAST_FAULT_MIN_PERCENT: u32 = 55;
 /// Among the plans that read their writes back, the shares that have each optional part.
 const REPEATED_WRITES_PERCENT: u32 = 50;
-const POLLS_PERCENT: u32 = 70;
-const READ_ALL_PERCENT: u32 = 60;
+const READ_ALL_PERCENT: u32 = 90;
 
 /// A point in a run, around which faults are placed.
 #[derive(Clone, Copy)]
@@ -74,7 +75,7 @@ impl<'a> Mutator<'a> {
         let mut mutator = Mutator { dice: swarm.dice("mutate", ""), swarm, kinds, plan };
         if parent.is_none() {
             rules.settings.keys().for_each(|name| mutator.vary_setting(name));
-            mutator.vary_read_after_write();
+            mutator.read_after_write_from(Span::ZERO);
         }
         mutator
     }
@@ -103,7 +104,7 @@ impl<'a> Mutator<'a> {
     pub fn close(mut self, earliest: Span) -> Plan {
         self.plan.faults.sort_by_key(|fault| fault.at);
         let latest = self.plan.faults.last().map_or(earliest, |fault| fault.at.max(earliest));
-        self.plan.calm_at = latest + self.reaction_times(25, 100);
+        self.plan.calm_at = latest + self.reaction_times(LAST_FAULT_MIN_PERCENT.into(), 110);
         self.plan
     }
 
@@ -122,14 +123,22 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Draws afresh whether the plan reads its writes back through every node, and how densely.
-    fn vary_read_after_write(&mut self) {
+    /// Has the plan read its writes back through every node from `from` on, unless it already does.
+    /// The run before that is unchanged.
+    ///
+    /// The search prefers cheap plans, so it would otherwise come to mutate only plans without this
+    /// load, and reach broken states that no client looks at.
+    pub fn read_after_write_from(&mut self, from: Span) {
+        if self.plan.workload.read_after_write.is_some_and(|load| load.from <= from) {
+            return;
+        }
         let is_on = self.dice.percent(self.swarm.rules.guided.read_after_write_percent);
         self.plan.workload.read_after_write = is_on.then(|| ReadAfterWrite {
+            from,
             keys: self.dice.log_uniform(1, 64) as u32,
             write_every: self.perhaps_interval(REPEATED_WRITES_PERCENT, 4, 30),
             writes_for: self.reaction_times(25, 100),
-            poll_every: self.perhaps_interval(POLLS_PERCENT, 1, 10),
+            poll_every: self.perhaps_interval(100, 2, 10),
             read_all: self.dice.percent(READ_ALL_PERCENT),
         });
     }

@@ -119,7 +119,7 @@ impl Mutator<'_> {
             let other = Expansion { seed: Seed(self.dice.roll()), ..self.swarm }.light_workload();
             let bursts = std::mem::take(&mut self.plan.workload.bursts);
             self.plan.workload = Workload { bursts, ..other };
-            self.vary_read_after_write();
+            self.read_after_write_from(Span::ZERO);
             return;
         }
         if count == 0 || self.dice.percent(12) {

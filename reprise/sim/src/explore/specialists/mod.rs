@@ -67,9 +67,11 @@ impl<'a> Context<'a> {
         Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), None)
     }
 
-    /// Begins a plan as a copy of the one that shows a feature.
+    /// Begins a plan as a copy of the one that shows a feature, with reads after writes from then on.
     pub fn mutate(&mut self, entry: &Entry) -> Mutator<'a> {
-        self.mutate_plan(&entry.plan)
+        let mut mutator = self.mutate_plan(&entry.plan);
+        mutator.read_after_write_from(entry.moment.at);
+        mutator
     }
 
     pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {

@@ -3,7 +3,7 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{Chance, NodeId, Pick, Plan, ReadAfterWrite, Span, Target};
+use reprise_plan::{Chance, NodeId, Pick, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let (_, entry) = context.rare_feature()?;
@@ -12,7 +12,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let moment = Moment { at: entry.moment.at + Span::micros(1) + delay, ..entry.moment };
     mutator.keep_until(moment.at);
     mutator.hand_over(moment.at, moment.at, moment.at);
-    read_densely(&mut mutator);
 
     let reader = mutator.principal(&moment);
     let mut side = vec![reader];
@@ -27,18 +26,6 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         mislead(&mut mutator, reader, &moment, lasts);
     }
     Some(mutator.close(moment.at + lasts / 2))
-}
-
-/// Adding this load to a plan changes its run, so a plan that has it keeps its keys and its writes.
-fn read_densely(mutator: &mut Mutator<'_>) {
-    let load = mutator.plan.workload.read_after_write.unwrap_or_else(|| ReadAfterWrite {
-        keys: 4,
-        write_every: mutator.perhaps_interval(100, 2, 10),
-        writes_for: mutator.reaction_time(),
-        poll_every: mutator.perhaps_interval(100, 1, 5),
-        read_all: false,
-    });
-    mutator.plan.workload.read_after_write = Some(load);
 }
 
 /// Adds a fault that lets the reader overrate how fresh it is, or that hurries the others.

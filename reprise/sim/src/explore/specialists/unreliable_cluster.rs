@@ -35,10 +35,12 @@ fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> 
     let highest = if kind.is_some() { 900_000 } else { 450_000 };
     let per_million = Chance(mutator.dice.between(100_000, highest) as u32);
     let (pick, by) = (Pick { per_million, to: None, kind }, mutator.reaction_times(5, 100));
-    Some(match mutator.one_of(&["loss", "loss", "reorder", "reorder", "duplicate", "disk_slow"])? {
-        "loss" => Action::Loss(pick),
-        "reorder" => Action::Reorder { pick, by },
-        "duplicate" => Action::Duplicate(pick),
-        _ => Action::DiskSlow { by: by / 3 },
-    })
+    Some(
+        match mutator.one_of(&["loss", "loss", "reorder", "reorder", "duplicate", "disk_slow"])? {
+            "loss" => Action::Loss(pick),
+            "reorder" => Action::Reorder { pick, by },
+            "duplicate" => Action::Duplicate(pick),
+            _ => Action::DiskSlow { by: by / 3 },
+        },
+    )
 }

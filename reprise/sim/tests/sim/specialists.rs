@@ -1,0 +1,111 @@
+//! Guided search on a system with no probes, no roles and no descriptions.
+
+use crate::lab::{Lab, Toy, ms};
+use crate::say;
+use reprise_host::{Event, Host, Node, NodeId, TimerId, margin};
+use reprise_plan::{Plan, SearchStep, Seed, Violation};
+use reprise_sim::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
+
+/// A profile that names an unknown specialist is told the known ones.
+fn specialists() -> Vec<String> {
+    let error = Profile::parse::<Lab<Hasty>>("guided.shares.luck = 5").unwrap_err();
+    assert_eq!(error.field, "guided.shares.luck");
+    error.problem.split_once("one of: ").unwrap().1.split(", ").map(String::from).collect()
+}
+
+/// At its fifth tick it replaces a file, and syncs the new name before the contents. So only a power
+/// loss between those two syncs can leave the file empty.
+struct Hasty {
+    me: NodeId,
+    ticks: u64,
+}
+
+/// Announced by a process that finds its file empty.
+struct Empty;
+
+impl Toy for Hasty {
+    fn boot(me: NodeId, host: &mut dyn Host) -> Option<Hasty> {
+        if host.disk().open("state").is_ok_and(|file| file.size() == Ok(0)) {
+            host.announce(&Empty);
+        }
+        host.set_timer(TimerId(0), ms(200));
+        Some(Hasty { me, ticks: 0 })
+    }
+
+    fn drive(clients: &mut dyn Clients, event: ClientEvent<'_>) {
+        if let ClientEvent::Arrival(_) = event {
+            let (node, sent_at) = (NodeId(0), clients.now());
+            clients.answered(Answer { node, sent_at, is_write: true, directed: None });
+        }
+    }
+
+    fn observe(_: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        match seen {
+            Observation::Announced { .. } => Err(Violation::new("unbroken", "empty file", "")),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Node for Hasty {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Timer(timer) = event else { return };
+        self.ticks += 1;
+        host.set_timer(timer, ms(200));
+        host.send(NodeId((self.me.0 + 1) % 3), b"0");
+        margin!(host, "ticks_left", 100u64.saturating_sub(self.ticks));
+        if self.ticks == 5 && host.disk().open("state").is_err() {
+            say!(host, "replacing the state at tick {}", self.ticks);
+            let disk = host.disk();
+            let _ = disk.create("state").and_then(|file| {
+                file.write(0, b"data")?;
+                disk.sync()?;
+                file.sync()
+            });
+        }
+    }
+}
+
+/// The plans of a search in which only `specialist` has a share, each with whether it failed.
+fn search_by(specialist: &str, faults: &str) -> impl Iterator<Item = (Plan, bool)> + use<> {
+    let share = |name: &String| format!("{name} = {}", u8::from(name == specialist));
+    let shares: Vec<_> = specialists().iter().map(share).collect();
+    let profile = format!(
+        "only_faults = {faults}\naim.episode_gap = ['1ms', '500ms']\n[guided.shares]\n{}",
+        shares.join("\n")
+    );
+    let profile = Profile::parse::<Lab<Hasty>>(&profile).unwrap();
+    let mut search = Search::new::<Lab<Hasty>>(profile, Seed(0), &Default::default());
+    std::iter::repeat_with(move || {
+        let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
+        let plan = prepared.plan().clone();
+        loop {
+            match search.run::<Lab<Hasty>>(prepared, &mut ()).expect("every plan is valid") {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => break (plan, run.violation.is_some()),
+            }
+        }
+    })
+}
+
+#[test]
+fn crash_points_find_a_window_between_two_syncs() {
+    let mut runs = search_by("crash_points", "['power_loss']").take(150);
+    let is_aimed = |plan: &Plan| plan.faults.iter().any(|fault| fault.crash_point.is_some());
+    assert!(runs.any(|(plan, failed)| failed && is_aimed(&plan)));
+}
+
+#[test]
+fn every_specialist_makes_plans_of_its_own_from_the_faults_that_the_profile_allows() {
+    let allowed = ["power_loss", "partition", "loss", "clog", "disk_stall"];
+    let plans_of = |specialist: &str| -> Vec<Plan> {
+        search_by(specialist, &format!("{allowed:?}")).take(100).map(|(plan, _)| plan).collect()
+    };
+    let random = plans_of("random");
+    for specialist in specialists().iter().filter(|name| *name != "random") {
+        let plans = plans_of(specialist);
+        assert!(plans != random, "{specialist} had nothing to work on");
+        let mut faults = plans.iter().flat_map(|plan| &plan.faults);
+        assert!(faults.all(|fault| allowed.contains(&fault.action.kind())), "{specialist}");
+    }
+}
