@@ -18,12 +18,17 @@ const HARMLESS: &[i64] = &[
     libc::SYS_munmap,
     libc::SYS_mprotect,
     libc::SYS_madvise,
+    libc::SYS_mincore,
+    libc::SYS_rt_sigaction,
     libc::SYS_rt_sigprocmask,
     libc::SYS_rt_sigreturn,
     libc::SYS_sigaltstack,
     libc::SYS_restart_syscall,
     libc::SYS_futex,
     libc::SYS_sched_yield,
+    // For running executables: their thread pointers, and a further filter for their addresses.
+    libc::SYS_arch_prctl,
+    libc::SYS_seccomp,
 ];
 
 /// Filters this thread's calls from now on, if the kernel allows that.
@@ -54,6 +59,7 @@ fn filter(socket: RawFd) -> Result<BpfProgram, seccompiler::BackendError> {
         (libc::SYS_read, with_first_argument(&[socket])?),
         (libc::SYS_write, with_first_argument(&[socket, 1, 2])?),
         (libc::SYS_clock_gettime, with_first_argument(&[libc::CLOCK_PROCESS_CPUTIME_ID])?),
+        (libc::SYS_prctl, with_first_argument(&[libc::PR_SET_NO_NEW_PRIVS])?),
         (libc::SYS_exit_group, with_first_argument(&[sys::EXIT_STATUS])?),
     ];
     let allowed = HARMLESS.iter().map(|&call| (call, Vec::new())).chain(our_own).collect();

@@ -114,9 +114,10 @@ impl Coverage {
         let site = |site: &SiteInfo, count| firings(&site.name, Some(&site.location), count);
         let buggify = |info: &SiteInfo| totals.faults.get(&format!("buggify:{}", info.name));
         Coverage {
-            faults: (Action::KINDS
-                .into_iter()
-                .filter(|kind| !["buggify", "upgrade", "downgrade"].contains(kind)))
+            faults: (Action::KINDS.into_iter().filter(|kind| {
+                !["buggify", "upgrade", "downgrade", "terminate", "preempt", "thread_stall"]
+                    .contains(kind)
+            }))
             .map(|kind| firings(kind, None, totals.faults.get(kind)))
             .collect(),
             buggify_sites: (catalog.buggify_sites.iter())

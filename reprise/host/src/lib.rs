@@ -15,6 +15,7 @@ mod disk;
 mod host;
 mod machine;
 mod node;
+mod scheduling;
 mod site;
 mod time;
 
@@ -25,6 +26,7 @@ pub use machine::{
     node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
+pub use scheduling::Scheduling;
 pub use site::{Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 

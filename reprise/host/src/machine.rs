@@ -95,9 +95,12 @@ pub struct SocketState {
 
 /// A simulated machine. No socket call blocks: whenever a socket's state changes, the node is told
 /// through [`Node::socket_ready`](crate::Node::socket_ready). Its sockets close when it dies.
-pub trait Machine {
+pub trait Machine: crate::Scheduling {
     /// False once a fault has killed the process. Nothing that it does then has any effect.
     fn is_alive(&mut self) -> bool;
+
+    /// How many machines the network has.
+    fn machines(&self) -> usize;
 
     /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
     fn version(&self) -> u8;

@@ -79,4 +79,9 @@ pub trait Node {
 
     /// Handles a change in the state of a socket that came from [`Host::machine`].
     fn socket_ready(&mut self, _host: &mut dyn Host, _socket: SocketId) {}
+
+    /// Handles a request to shut down, as SIGTERM is. By default the process exits at once.
+    fn terminate(&mut self, host: &mut dyn Host) {
+        host.exit(format_args!("terminated"));
+    }
 }

@@ -155,6 +155,21 @@ pub enum Action {
     Upgrade,
     /// Likewise, but on the version before.
     Downgrade,
+    /// The process is asked to shut down, with SIGTERM. If it exits, its supervisor restarts it.
+    Terminate,
+    /// A thread of an executable lets another runnable thread go first. This can happen at any
+    /// *preemption point*: a system call, an atomic exchange, or a turn of a spin loop.
+    Preempt {
+        /// The chance at each preemption point.
+        per_million: Chance,
+    },
+    /// A thread of an executable stops at a preemption point, while its other threads run on.
+    ThreadStall {
+        /// The chance at each preemption point.
+        per_million: Chance,
+        /// The longest stop.
+        by: Span,
+    },
 
     /// Messages between the target and `from` are lost.
     Partition {
@@ -255,13 +270,16 @@ macro_rules! pick_in {
 
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 27] = [
+    pub const KINDS: [&str; 30] = [
         "crash",
         "power_loss",
         "pause",
         "suspend",
         "upgrade",
         "downgrade",
+        "terminate",
+        "preempt",
+        "thread_stall",
         "partition",
         "loss",
         "duplicate",
@@ -294,6 +312,9 @@ impl Action {
             Action::Suspend => "suspend",
             Action::Upgrade => "upgrade",
             Action::Downgrade => "downgrade",
+            Action::Terminate => "terminate",
+            Action::Preempt { .. } => "preempt",
+            Action::ThreadStall { .. } => "thread_stall",
             Action::Partition { .. } => "partition",
             Action::Loss(_) => "loss",
             Action::Duplicate(_) => "duplicate",

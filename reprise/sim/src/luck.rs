@@ -31,6 +31,8 @@ pub(crate) enum Purpose {
     Errand,
     Directed = 64,
     Tcp = 96,
+    Scheduling = 128,
+    Preemption,
 }
 
 impl Purpose {

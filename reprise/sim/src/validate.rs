@@ -194,6 +194,10 @@ impl FaultCheck<'_> {
             Action::ClockDrift { per_million } => {
                 within("per_million", *per_million, -MAX_DRIFT, MAX_DRIFT)
             }
+            Action::Preempt { per_million } => chance("per_million", *per_million),
+            Action::ThreadStall { per_million, by } => {
+                chance("per_million", *per_million).and(span("by", *by))
+            }
             Action::Buggify { site: name, per_million } => {
                 site("site", name, &self.catalog.buggify_sites)?;
                 chance("per_million", *per_million)

@@ -134,7 +134,11 @@ fn widen(fault: &mut Fault, draws: &mut Draws) {
 
 /// Whether the action picks among the messages or firings of its window.
 pub(crate) fn is_window(action: &Action) -> bool {
-    action.pick().is_some() || matches!(action, Action::Buggify { .. })
+    action.pick().is_some()
+        || matches!(
+            action,
+            Action::Buggify { .. } | Action::Preempt { .. } | Action::ThreadStall { .. }
+        )
 }
 
 /// Renumbers the nodes that a fault names, since other luck may deal the roles differently.

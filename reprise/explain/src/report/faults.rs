@@ -148,6 +148,15 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
     match action {
         Action::Crash => format!("crash of {who}, unsynced writes kept; {back}"),
         Action::PowerLoss => format!("power cut on {who}, unsynced writes at risk; {back}"),
+        Action::Terminate => format!("SIGTERM sent to {who}"),
+        Action::Preempt { per_million } => {
+            format!("threads of {who} preempted at {} in a million points {during}", per_million.0)
+        }
+        Action::ThreadStall { per_million, by } => format!(
+            "threads of {who} stalled for up to {} at {} in a million points {during}",
+            roughly(*by),
+            per_million.0
+        ),
         Action::Upgrade => format!("upgrade of {who}; {back} on the next version"),
         Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),
         Action::Pause => format!("pause of {who} {during}, clocks running on"),

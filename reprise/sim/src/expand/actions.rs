@@ -30,6 +30,20 @@ impl Expansion<'_> {
             "swizzle" => (100, Action::Swizzle),
             "crash" => (4, Action::Crash),
             "power_loss" => (15, Action::PowerLoss),
+            "terminate" => (4, Action::Terminate),
+            "preempt" => {
+                (60, Action::Preempt { per_million: Chance(rule.per_million.often_high(10, dice)) })
+            }
+            "thread_stall" => {
+                let per_million = Chance(rule.per_million.often_high(10, dice));
+                (
+                    40,
+                    Action::ThreadStall {
+                        per_million,
+                        by: super::rounded(rule.by.log_uniform(dice)),
+                    },
+                )
+            }
             "upgrade" => (5, Action::Upgrade),
             "downgrade" => (5, Action::Downgrade),
             "pause" => (2, Action::Pause),

@@ -27,6 +27,7 @@ impl Simulation<'_, '_> {
             Input::Upstream { conn, flow, .. } => flow != Flow::Open || self.world.accept(conn),
             Input::Synced { life, .. }
             | Input::Unwritten { life, .. }
+            | Input::Terminate { life, .. }
             | Input::Job { life, .. }
             | Input::JobDone { life, .. } => life == self.world.machine(node).life,
         };
@@ -172,6 +173,14 @@ impl Simulation<'_, '_> {
             Input::Unwritten { token, .. } => {
                 self.begin(actor, EventKind::Synced, "write_failed", !token, cause);
                 self.handle(node, || Event::Synced { token, result: Err(DiskError::Full) });
+            }
+            Input::Terminate { fault, .. } => {
+                self.begin_fault(actor, fault as usize, cause);
+                self.world.took_effect(fault as usize, || format!("{node} was sent SIGTERM"));
+                let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
+                self.processes.running(node).terminate(&mut host);
+                host.leave();
+                self.trace_state(node);
             }
             Input::Job { job, .. } => self.start_job(node, job, parcel),
             Input::JobDone { job, .. } => {

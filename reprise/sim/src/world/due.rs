@@ -89,6 +89,7 @@ pub(crate) enum Input {
     Unwritten { life: u32, token: u64 },
     Job { life: u32, job: u32 },
     JobDone { life: u32, job: u32 },
+    Terminate { life: u32, fault: u32 },
 }
 
 /// What travels along a connection.
@@ -147,6 +148,7 @@ impl Input {
             Input::Message { from, .. } => from.0.into(),
             Input::Synced { .. } | Input::Unwritten { .. } => 16,
             Input::Job { .. } | Input::JobDone { .. } => 17,
+            Input::Terminate { .. } => 1023,
             Input::Socket { socket, .. } => 1024 + (socket.0 & 1023),
             Input::Timer(timer) => 256 + u32::from(timer.0),
             Input::Upstream { client, .. } => 2048 + (client & 2047),

@@ -1,7 +1,7 @@
 //! Faults striking and lifting.
 
 use super::targets::{Aim, mentions_role};
-use super::{Due, NodeSet, Power, World};
+use super::{Due, Input, NodeSet, Power, World};
 use crate::Dice;
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
@@ -251,6 +251,16 @@ impl World<'_> {
             Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
                 self.retune(node);
             }
+            Action::Terminate => {
+                let life = self.machine(node).life;
+                self.schedule(
+                    self.now,
+                    Due::Inbound(node, Input::Terminate { life, fault: index as u32 }),
+                );
+            }
+            Action::Preempt { .. } | Action::ThreadStall { .. } => {
+                self.begin_preempting(index, node)
+            }
             Action::Buggify { .. } => self.sites.enable(site, node, index),
             _ => {}
         }
@@ -296,6 +306,9 @@ impl World<'_> {
                 | Action::ClockBreak { .. } => {
                     self.retune(node);
                 }
+                Action::Preempt { .. } | Action::ThreadStall { .. } => {
+                    self.end_preempting(index, node)
+                }
                 Action::Buggify { .. } => self.sites.disable(site, node, index),
                 _ => {}
             }
@@ -326,6 +339,8 @@ fn lasts_a_while(action: &Action) -> bool {
                 | Action::DiskStall
                 | Action::DiskSlow { .. }
                 | Action::JobStall
+                | Action::Preempt { .. }
+                | Action::ThreadStall { .. }
                 | Action::DiskFull
                 | Action::ClockOffset { .. }
                 | Action::ClockDrift { .. }

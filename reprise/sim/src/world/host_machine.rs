@@ -25,6 +25,10 @@ impl Machine for Context<'_, '_> {
         self.settle(super::triggers::Boundary::None)
     }
 
+    fn machines(&self) -> usize {
+        self.world.machines.len()
+    }
+
     fn version(&self) -> u8 {
         self.world.machines[self.node.index()].version
     }

@@ -63,6 +63,7 @@ pub(crate) struct Machine {
     pub wall: WallClock,
     pub time_sync: super::time_sync::TimeSync,
     pub timers: Vec<Timer>,
+    pub threads: super::scheduling::Threads,
 
     pub mount: Arc<Mount>,
     pub directory: Arc<dyn Disk>,
@@ -114,6 +115,7 @@ impl Machine {
             wall: WallClock::default(),
             time_sync: Default::default(),
             timers: Vec::new(),
+            threads: Default::default(),
             directory: mount.directory(),
             mount,
             stray_write: None,

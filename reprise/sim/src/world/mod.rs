@@ -16,6 +16,7 @@ mod network;
 mod queue;
 mod recorder;
 mod roles;
+mod scheduling;
 mod sites;
 mod survey;
 mod targets;

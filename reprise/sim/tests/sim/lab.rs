@@ -17,6 +17,9 @@ const PROFILE: &str = r#"
 duration = "20s"
 calm = "3s"
 settings.width = [1, 64]
+faults.terminate.percent = 50
+faults.preempt.percent = 50
+faults.thread_stall.percent = 50
 faults.upgrade.percent = 50
 faults.downgrade.percent = 50
 "#;

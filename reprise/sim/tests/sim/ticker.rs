@@ -70,6 +70,11 @@ impl Ticker {
         if buggify!(host, "ticker.hiccup") {
             say!(host, "hiccup {}", self.ticks);
         }
+        if let Some(machine) = host.machine()
+            && machine.points_until_preemption() <= 1_000
+        {
+            machine.preempt(true, &|| "the ticker".into());
+        }
         for peer in (0..NODES).map(NodeId).filter(|&peer| peer != self.node) {
             host.send(peer, self.ticks.to_string().as_bytes());
         }

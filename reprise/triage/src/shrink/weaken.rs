@@ -108,7 +108,9 @@ fn plainer_actions(struck: &Struck<'_>) -> Vec<Fault> {
     let partition = Action::Partition { from: None, one_way: false, clients: false };
     let actions = match &struck.fault.action {
         Action::Crash | Action::ClockOffset { .. } | Action::ClockDrift { .. } => vec![],
-        Action::Buggify { .. } | Action::Duplicate(_) => vec![],
+        Action::Buggify { .. } | Action::Duplicate(_) | Action::Preempt { .. } => vec![],
+        &Action::ThreadStall { per_million, .. } => vec![Action::Preempt { per_million }],
+        Action::Terminate => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
         Action::Upgrade | Action::Downgrade => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } => vec![Action::Crash, Action::PowerLoss],
@@ -217,9 +219,10 @@ fn certain(struck: &Struck<'_>) -> Vec<Fault> {
 
 fn strength(action: &Action) -> u64 {
     match action {
-        Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } => {
-            by.as_micros()
-        }
+        Action::Reorder { by, .. }
+        | Action::Rollback { by }
+        | Action::DiskSlow { by }
+        | Action::ThreadStall { by, .. } => by.as_micros(),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => micros.unsigned_abs(),
         Action::ClockDrift { per_million } => per_million.unsigned_abs().into(),
         _ => 0,
@@ -229,9 +232,10 @@ fn strength(action: &Action) -> u64 {
 /// `strength` must be less than the action's own.
 fn set_strength(action: &mut Action, strength: u64) {
     match action {
-        Action::Reorder { by, .. } | Action::Rollback { by } | Action::DiskSlow { by } => {
-            *by = Span::micros(strength)
-        }
+        Action::Reorder { by, .. }
+        | Action::Rollback { by }
+        | Action::DiskSlow { by }
+        | Action::ThreadStall { by, .. } => *by = Span::micros(strength),
         Action::ClockOffset { micros } | Action::ClockBreak { micros } => {
             *micros = micros.signum() * strength as i64;
         }

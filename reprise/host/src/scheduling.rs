@@ -1,0 +1,32 @@
+//! What a node needs in order to schedule a program's threads. Only the simulator offers it.
+
+use crate::{Instant, Span, WallTime};
+use alloc::string::String;
+
+/// The part of a [`Machine`](crate::Machine) that a thread scheduler uses. None of these calls is a
+/// point at which a process can be killed or paused, and none appears in a trace by itself.
+pub trait Scheduling {
+    /// Both clocks, or `None` once a fault has killed the process.
+    fn clocks(&mut self) -> Option<(Instant, WallTime)>;
+
+    /// 64 random bits with which to choose among threads.
+    fn scheduling_luck(&mut self) -> u64;
+
+    /// At which preemption point from now, counting from one, a `preempt` or `thread_stall` fault
+    /// next strikes. It is `u64::MAX` if none is in force. Ask again in each event, and after each
+    /// strike.
+    fn points_until_preemption(&mut self) -> u64;
+
+    /// Strikes at that point, and says how long the running thread must stop for. Zero means that
+    /// it only lets another run first, and `None` that it runs on.
+    fn preempt(&mut self, another_is_runnable: bool, thread: &dyn Fn() -> String) -> Option<Span>;
+
+    /// Adds something that the program did to the run's hash.
+    fn add_to_hash(&mut self, word: u64);
+
+    /// Whether this event is being traced.
+    fn is_traced(&self) -> bool;
+
+    /// Adds a line to the trace.
+    fn trace(&mut self, line: String);
+}

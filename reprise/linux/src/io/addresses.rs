@@ -1,0 +1,139 @@
+//! Socket addresses. A machine has one IPv4 address and loopback. IPv6 sockets reach the same
+//! through `::1` and IPv4-mapped addresses.
+
+use crate::errno::{EAFNOSUPPORT, EINVAL, Result};
+use crate::kernel::Kernel;
+use libc::{AF_INET, AF_INET6, AF_UNIX};
+use reprise_host::{NodeId, address_of, node_at};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Address {
+    /// Never an IPv4-mapped address: those are kept as IPv4.
+    Ip(SocketAddr),
+    /// A path, or an abstract name that starts with a zero byte, or nothing for an unnamed socket.
+    Unix(String),
+}
+
+impl Address {
+    pub fn unspecified(family: i32) -> Address {
+        match family {
+            AF_INET => Address::Ip((Ipv4Addr::UNSPECIFIED, 0).into()),
+            AF_INET6 => Address::Ip((Ipv6Addr::UNSPECIFIED, 0).into()),
+            _ => Address::Unix(String::new()),
+        }
+    }
+
+    pub fn ip(&self) -> Option<SocketAddr> {
+        match self {
+            Address::Ip(address) => Some(*address),
+            Address::Unix(_) => None,
+        }
+    }
+
+    /// As a `sockaddr`, for a socket of this family.
+    fn encode(&self, family: i32) -> Vec<u8> {
+        let mut bytes = (family as u16).to_le_bytes().to_vec();
+        let address = match self {
+            Address::Ip(address) => address,
+            Address::Unix(name) => {
+                bytes.extend(name.bytes().chain(name.starts_with(|it| it != '\0').then_some(0)));
+                return bytes;
+            }
+        };
+        bytes.extend(address.port().to_be_bytes());
+        match (address.ip(), family) {
+            (IpAddr::V4(ip), AF_INET) => bytes.extend(ip.octets().into_iter().chain([0; 8])),
+            (IpAddr::V6(_), AF_INET) => bytes.extend([127, 0, 0, 1].into_iter().chain([0; 8])),
+            (IpAddr::V4(ip), _) => {
+                bytes.extend([&[0; 4][..], &ip.to_ipv6_mapped().octets(), &[0; 4]].concat())
+            }
+            (IpAddr::V6(ip), _) => bytes.extend([&[0; 4][..], &ip.octets(), &[0; 4]].concat()),
+        }
+        bytes
+    }
+}
+
+/// A machine has an address in 10.0.0.0/24, and one in 127.0.10.0/24 for programs that trust only
+/// loopback. This is its address in the same network as `other`.
+pub(super) fn on_network_of(other: Ipv4Addr, node: NodeId) -> Ipv4Addr {
+    let [a, b, c, _] = other.octets();
+    Ipv4Addr::new(a, b, c, address_of(node).octets()[3])
+}
+
+/// Whether a socket with this address can be reached only from its own machine.
+pub(super) fn is_private(ip: IpAddr) -> bool {
+    ip.is_loopback() && !matches!(ip, IpAddr::V4(ip) if node_at(ip).is_some())
+}
+
+impl Kernel {
+    pub(super) fn read_address(&self, pointer: u64, length: u64) -> Result<Address> {
+        let mut bytes = Vec::new();
+        self.memory().append(pointer, (length as u32).min(128) as usize, &mut bytes)?;
+        let (family, rest) = bytes.split_first_chunk().ok_or(EINVAL)?;
+        let with_port = |ip: IpAddr| {
+            Address::Ip((ip.to_canonical(), u16::from_be_bytes([rest[0], rest[1]])).into())
+        };
+        let field = |at: usize| rest.get(at..).unwrap_or_default();
+        match u16::from_le_bytes(*family).into() {
+            AF_INET => Ok(with_port((*field(2).first_chunk::<4>().ok_or(EINVAL)?).into())),
+            AF_INET6 => Ok(with_port((*field(6).first_chunk::<16>().ok_or(EINVAL)?).into())),
+            AF_UNIX => {
+                let end = rest.iter().position(|&byte| byte == 0).filter(|&end| end > 0);
+                Ok(Address::Unix(
+                    String::from_utf8_lossy(&rest[..end.unwrap_or(rest.len())]).into(),
+                ))
+            }
+            _ => Err(EAFNOSUPPORT),
+        }
+    }
+
+    /// Writes as much of a value as the program has room for, and then its whole length.
+    pub(super) fn write_sized(
+        &self,
+        pointer: u64,
+        length_pointer: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        if pointer != 0 {
+            let room = self.memory().read::<u32>(length_pointer)? as usize;
+            self.memory().write_bytes(pointer, &bytes[..room.min(bytes.len())])?;
+            self.memory().write(length_pointer, bytes.len() as u32)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_address(
+        &self,
+        pointer: u64,
+        length_pointer: u64,
+        address: &Address,
+        family: i32,
+    ) -> Result<()> {
+        if pointer == 0 {
+            Ok(())
+        } else {
+            self.write_sized(pointer, length_pointer, &address.encode(family))
+        }
+    }
+
+    /// The machine that would have an address.
+    pub(super) fn machine_at(&self, ip: IpAddr) -> Option<NodeId> {
+        match ip {
+            IpAddr::V4(ip) if node_at(ip).is_some() => node_at(ip),
+            _ => (ip.is_loopback() || ip.is_unspecified()).then_some(self.node),
+        }
+    }
+
+    /// The address from which this machine reaches another.
+    pub(super) fn source_for(&self, destination: IpAddr) -> IpAddr {
+        match destination {
+            IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
+            IpAddr::V4(ip) if ip.is_loopback() && node_at(ip).is_some() => {
+                on_network_of(ip, self.node).into()
+            }
+            ip if ip.is_loopback() || ip.is_unspecified() => Ipv4Addr::LOCALHOST.into(),
+            _ => address_of(self.node).into(),
+        }
+    }
+}

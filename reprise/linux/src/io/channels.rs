@@ -1,0 +1,140 @@
+//! Pipes, and connections between Unix sockets.
+
+use super::{Kind, ObjectId};
+use crate::errno::{EAGAIN, EPIPE, Result};
+use crate::kernel::{Answer, Kernel};
+use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, O_ACCMODE, O_RDONLY, O_WRONLY};
+use std::collections::VecDeque;
+
+pub(super) const CAPACITY: usize = 65_536;
+
+#[derive(Default)]
+pub(super) struct Channel {
+    input: VecDeque<u8>,
+    /// The length of each message in `input`, if the channel keeps messages apart.
+    messages: Option<VecDeque<usize>>,
+    /// The other end, until that is closed.
+    peer: Option<ObjectId>,
+    input_ended: bool,
+    output_ended: bool,
+}
+
+impl Channel {
+    pub fn unread(&self) -> usize {
+        self.input.len()
+    }
+}
+
+impl Kernel {
+    fn channel(&mut self, id: ObjectId) -> &mut Channel {
+        match self.io.kind(id) {
+            Kind::Channel(channel) => channel,
+            _ => unreachable!("a channel's peer is a channel"),
+        }
+    }
+
+    /// Makes two objects the ends of a channel.
+    pub(super) fn join(&mut self, ends: [ObjectId; 2], keeps_messages: bool) {
+        for (end, peer) in [(ends[0], ends[1]), (ends[1], ends[0])] {
+            let messages = keeps_messages.then(VecDeque::new);
+            *self.io.kind(end) =
+                Kind::Channel(Channel { peer: Some(peer), messages, ..Channel::default() });
+        }
+    }
+
+    /// Gives descriptors to both ends of a new channel, and writes them to the program's array.
+    pub(super) fn open_pair(&mut self, ends: [ObjectId; 2], flags: i32, out: u64) -> Answer {
+        let closes = flags & libc::O_CLOEXEC != 0;
+        let pair =
+            [self.add_descriptor(ends[0], 0, closes)?, self.add_descriptor(ends[1], 0, closes)?];
+        self.memory().write(out, pair.map(|it| it as i32))?;
+        Ok(0)
+    }
+
+    pub fn pipe(&mut self, out: u64, flags: i32) -> Answer {
+        let ends = [O_RDONLY, O_WRONLY].map(|access| self.io.add(Kind::Null, access | flags));
+        self.join(ends, false);
+        self.open_pair(ends, flags, out)
+    }
+
+    pub(super) fn read_channel(
+        &mut self,
+        id: ObjectId,
+        most: usize,
+        peeks: bool,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
+        let channel = self.channel(id);
+        let stream = Some(channel.input.len()).filter(|&length| length > 0);
+        let Some(available) = channel.messages.as_ref().map_or(stream, |it| it.front().copied())
+        else {
+            return if channel.input_ended { Ok(()) } else { Err(EAGAIN) };
+        };
+        bytes.extend(channel.input.iter().take(available.min(most)));
+        if !peeks {
+            let was_full = channel.input.len() + libc::PIPE_BUF > CAPACITY;
+            let message = channel.messages.as_mut().and_then(VecDeque::pop_front);
+            channel.input.drain(..message.unwrap_or(bytes.len()));
+            if let Some(peer) = channel.peer.filter(|_| was_full) {
+                self.notify(peer);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_channel(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
+        let channel = self.channel(id);
+        let peer = channel.peer.filter(|_| !channel.output_ended).ok_or(EPIPE)?;
+        let Channel { input, messages, .. } = self.channel(peer);
+        let room = CAPACITY.saturating_sub(input.len());
+        let count = match messages {
+            // A short write is never split.
+            _ if room < bytes.len().min(libc::PIPE_BUF) => return Err(EAGAIN),
+            Some(messages) => {
+                messages.push_back(bytes.len());
+                bytes.len()
+            }
+            None => bytes.len().min(room),
+        };
+        input.extend(&bytes[..count]);
+        self.notify(peer);
+        Ok(count)
+    }
+
+    pub(super) fn shut_down_channel(&mut self, id: ObjectId, input: bool, output: bool) {
+        let peer = self.channel(id).peer;
+        for (end, input, output) in [(Some(id), input, output), (peer, output, input)] {
+            if let Some(end) = end {
+                self.channel(end).input_ended |= input;
+                self.channel(end).output_ended |= output;
+                self.notify(end);
+            }
+        }
+    }
+
+    pub(super) fn close_channel(&mut self, closed: Channel) {
+        if let Some(peer) = closed.peer {
+            self.channel(peer).peer = None;
+            self.shut_down_channel(peer, true, true);
+        }
+    }
+
+    pub(super) fn channel_events(&mut self, id: ObjectId) -> i32 {
+        let (access, peer) = (self.io.objects[id].flags & O_ACCMODE, self.channel(id).peer);
+        let has_room =
+            peer.is_none_or(|peer| self.channel(peer).input.len() + libc::PIPE_BUF <= CAPACITY);
+        let Channel { input, messages, input_ended, output_ended, .. } = self.channel(id);
+        let has_input = !input.is_empty() || messages.as_ref().is_some_and(|it| !it.is_empty());
+        let when = |condition: bool, events: i32| if condition { events } else { 0 };
+        match access {
+            O_RDONLY => when(has_input, EPOLLIN) | when(*input_ended, EPOLLHUP),
+            O_WRONLY => when(has_room, EPOLLOUT) | when(*output_ended, EPOLLERR),
+            _ => {
+                when(has_input, EPOLLIN)
+                    | when(has_room, EPOLLOUT)
+                    | when(*input_ended, EPOLLIN | EPOLLRDHUP)
+                    | when(*input_ended && *output_ended, EPOLLHUP)
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A process's table of descriptors: opening, closing, duplicating, `fcntl` and `ioctl`.
+
+use super::{Descriptor, Kind, ObjectId};
+use crate::Stream;
+use crate::errno::{EBADF, EINVAL, EMFILE, ENOTTY, Result};
+use crate::kernel::{Answer, Kernel, Running, Wait, fail, unsupported};
+use libc::{O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
+
+const DESCRIPTORS_MAX: usize = 65_536;
+
+impl Kernel {
+    pub fn open_standard_streams(&mut self) {
+        let output = [Stream::Stdout, Stream::Stderr].map(|it| (Kind::Output(it), O_WRONLY));
+        for (kind, flags) in [(Kind::Null, O_RDONLY)].into_iter().chain(output) {
+            assert!(self.open_object(kind, flags).is_ok(), "a new process has no descriptors");
+        }
+    }
+
+    #[inline]
+    pub fn object_of(&self, descriptor: i32) -> Result<ObjectId> {
+        self.process().descriptors.get(descriptor as usize).map(|it| it.object).ok_or(EBADF)
+    }
+
+    /// Makes an object and a descriptor for it. `flags` are those of `open`.
+    pub(super) fn open_object(&mut self, kind: Kind, flags: i32) -> Answer {
+        let object = self.io.add(kind, flags);
+        self.add_descriptor(object, 0, flags & O_CLOEXEC != 0)
+    }
+
+    pub(super) fn add_descriptor(
+        &mut self,
+        object: ObjectId,
+        lowest: usize,
+        closes_on_exec: bool,
+    ) -> Answer {
+        let number = self.process().descriptors.first_free(lowest);
+        if number >= DESCRIPTORS_MAX {
+            return fail(EMFILE);
+        }
+        self.process_mut().descriptors.put(number, Descriptor { object, closes_on_exec });
+        self.io.objects[object].references += 1;
+        Ok(number as u64)
+    }
+
+    pub fn duplicate(&mut self, descriptor: i32, lowest: usize, closes_on_exec: bool) -> Answer {
+        self.add_descriptor(self.object_of(descriptor)?, lowest, closes_on_exec)
+    }
+}
+
+impl Running<'_> {
+    pub fn close(&mut self, descriptor: i32) -> Answer {
+        let object =
+            self.process_mut().descriptors.remove(descriptor as usize).ok_or(EBADF)?.object;
+        if let Kind::File(file) = self.io.kind(object) {
+            let (inode, process) = (file.inode, self.current_process);
+            self.io.drop_process_locks(process, Some(inode));
+        }
+        self.release(object);
+        Ok(0)
+    }
+
+    pub fn close_range(&mut self, first: u32, last: u32, flags: u32) -> Answer {
+        let open = self.process().descriptors.find_all(|_| true);
+        for number in open.into_iter().filter(|&it| (first..=last).contains(&(it as u32))) {
+            match flags & libc::CLOSE_RANGE_CLOEXEC {
+                0 => drop(self.close(number as i32)?),
+                _ => self.process_mut().descriptors[number].closes_on_exec = true,
+            }
+        }
+        Ok(0)
+    }
+
+    /// Drops one reference to an object, and ends the object with its last.
+    pub fn release(&mut self, id: ObjectId) {
+        let object = &mut self.io.objects[id];
+        object.references = object.references.saturating_sub(1);
+        if object.references > 0 {
+            return;
+        }
+        self.stop_watching(id);
+        let object = self.io.objects.remove(id).expect("the object exists");
+        // A thread that still waits on it tries again, and finds its descriptor closed.
+        self.wake_all(|wait| wait == Wait::Object(id));
+        match object.kind {
+            Kind::File(_) | Kind::Directory(_) => self.drop_object_locks(id),
+            Kind::Channel(channel) => self.close_channel(channel),
+            Kind::Timer(_) => self.io.timers.retain(|&timer| timer != id),
+            Kind::Tcp(connection) => self.close_connection(connection),
+            Kind::Listener(waiting) => {
+                waiting.into_iter().for_each(|connection| self.release(connection));
+                self.close_unused_listeners();
+            }
+            _ => {}
+        }
+    }
+
+    pub fn duplicate_onto(&mut self, descriptor: i32, target: i32, flags: i32) -> Answer {
+        let object = self.object_of(descriptor)?;
+        if descriptor == target {
+            return fail(EINVAL);
+        }
+        if target as usize >= DESCRIPTORS_MAX {
+            return fail(EBADF);
+        }
+        // It need not be open.
+        let _ = self.close(target);
+        self.add_descriptor(object, target as usize, flags & O_CLOEXEC != 0)
+    }
+
+    pub fn fcntl(&mut self, descriptor: i32, command: i32, argument: u64) -> Answer {
+        use libc::*;
+        const CHANGEABLE: i32 = O_APPEND | O_NONBLOCK | O_DIRECT;
+        const F_SET_RW_HINT: i32 = 1036;
+        let id = self.object_of(descriptor)?;
+        let closes_on_exec =
+            &mut self.process_mut().descriptors[descriptor as usize].closes_on_exec;
+        match command {
+            F_GETFD => return Ok((*closes_on_exec).into()),
+            F_SETFD => *closes_on_exec = argument & 1 != 0,
+            F_DUPFD | F_DUPFD_CLOEXEC => {
+                return self.duplicate(descriptor, argument as u32 as usize, command != F_DUPFD);
+            }
+            F_GETFL => return Ok(self.io.objects[id].flags as u64),
+            F_SETFL => {
+                let flags = &mut self.io.objects[id].flags;
+                *flags = *flags & !CHANGEABLE | argument as i32 & CHANGEABLE;
+            }
+            F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
+                return self.lock_range(id, command, argument);
+            }
+            F_GETPIPE_SZ | F_SETPIPE_SZ => return Ok(super::channels::CAPACITY as u64),
+            F_SETOWN | F_ADD_SEALS | F_SET_RW_HINT => {}
+            _ => return unsupported(format_args!("command {command}")),
+        }
+        Ok(0)
+    }
+
+    /// Nothing here is a terminal or a block device, and requests meant for those fail.
+    pub fn ioctl(&mut self, descriptor: i32, request: u32, argument: u64) -> Answer {
+        let id = self.object_of(descriptor)?;
+        match request.into() {
+            libc::FIONBIO => {
+                let flag = if self.memory().read::<i32>(argument)? == 0 { 0 } else { O_NONBLOCK };
+                let flags = &mut self.io.objects[id].flags;
+                *flags = *flags & !O_NONBLOCK | flag;
+            }
+            libc::FIOCLEX => return self.fcntl(descriptor, libc::F_SETFD, 1),
+            libc::FIONCLEX => return self.fcntl(descriptor, libc::F_SETFD, 0),
+            libc::FIONREAD => {
+                let unread = match self.kernel.io.kind(id) {
+                    Kind::Channel(channel) => channel.unread(),
+                    Kind::Udp(inbox) => inbox.next_length(),
+                    Kind::File(file) => file.size().saturating_sub(file.offset) as usize,
+                    &mut Kind::Tcp(connection) => {
+                        self.machine().socket_state(connection.socket).unread
+                    }
+                    _ => 0,
+                };
+                self.memory().write(argument, unread as i32)?;
+            }
+            libc::TIOCOUTQ if self.io.objects[id].socket.is_some() => {
+                self.memory().write(argument, 0i32)?
+            }
+            _ => return fail(ENOTTY),
+        }
+        Ok(0)
+    }
+}

@@ -1,0 +1,137 @@
+//! Advisory file locks: `flock`, and the two kinds of `fcntl` lock.
+
+use super::{Io, Kind, ObjectId};
+use crate::errno::{EAGAIN, EINVAL};
+use crate::kernel::{Answer, Kernel, ProcessId, Stop, Wait, fail};
+use std::ops::Range;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    /// A lock of `flock`. These never conflict with the other two kinds.
+    WholeFile(ObjectId),
+    Object(ObjectId),
+    Process(ProcessId),
+}
+
+#[derive(Clone)]
+pub(super) struct Lock {
+    inode: u64,
+    owner: Owner,
+    bytes: Range<u64>,
+    is_exclusive: bool,
+}
+
+impl Lock {
+    fn conflicts_with(&self, other: &Lock) -> bool {
+        let is_whole = |lock: &Lock| matches!(lock.owner, Owner::WholeFile(_));
+        (self.inode, is_whole(self)) == (other.inode, is_whole(other))
+            && self.owner != other.owner
+            && (self.is_exclusive || other.is_exclusive)
+            && self.bytes.start < other.bytes.end
+            && other.bytes.start < self.bytes.end
+    }
+}
+
+impl Io {
+    /// Drops a process's locks on one file, or on all.
+    pub fn drop_process_locks(&mut self, process: ProcessId, inode: Option<u64>) {
+        self.locks.retain(|it| {
+            it.owner != Owner::Process(process) || inode.is_some_and(|inode| inode != it.inode)
+        });
+    }
+
+    fn inode_of(&self, id: ObjectId) -> Option<u64> {
+        match &self.objects[id].kind {
+            Kind::File(file) => Some(file.inode),
+            Kind::Directory(directory) => Some(directory.handle.as_ref()?.metadata()?.inode),
+            _ => None,
+        }
+    }
+}
+
+impl Kernel {
+    pub(super) fn drop_object_locks(&mut self, id: ObjectId) {
+        if !self.io.locks.is_empty() {
+            self.io.locks.retain(|lock| {
+                lock.owner != Owner::WholeFile(id) && lock.owner != Owner::Object(id)
+            });
+        }
+        self.wake_all(|wait| wait == Wait::Lock);
+    }
+
+    /// Takes a lock or gives it up, in place of whatever its owner held on those bytes.
+    fn change_lock(&mut self, lock: Lock, takes: bool, waits: bool) -> Answer {
+        if takes && self.io.locks.iter().any(|held| held.conflicts_with(&lock)) {
+            return if waits { Err(Stop::Wait(Wait::Lock)) } else { fail(EAGAIN) };
+        }
+        let own: Vec<_> = self
+            .io
+            .locks
+            .extract_if(.., |it| (it.inode, it.owner) == (lock.inode, lock.owner))
+            .collect();
+        for held in own {
+            let (before, after) = (
+                held.bytes.start..held.bytes.end.min(lock.bytes.start),
+                held.bytes.start.max(lock.bytes.end)..held.bytes.end,
+            );
+            let rest = [before, after].into_iter().filter(|bytes| !bytes.is_empty());
+            self.io.locks.extend(rest.map(|bytes| Lock { bytes, ..held }));
+        }
+        self.io.locks.extend(takes.then_some(lock));
+        self.wake_all(|wait| wait == Wait::Lock);
+        Ok(0)
+    }
+
+    pub fn flock(&mut self, descriptor: i32, operation: i32) -> Answer {
+        let id = self.object_of(descriptor)?;
+        let Some(inode) = self.io.inode_of(id) else { return Ok(0) };
+        let is_exclusive = operation & libc::LOCK_EX != 0;
+        let lock = Lock { inode, owner: Owner::WholeFile(id), bytes: 0..u64::MAX, is_exclusive };
+        self.change_lock(lock, operation & libc::LOCK_UN == 0, operation & libc::LOCK_NB == 0)
+    }
+
+    pub(super) fn lock_range(&mut self, id: ObjectId, command: i32, pointer: u64) -> Answer {
+        use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLKW, F_SETLKW, F_UNLCK, F_WRLCK};
+        let [kind_and_whence, start, length]: [i64; 3] = self.memory().read(pointer)?;
+        let (kind, Some(inode)) = (i32::from(kind_and_whence as i16), self.io.inode_of(id)) else {
+            return Ok(0);
+        };
+        let origin = match (i32::from((kind_and_whence >> 16) as i16), self.io.kind(id)) {
+            (libc::SEEK_CUR, Kind::File(file)) => file.offset,
+            (libc::SEEK_END, Kind::File(file)) => file.size(),
+            _ => 0,
+        };
+        let start = origin.checked_add_signed(start).ok_or(EINVAL)?;
+        let end =
+            if length == 0 { u64::MAX } else { start.checked_add_signed(length).ok_or(EINVAL)? };
+        let owner = if command >= F_OFD_GETLK {
+            Owner::Object(id)
+        } else {
+            Owner::Process(self.current_process)
+        };
+        let lock = Lock {
+            inode,
+            owner,
+            bytes: start.min(end)..start.max(end),
+            is_exclusive: kind == F_WRLCK,
+        };
+        if !matches!(command, F_GETLK | F_OFD_GETLK) {
+            return self.change_lock(
+                lock,
+                kind != F_UNLCK,
+                matches!(command, F_SETLKW | F_OFD_SETLKW),
+            );
+        }
+        match self.io.locks.iter().find(|held| held.conflicts_with(&lock)) {
+            None => self.memory().write(pointer, F_UNLCK as i16)?,
+            Some(Lock { owner, bytes, is_exclusive, .. }) => {
+                let length = if bytes.end == u64::MAX { 0 } else { bytes.end - bytes.start };
+                let pid =
+                    if let Owner::Process(id) = *owner { self.processes[id].pid } else { u32::MAX };
+                self.memory()
+                    .write(pointer, [(*is_exclusive).into(), bytes.start, length, pid.into()])?;
+            }
+        }
+        Ok(0)
+    }
+}

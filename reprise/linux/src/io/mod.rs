@@ -1,0 +1,133 @@
+//! Descriptors, and the objects behind them.
+//!
+//! An *object* is what Linux calls an open file description: duplicated descriptors and forked
+//! processes share one. Files and TCP connections are the simulator's. Everything that stays inside
+//! a node, such as a pipe or an epoll instance, is kept here.
+
+mod addresses;
+mod channels;
+mod counters;
+mod descriptors;
+mod files;
+mod locks;
+mod output;
+mod paths;
+mod poll;
+mod shared_mappings;
+mod socket_options;
+mod sockets;
+mod stat;
+mod synthetic;
+mod tcp;
+mod transfer;
+mod udp;
+
+pub(crate) use shared_mappings::SharedMapping;
+pub(crate) use transfer::{Buffers, Transfer};
+
+use crate::Stream;
+use crate::slab::Slab;
+use reprise_host::{FileTree, SocketId};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// A place in [`Io::objects`].
+pub(crate) type ObjectId = usize;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptor {
+    pub object: ObjectId,
+    pub closes_on_exec: bool,
+}
+
+pub(crate) struct Object {
+    kind: Kind,
+    /// How many descriptors refer to it.
+    pub references: u32,
+    /// The flags of `open` that `F_GETFL` reports.
+    flags: i32,
+    watches: Vec<poll::Watch>,
+    /// Present for a socket.
+    socket: Option<Box<sockets::Socket>>,
+}
+
+enum Kind {
+    /// Standard output or the like.
+    Output(Stream),
+    Null,
+    Zero,
+    Random,
+    ReadOnly(synthetic::ReadOnlyFile),
+    File(files::OpenFile),
+    Directory(paths::OpenDirectory),
+    /// One end of a pipe, or of a connection between Unix sockets.
+    Channel(channels::Channel),
+    Counter(counters::Counter),
+    Timer(counters::TimerCounter),
+    /// A `signalfd`, with its set of signals.
+    Signals(u64),
+    /// The watches that may have events, each as an object and the descriptor that named it.
+    Epoll(VecDeque<(ObjectId, i32)>),
+    /// A stream socket that neither listens nor is connected.
+    Unconnected,
+    /// The connections that wait to be accepted.
+    Listener(VecDeque<ObjectId>),
+    Tcp(tcp::Connection),
+    Udp(udp::Inbox),
+}
+
+/// One node's objects.
+pub(crate) struct Io {
+    pub tree: Arc<dyn FileTree>,
+    pub objects: Slab<Object>,
+    /// The object of each of the simulator's connections.
+    connections: BTreeMap<SocketId, ObjectId>,
+    /// The simulator's listener on each port. Sockets with different addresses may share one.
+    listeners: BTreeMap<u16, SocketId>,
+    ports_assigned: u16,
+    timers: Vec<ObjectId>,
+    locks: Vec<locks::Lock>,
+    /// By inode. The simulated disk does not keep these, so they last only until a restart.
+    attributes: BTreeMap<u64, stat::Attributes>,
+    /// The unfinished line of each stream of output.
+    lines: [Vec<u8>; 3],
+    /// Whether any process has a shared mapping with pages that it may have changed.
+    watches_pages: bool,
+    /// Reused for the bytes of each transfer.
+    scratch: Vec<u8>,
+}
+
+impl Io {
+    pub fn new(tree: Arc<dyn FileTree>) -> Io {
+        Io {
+            tree,
+            objects: Slab::default(),
+            connections: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+            ports_assigned: 0,
+            timers: Vec::new(),
+            locks: Vec::new(),
+            attributes: BTreeMap::new(),
+            lines: Default::default(),
+            watches_pages: false,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Adds an object to which no descriptor refers yet.
+    fn add(&mut self, kind: Kind, flags: i32) -> ObjectId {
+        let flags = flags & !(libc::O_CLOEXEC | libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC);
+        self.objects.insert(Object {
+            kind,
+            references: 0,
+            flags,
+            watches: Vec::new(),
+            socket: None,
+        })
+    }
+
+    #[inline]
+    fn kind(&mut self, id: ObjectId) -> &mut Kind {
+        &mut self.objects[id].kind
+    }
+}

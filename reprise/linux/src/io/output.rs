@@ -1,0 +1,40 @@
+//! What a program prints, cut into lines.
+
+use crate::kernel::Running;
+use crate::{Report, Stream};
+use reprise_host::Level;
+
+/// A longer line is cut in pieces.
+const LINE_BYTES_MAX: usize = 1 << 20;
+
+impl Running<'_> {
+    pub(super) fn print(&mut self, stream: Stream, bytes: &[u8]) {
+        self.hash(xxhash_rust::xxh3::xxh3_64(bytes));
+        for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
+            let line = &mut self.io.lines[stream as usize];
+            line.extend(piece);
+            if line.pop_if(|last| *last == b'\n').is_some() || line.len() > LINE_BYTES_MAX {
+                self.end_line(stream);
+            }
+        }
+    }
+
+    /// Reports the lines that were left unfinished.
+    pub fn flush_output(&mut self) {
+        for stream in [Stream::Stdout, Stream::Stderr, Stream::Sdk] {
+            if !self.io.lines[stream as usize].is_empty() {
+                self.end_line(stream);
+            }
+        }
+    }
+
+    fn end_line(&mut self, stream: Stream) {
+        let line = &mut self.kernel.io.lines[stream as usize];
+        let text = String::from_utf8_lossy(line).into_owned();
+        line.clear();
+        if stream != Stream::Sdk {
+            self.host.log(Level::Info, format_args!("{text}"));
+        }
+        self.host.announce(&Report::Line { stream, text });
+    }
+}

@@ -1,0 +1,269 @@
+//! Calls that take paths. There are no symbolic links, so a path is resolved as text.
+
+use super::Kind;
+use super::files::OpenFile;
+use super::synthetic::Synthetic;
+use crate::errno::*;
+use crate::kernel::{Answer, Kernel, Stop, fail};
+use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
+use reprise_host::{File, PathError};
+use std::sync::Arc;
+
+const NAME_BYTES_MAX: usize = 255;
+
+pub(super) struct OpenDirectory {
+    pub path: String,
+    /// A directory that only the image has is not on the disk.
+    pub handle: Option<Arc<dyn File>>,
+    /// Each entry's name and inode and whether it is a directory, as of the first reading.
+    pub entries: Option<Vec<(String, u64, bool)>>,
+    pub position: u64,
+}
+
+pub(super) fn errno(error: PathError) -> Errno {
+    match error {
+        PathError::NotFound => ENOENT,
+        PathError::Exists => EEXIST,
+        PathError::NotDirectory => ENOTDIR,
+        PathError::IsDirectory => EISDIR,
+        PathError::NotEmpty => ENOTEMPTY,
+        PathError::Invalid => EINVAL,
+        PathError::Disk(error) => super::files::errno(error),
+    }
+}
+
+/// The absolute path that `path` names from a directory.
+pub(super) fn join(directory: &str, path: &str) -> String {
+    let start = if path.starts_with('/') { "" } else { directory };
+    let mut joined = String::new();
+    for name in start.split('/').chain(path.split('/')) {
+        match name {
+            "" | "." => {}
+            ".." => joined.truncate(joined.rfind('/').unwrap_or(0)),
+            _ => joined.extend(["/", name]),
+        }
+    }
+    if joined.is_empty() { "/".into() } else { joined }
+}
+
+impl Kernel {
+    /// Reads a path from the program, and resolves it from a directory's descriptor.
+    pub fn path_at(&self, directory: i32, pointer: u64) -> Result<String> {
+        let path = self.memory().string(pointer)?;
+        if path.split('/').any(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(ENAMETOOLONG);
+        }
+        match path.as_str() {
+            "" => Err(ENOENT),
+            _ if path.starts_with('/') || directory == AT_FDCWD => {
+                Ok(join(&self.process().directory, &path))
+            }
+            _ => Ok(join(self.directory_of(directory)?, &path)),
+        }
+    }
+
+    fn directory_of(&self, descriptor: i32) -> Result<&str> {
+        match &self.io.objects[self.object_of(descriptor)?].kind {
+            Kind::Directory(directory) => Ok(&directory.path),
+            _ => Err(ENOTDIR),
+        }
+    }
+
+    /// The same, for a path that is to be changed.
+    fn path_on_disk(&self, (directory, pointer): (i32, u64)) -> Result<String> {
+        let path = self.path_at(directory, pointer)?;
+        if self.image.file(&path).is_some() { Err(EROFS) } else { Ok(path) }
+    }
+
+    pub fn open(&mut self, directory: i32, pointer: u64, flags: i32, mode: u32) -> Answer {
+        let (path, writes) = (self.path_at(directory, pointer)?, flags & O_ACCMODE != O_RDONLY);
+        if flags & O_TMPFILE == O_TMPFILE {
+            return Err(Stop::Refused(EOPNOTSUPP));
+        }
+        let synthetic = match self.synthetic(&path) {
+            Some(Synthetic::Directory) => Some(()),
+            Some(_) if flags & O_DIRECTORY != 0 => return fail(ENOTDIR),
+            Some(Synthetic::Device(kind)) => return self.open_object(kind, flags),
+            Some(Synthetic::File(_)) if writes => return fail(EROFS),
+            Some(Synthetic::File(file)) => return self.open_object(Kind::ReadOnly(file), flags),
+            None => None,
+        };
+        let handle = match self.io.tree.open(&path) {
+            Ok(_) if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => return fail(EEXIST),
+            Ok(handle) => Some(handle),
+            Err(_) if synthetic.is_some() => None,
+            Err(PathError::NotFound) if flags & O_CREAT != 0 => {
+                let handle = self.io.tree.create(&path).map_err(errno)?;
+                self.record_creation(handle.metadata(), mode);
+                Some(handle)
+            }
+            Err(error) => return fail(errno(error)),
+        };
+        let file = handle.as_ref().and_then(|it| it.metadata()).filter(|it| !it.is_directory);
+        let kind = match (handle, file) {
+            (_, Some(_)) if flags & O_DIRECTORY != 0 => return fail(ENOTDIR),
+            (Some(handle), Some(metadata)) => {
+                if flags & O_TRUNC != 0 {
+                    self.resize(&*handle, 0)?;
+                }
+                Kind::File(OpenFile { handle, inode: metadata.inode, offset: 0, path })
+            }
+            _ if writes || flags & O_CREAT != 0 => return fail(EISDIR),
+            (handle, _) => {
+                Kind::Directory(OpenDirectory { path, handle, entries: None, position: 0 })
+            }
+        };
+        self.open_object(kind, flags)
+    }
+
+    /// A file without a name stands in for one in memory.
+    pub fn memfd_create(&mut self, flags: u32) -> Answer {
+        let path = format!("/.memfd-{}-{}", self.process().pid, self.clock.wall());
+        let handle = self.io.tree.create(&path).map_err(errno)?;
+        self.io.tree.remove_file(&path).map_err(errno)?;
+        let inode = handle.metadata().ok_or(EIO)?.inode;
+        let closes = if flags & libc::MFD_CLOEXEC != 0 { libc::O_CLOEXEC } else { 0 };
+        self.open_object(
+            Kind::File(OpenFile { handle, inode, offset: 0, path }),
+            libc::O_RDWR | closes,
+        )
+    }
+
+    pub fn truncate(&mut self, pointer: u64, size: u64) -> Answer {
+        let file = self.io.tree.open(&self.path_on_disk((AT_FDCWD, pointer))?).map_err(errno)?;
+        self.resize(&*file, size)?;
+        Ok(0)
+    }
+
+    pub fn mkdir(&mut self, directory: i32, pointer: u64, mode: u32) -> Answer {
+        let path = self.path_on_disk((directory, pointer))?;
+        self.io.tree.make_directory(&path).map_err(errno)?;
+        self.record_creation(self.io.tree.stat(&path).ok(), mode);
+        Ok(0)
+    }
+
+    pub fn unlink(&mut self, directory: i32, pointer: u64, flags: i32) -> Answer {
+        let path = self.path_on_disk((directory, pointer))?;
+        match flags & libc::AT_REMOVEDIR {
+            0 => self.io.tree.remove_file(&path).map_err(errno)?,
+            _ => self.io.tree.remove_directory(&path).map_err(errno)?,
+        }
+        Ok(0)
+    }
+
+    pub fn rename(&mut self, from: (i32, u64), to: (i32, u64), flags: u32) -> Answer {
+        let (from, to) = (self.path_on_disk(from)?, self.path_on_disk(to)?);
+        if flags & !libc::RENAME_NOREPLACE != 0 {
+            return Err(Stop::Refused(EINVAL));
+        }
+        if flags != 0 && self.io.tree.stat(&to).is_ok() {
+            return fail(EEXIST);
+        }
+        self.io.tree.rename(&from, &to).map_err(errno)?;
+        // Open directories and working directories are known by their paths, so those follow.
+        let open = self.io.objects.iter_mut().filter_map(|(_, object)| match &mut object.kind {
+            Kind::Directory(OpenDirectory { path, .. }) | Kind::File(OpenFile { path, .. }) => {
+                Some(path)
+            }
+            _ => None,
+        });
+        for path in open.chain(self.processes.iter_mut().map(|(_, it)| &mut it.directory)) {
+            if path.strip_prefix(&from).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+            {
+                path.replace_range(..from.len(), &to);
+            }
+        }
+        Ok(0)
+    }
+
+    pub fn link(&mut self, from: (i32, u64), to: (i32, u64)) -> Answer {
+        match self.io.tree.link(&self.path_on_disk(from)?, &self.path_on_disk(to)?) {
+            Err(PathError::IsDirectory) => fail(EPERM),
+            result => result.map(|()| 0).map_err(|error| errno(error).into()),
+        }
+    }
+
+    pub fn readlink(&mut self, directory: i32, pointer: u64, out: u64, room: u64) -> Answer {
+        let path = self.path_at(directory, pointer)?;
+        let descriptor = path.strip_prefix("/proc/self/fd/").and_then(|it| it.parse().ok());
+        let target = match descriptor.map(|it| self.object_of(it)) {
+            Some(id) => match &self.io.objects[id.or(Err(ENOENT))?].kind {
+                Kind::Directory(OpenDirectory { path, .. }) | Kind::File(OpenFile { path, .. }) => {
+                    path
+                }
+                _ => "anon_inode:[simulated]",
+            },
+            None if path == "/proc/self/exe" => &self.process().program,
+            None => return self.access(directory, pointer).and(fail(EINVAL)),
+        };
+        let target = &target.as_bytes()[..target.len().min(room as usize)];
+        self.memory().write_bytes(out, target)?;
+        Ok(target.len() as u64)
+    }
+
+    /// A null path means the directory's descriptor itself.
+    pub fn chdir(&mut self, directory: i32, pointer: u64) -> Answer {
+        let path = if pointer == 0 {
+            self.directory_of(directory)?.into()
+        } else {
+            self.path_at(directory, pointer)?
+        };
+        if !self.status_of_path(&path)?.is_directory() {
+            return fail(ENOTDIR);
+        }
+        self.process_mut().directory = path;
+        Ok(0)
+    }
+
+    pub fn getcwd(&mut self, out: u64, room: u64) -> Answer {
+        let path = [self.process().directory.as_bytes(), &[0]].concat();
+        if path.len() as u64 > room {
+            return fail(ERANGE);
+        }
+        self.memory().write_bytes(out, &path)?;
+        Ok(path.len() as u64)
+    }
+
+    fn list(&self, path: &str) -> Vec<(String, u64, bool)> {
+        let on_disk = self.io.tree.list(path).unwrap_or_default();
+        let mut entries: Vec<_> =
+            on_disk.into_iter().map(|(name, it)| (name, it.inode + 1, it.is_directory)).collect();
+        let others = self.image.list(path).chain([(".", true), ("..", true)]);
+        entries.extend(others.map(|(name, is_directory)| (name.into(), 1, is_directory)));
+        entries.extend(self.synthetic_entries(path).into_iter().map(|name| (name, 1, false)));
+        entries.sort_by(|a, b| a.0.cmp(&b.0));
+        entries.dedup_by(|a, b| a.0 == b.0);
+        entries
+    }
+
+    pub fn getdents(&mut self, descriptor: i32, out: u64, room: u32) -> Answer {
+        const HEADER_BYTES: usize = 19;
+        let id = self.object_of(descriptor)?;
+        let Kind::Directory(directory) = &self.io.objects[id].kind else { return fail(ENOTDIR) };
+        let fresh = directory.entries.is_none().then(|| self.list(&directory.path));
+        let Kind::Directory(OpenDirectory { entries, position, .. }) = self.io.kind(id) else {
+            return fail(ENOTDIR);
+        };
+        let mut records = Vec::new();
+        for (name, inode, is_directory) in
+            entries.get_or_insert(fresh.unwrap_or_default()).iter().skip(*position as usize)
+        {
+            let (start, length) =
+                (records.len(), (HEADER_BYTES + name.len() + 1).next_multiple_of(8));
+            if start + length > room as usize {
+                if start == 0 {
+                    return fail(EINVAL);
+                }
+                break;
+            }
+            *position += 1;
+            records.extend(inode.to_le_bytes().into_iter().chain(position.to_le_bytes()));
+            records.extend((length as u16).to_le_bytes());
+            records.push(if *is_directory { libc::DT_DIR } else { libc::DT_REG });
+            records.extend(name.bytes());
+            records.resize(start + length, 0);
+        }
+        self.memory().write_bytes(out, &records)?;
+        Ok(records.len() as u64)
+    }
+}

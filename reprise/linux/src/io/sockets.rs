@@ -1,0 +1,383 @@
+//! The calls that all kinds of socket share, and Unix sockets' names.
+
+use super::addresses::Address;
+use super::udp::Inbox;
+use super::{Buffers, Kind, ObjectId, Transfer};
+use crate::errno::*;
+use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
+use libc::{AF_INET, AF_INET6, AF_UNIX, O_CLOEXEC, O_NONBLOCK, O_RDWR, SOCK_DGRAM, SOCK_STREAM};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+/// The simulator gives connections higher ports than these.
+const AUTOMATIC_PORTS: std::ops::Range<u16> = 20_000..30_000;
+
+#[derive(Clone)]
+pub(super) struct Socket {
+    pub family: i32,
+    /// `SOCK_STREAM` or the like.
+    pub style: i32,
+    pub local: Option<Address>,
+    pub peer: Option<Address>,
+    /// For receiving and for sending, in nanoseconds. Zero is none.
+    pub timeouts: [u64; 2],
+    /// The options that are numbers, by level and name.
+    pub options: BTreeMap<(i32, i32), i32>,
+}
+
+impl Socket {
+    pub fn option(&self, level: i32, name: i32) -> i32 {
+        self.options.get(&(level, name)).copied().unwrap_or(0)
+    }
+
+    pub fn local_ip(&self) -> Option<SocketAddr> {
+        self.local.as_ref()?.ip()
+    }
+
+    /// Whether two sockets of one style cannot both have their addresses.
+    fn collides_with(&self, other: &Socket) -> bool {
+        let Some((mine, theirs)) = self.local_ip().zip(other.local_ip()) else { return false };
+        let is_ipv6_only = |it: &Socket| it.option(libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) != 0;
+        let shares_port = |it: &Socket| it.option(libc::SOL_SOCKET, libc::SO_REUSEPORT) != 0;
+        let overlap =
+            mine.ip() == theirs.ip() || mine.ip().is_unspecified() || theirs.ip().is_unspecified();
+        (self.style, mine.port()) == (other.style, theirs.port())
+            && overlap
+            && (self.family == other.family || !is_ipv6_only(self) && !is_ipv6_only(other))
+            && !(shares_port(self) && shares_port(other))
+    }
+}
+
+impl Kernel {
+    pub(super) fn socket_of(&self, descriptor: i32) -> Result<ObjectId> {
+        let id = self.object_of(descriptor)?;
+        self.io.objects[id].socket.as_ref().map(|_| id).ok_or(ENOTSOCK)
+    }
+
+    #[inline]
+    pub(super) fn socket_at(&mut self, id: ObjectId) -> &mut Socket {
+        self.io.objects[id].socket.as_mut().expect("the object is a socket")
+    }
+
+    pub(super) fn add_socket(&mut self, kind: Kind, socket: Socket, flags: i32) -> ObjectId {
+        let id = self.io.add(kind, O_RDWR | flags & O_NONBLOCK);
+        self.io.objects[id].socket = Some(Box::new(socket));
+        id
+    }
+
+    fn new_socket(&mut self, family: i32, style_and_flags: i32) -> ObjectId {
+        let style = style_and_flags & 0xf;
+        let socket = Socket {
+            family,
+            style,
+            local: None,
+            peer: None,
+            timeouts: [0; 2],
+            options: BTreeMap::new(),
+        };
+        let is_udp = style == SOCK_DGRAM && family != AF_UNIX;
+        let kind = if is_udp { Kind::Udp(Inbox::default()) } else { Kind::Unconnected };
+        self.add_socket(kind, socket, style_and_flags)
+    }
+
+    pub fn socket(&mut self, family: i32, flags: i32) -> Answer {
+        match (family, flags & 0xf) {
+            (AF_INET | AF_INET6, SOCK_STREAM | SOCK_DGRAM) | (AF_UNIX, _) => {
+                let id = self.new_socket(family, flags);
+                self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)
+            }
+            _ => Err(Stop::Refused(EAFNOSUPPORT)),
+        }
+    }
+
+    pub fn socketpair(&mut self, family: i32, flags: i32, out: u64) -> Answer {
+        if family != AF_UNIX {
+            return fail(EOPNOTSUPP);
+        }
+        let ends = [(); 2].map(|()| self.new_socket(family, flags));
+        ends.iter().for_each(|&end| self.socket_at(end).peer = Some(Address::unspecified(AF_UNIX)));
+        self.join(ends, flags & 0xf != SOCK_STREAM);
+        self.open_pair(ends, flags, out)
+    }
+
+    /// The sockets that have a name of their own: all but accepted and connected streams.
+    pub(super) fn bound_sockets(&self) -> impl Iterator<Item = (ObjectId, &Socket)> {
+        let all = self
+            .io
+            .objects
+            .iter()
+            .filter(|(_, it)| !matches!(it.kind, Kind::Tcp(_) | Kind::Channel(_)));
+        all.filter_map(|(id, object)| Some((id, &**object.socket.as_ref()?)))
+    }
+
+    /// Gives a socket an IP address, and a free port if that has none.
+    pub(super) fn bind_to(&mut self, id: ObjectId, mut address: SocketAddr) -> Result<()> {
+        let is_automatic = address.port() == 0;
+        let mut socket = self.socket_at(id).clone();
+        for _ in AUTOMATIC_PORTS {
+            if is_automatic {
+                self.io.ports_assigned =
+                    (self.io.ports_assigned + 1) % AUTOMATIC_PORTS.len() as u16;
+                address.set_port(AUTOMATIC_PORTS.start + self.io.ports_assigned);
+            }
+            socket.local = Some(Address::Ip(address));
+            if !self.bound_sockets().any(|(_, other)| socket.collides_with(other)) {
+                *self.socket_at(id) = socket;
+                return Ok(());
+            } else if !is_automatic {
+                break;
+            }
+        }
+        Err(EADDRINUSE)
+    }
+
+    /// Gives a socket some address, unless it has one.
+    pub(super) fn bind_anywhere(&mut self, id: ObjectId) -> Result<SocketAddr> {
+        let socket = self.socket_at(id);
+        if let (None, Some(any)) = (&socket.local, Address::unspecified(socket.family).ip()) {
+            self.bind_to(id, any)?;
+        }
+        self.socket_at(id).local_ip().ok_or(EINVAL)
+    }
+
+    /// A Unix socket's name in the form by which sockets are matched.
+    fn absolute_name(&self, name: &str) -> String {
+        if name.starts_with('\0') {
+            name.into()
+        } else {
+            super::paths::join(&self.process().directory, name)
+        }
+    }
+
+    pub fn bind(&mut self, descriptor: i32, pointer: u64, length: u64) -> Answer {
+        let (id, address) = (self.socket_of(descriptor)?, self.read_address(pointer, length)?);
+        let socket = self.socket_at(id);
+        match address {
+            _ if socket.local.is_some() || address.ip().is_some() == (socket.family == AF_UNIX) => {
+                return fail(EINVAL);
+            }
+            Address::Unix(_) if socket.style == SOCK_DGRAM => {
+                return unsupported("a Unix datagram socket");
+            }
+            Address::Ip(address) if self.machine_at(address.ip()) != Some(self.node) => {
+                return fail(EADDRNOTAVAIL);
+            }
+            Address::Ip(address) => self.bind_to(id, address)?,
+            Address::Unix(name) => {
+                let name = self.absolute_name(&name);
+                // An empty file stands for the socket on the disk, and outlives it as a real one does.
+                let is_taken = match name.starts_with('/') {
+                    true => self.io.tree.create(&name).map_err(super::paths::errno).err(),
+                    false => self.unix_listener(&name).map(|_| EEXIST),
+                };
+                if let Some(error) = is_taken {
+                    return fail(if error == EEXIST { EADDRINUSE } else { error });
+                }
+                self.socket_at(id).local = Some(Address::Unix(name));
+            }
+        }
+        Ok(0)
+    }
+
+    fn unix_listener(&self, name: &str) -> Option<ObjectId> {
+        let named = self
+            .bound_sockets()
+            .filter(|(_, it)| matches!(&it.local, Some(Address::Unix(own)) if own == name));
+        named
+            .map(|(id, _)| id)
+            .filter(|&id| matches!(self.io.objects[id].kind, Kind::Listener(_)))
+            .last()
+    }
+
+    fn connect_unix(&mut self, id: ObjectId, name: &str) -> Answer {
+        let name = self.absolute_name(name);
+        if name.starts_with('/') && self.io.tree.stat(&name).is_err() {
+            return fail(ENOENT);
+        }
+        let listener = self.unix_listener(&name).ok_or(ECONNREFUSED)?;
+        let socket = Socket {
+            peer: Some(Address::unspecified(AF_UNIX)),
+            ..self.socket_at(listener).clone()
+        };
+        let (keeps_messages, accepted) =
+            (socket.style != SOCK_STREAM, self.add_socket(Kind::Null, socket, 0));
+        self.socket_at(id).peer = Some(Address::Unix(name));
+        self.join([id, accepted], keeps_messages);
+        self.queue_for_accept(listener, accepted);
+        Ok(0)
+    }
+
+    pub(super) fn queue_for_accept(&mut self, listener: ObjectId, connection: ObjectId) {
+        if let Kind::Listener(waiting) = self.io.kind(listener) {
+            waiting.push_back(connection);
+        }
+        self.notify(listener);
+    }
+}
+
+impl Running<'_> {
+    pub fn listen(&mut self, descriptor: i32) -> Answer {
+        let id = self.socket_of(descriptor)?;
+        match self.io.kind(id) {
+            Kind::Unconnected => {}
+            Kind::Listener(_) => return Ok(0),
+            Kind::Udp(_) => return fail(EOPNOTSUPP),
+            _ => return fail(EINVAL),
+        }
+        if self.socket_at(id).family != AF_UNIX {
+            let port = self.bind_anywhere(id)?.port();
+            self.listen_on_port(port)?;
+        }
+        *self.io.kind(id) = Kind::Listener(VecDeque::new());
+        Ok(0)
+    }
+
+    pub fn accept(&mut self, descriptor: i32, pointer: u64, length: u64, flags: i32) -> Answer {
+        let listener = self.socket_of(descriptor)?;
+        let Kind::Listener(waiting) = self.io.kind(listener) else { return fail(EINVAL) };
+        let Some(id) = waiting.pop_front() else { return self.would_block(listener, 0, false) };
+        self.io.objects[id].flags |= flags & O_NONBLOCK;
+        let descriptor = self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)?;
+        let Socket { family, peer, .. } = self.socket_at(id).clone();
+        self.write_address(pointer, length, &peer.unwrap_or(Address::unspecified(family)), family)?;
+        Ok(descriptor)
+    }
+
+    pub fn connect(&mut self, descriptor: i32, pointer: u64, length: u64) -> Answer {
+        let id = self.socket_of(descriptor)?;
+        let (address, is_unix) =
+            (self.read_address(pointer, length), self.socket_at(id).family == AF_UNIX);
+        match (self.kernel.io.kind(id), address) {
+            // An unspecified family dissolves the association.
+            (Kind::Udp(_), Err(EAFNOSUPPORT)) => {
+                self.socket_at(id).peer = None;
+                Ok(0)
+            }
+            (_, Err(error)) => fail(error),
+            (Kind::Udp(_), Ok(Address::Ip(to))) => self.connect_udp(id, to),
+            (Kind::Unconnected | Kind::Tcp(_), Ok(Address::Ip(to))) if !is_unix => {
+                self.connect_tcp(id, to)
+            }
+            (Kind::Unconnected, Ok(Address::Unix(name))) if is_unix => self.connect_unix(id, &name),
+            (Kind::Channel(_) | Kind::Listener(_), _) => fail(EISCONN),
+            _ => fail(EAFNOSUPPORT),
+        }
+    }
+
+    pub fn shutdown(&mut self, descriptor: i32, how: i32) -> Answer {
+        let id = self.socket_of(descriptor)?;
+        let (input, output) = (how != libc::SHUT_WR, how != libc::SHUT_RD);
+        match self.io.kind(id) {
+            Kind::Tcp(_) => self.shut_down_connection(id, input, output)?,
+            Kind::Channel(_) => self.shut_down_channel(id, input, output),
+            // This is the usual way to end another thread's `accept`.
+            kind @ Kind::Listener(_) => {
+                if let Kind::Listener(waiting) = std::mem::replace(kind, Kind::Unconnected) {
+                    waiting.into_iter().for_each(|connection| self.release(connection));
+                }
+                self.close_unused_listeners();
+                self.notify(id);
+            }
+            _ => return fail(ENOTCONN),
+        }
+        Ok(0)
+    }
+
+    pub fn socket_name(
+        &mut self,
+        descriptor: i32,
+        pointer: u64,
+        length: u64,
+        of_peer: bool,
+    ) -> Answer {
+        let id = self.socket_of(descriptor)?;
+        let is_unconnected = matches!(self.io.kind(id), Kind::Tcp(_)) && !self.is_connected(id);
+        let Socket { family, local, peer, .. } = self.socket_at(id).clone();
+        let address = match of_peer {
+            true => peer.filter(|_| !is_unconnected).ok_or(ENOTCONN)?,
+            false => local.unwrap_or(Address::unspecified(family)),
+        };
+        self.write_address(pointer, length, &address, family)?;
+        Ok(0)
+    }
+
+    pub fn send_to(
+        &mut self,
+        descriptor: i32,
+        buffers: Buffers,
+        flags: i32,
+        pointer: u64,
+        length: u64,
+    ) -> Answer {
+        self.socket_of(descriptor)?;
+        let to = (pointer != 0 && length as u32 != 0)
+            .then(|| self.read_address(pointer, length))
+            .transpose()?;
+        self.write(descriptor, buffers, Transfer { flags, to, ..Transfer::default() })
+    }
+
+    pub fn receive_from(
+        &mut self,
+        descriptor: i32,
+        buffers: Buffers,
+        flags: i32,
+        pointer: u64,
+        length: u64,
+    ) -> Answer {
+        let id = self.socket_of(descriptor)?;
+        let datagram = match self.io.kind(id) {
+            Kind::Udp(inbox) => inbox.next_sender().map(|from| (from, inbox.next_length())),
+            _ => None,
+        };
+        let count = self.read(descriptor, buffers, Transfer { flags, ..Transfer::default() })?;
+        let Some((from, whole)) = datagram else {
+            self.write_sized(pointer, length, &[])?;
+            return Ok(count);
+        };
+        let family = self.socket_at(id).family;
+        self.write_address(pointer, length, &Address::Ip(from), family)?;
+        Ok(if flags & libc::MSG_TRUNC != 0 { whole as u64 } else { count })
+    }
+
+    pub fn sendmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
+        let [name, name_length, array, count, control, control_length]: [u64; 6] =
+            self.memory().read(header)?;
+        if control_length >= 16
+            && self.memory().read(control + 8) == Ok([libc::SOL_SOCKET, libc::SCM_RIGHTS])
+        {
+            return unsupported("SCM_RIGHTS");
+        }
+        self.send_to(descriptor, Buffers::Many(array, count), flags, name, name_length)
+    }
+
+    pub fn recvmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
+        let [name, _, array, count]: [u64; 4] = self.memory().read(header)?;
+        let (buffers, capacity) =
+            (Buffers::Many(array, count), self.capacity(Buffers::Many(array, count))? as u64);
+        let whole =
+            self.receive_from(descriptor, buffers, flags | libc::MSG_TRUNC, name, header + 8)?;
+        // The length of the control data, and the flags.
+        self.memory()
+            .write(header + 40, [0, 0, if whole > capacity { libc::MSG_TRUNC } else { 0 }])?;
+        Ok(if flags & libc::MSG_TRUNC != 0 { whole } else { whole.min(capacity) })
+    }
+
+    /// `sendmmsg` and `recvmmsg`. Only the first message may wait.
+    pub fn many_messages(
+        &mut self,
+        array: u64,
+        count: u32,
+        one: impl Fn(&mut Self, u64, i32) -> Answer,
+    ) -> Answer {
+        for index in 0..u64::from(count) {
+            let header = array + 64 * index;
+            self.call().progress = 0;
+            match one(self, header, if index == 0 { 0 } else { libc::MSG_DONTWAIT }) {
+                Ok(length) => self.memory().write(header + 56, length as u32)?,
+                Err(_) if index > 0 => return Ok(index),
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(count.into())
+    }
+}

@@ -1,0 +1,197 @@
+//! `stat` and its relatives. Permissions are reported but never enforced.
+
+use super::synthetic::Synthetic;
+use super::{Kind, ObjectId};
+use crate::errno::Result;
+use crate::kernel::{Answer, Kernel, timespec};
+use libc::{S_IFCHR, S_IFDIR, S_IFIFO, S_IFMT, S_IFREG, S_IFSOCK};
+use reprise_host::Metadata;
+use xxhash_rust::xxh3::xxh3_64;
+
+const BLOCK_BYTES: u64 = 4_096;
+const DISK_BYTES: u64 = 256 << 30;
+const OWNER: u64 = 1000;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Attributes {
+    permissions: Option<u32>,
+    /// By the wall clock, in nanoseconds.
+    modified: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Status {
+    /// 1 for the simulated disk, and 2 for everything else.
+    device: u64,
+    inode: u64,
+    mode: u32,
+    size: u64,
+    modified: u64,
+}
+
+impl Status {
+    pub fn is_directory(&self) -> bool {
+        self.mode & S_IFMT == S_IFDIR
+    }
+
+    fn synthetic(name: &str, mode: u32, size: u64) -> Status {
+        Status { device: 2, inode: xxh3_64(name.as_bytes()) >> 16, mode, size, modified: 0 }
+    }
+}
+
+impl Kernel {
+    pub(super) fn record_creation(&mut self, metadata: Option<Metadata>, mode: u32) {
+        let permissions = Some(mode & 0o7777 & !self.process().umask);
+        let attributes = Attributes { permissions, modified: Some(self.clock.wall()) };
+        self.io.attributes.extend(metadata.map(|metadata| (metadata.inode, attributes)));
+    }
+
+    pub(super) fn touch(&mut self, inode: u64) {
+        self.io.attributes.entry(inode).or_default().modified = Some(self.clock.wall());
+    }
+
+    /// A file from before this boot is private to its owner, as the strictest programs demand.
+    fn status_on_disk(&self, metadata: Metadata) -> Status {
+        let attributes = self.io.attributes.get(&metadata.inode).copied().unwrap_or_default();
+        let (kind, private) =
+            if metadata.is_directory { (S_IFDIR, 0o700) } else { (S_IFREG, 0o600) };
+        Status {
+            device: 1,
+            inode: metadata.inode + 1,
+            mode: kind | attributes.permissions.unwrap_or(private),
+            size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
+            modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
+        }
+    }
+
+    pub(super) fn status_of_path(&self, path: &str) -> Result<Status> {
+        match self.synthetic(path) {
+            Some(Synthetic::File(file)) => {
+                Ok(Status::synthetic(path, S_IFREG | 0o555, file.size()))
+            }
+            Some(Synthetic::Device(_)) => Ok(Status::synthetic(path, S_IFCHR | 0o666, 0)),
+            directory => match self.io.tree.stat(path) {
+                Ok(metadata) => Ok(self.status_on_disk(metadata)),
+                Err(_) if directory.is_some() => Ok(Status::synthetic(path, S_IFDIR | 0o555, 0)),
+                Err(error) => Err(super::paths::errno(error)),
+            },
+        }
+    }
+
+    fn status_of_object(&self, id: ObjectId) -> Result<Status> {
+        let other =
+            |mode: u32| Status { device: 2, inode: id as u64 + 1, mode, ..Status::default() };
+        let object = &self.io.objects[id];
+        Ok(match &object.kind {
+            Kind::File(file) => {
+                file.handle.metadata().map(|it| self.status_on_disk(it)).unwrap_or_default()
+            }
+            Kind::Directory(directory) => {
+                match directory.handle.as_ref().and_then(|it| it.metadata()) {
+                    Some(metadata) => self.status_on_disk(metadata),
+                    None => self.status_of_path(&directory.path)?,
+                }
+            }
+            Kind::ReadOnly(file) => Status::synthetic(&file.path, S_IFREG | 0o555, file.size()),
+            _ if object.socket.is_some() => other(S_IFSOCK | 0o777),
+            Kind::Channel(_) => other(S_IFIFO | 0o600),
+            // Standard output is like a terminal, so that C programs flush each line of it.
+            Kind::Output(_) | Kind::Null | Kind::Zero | Kind::Random => other(S_IFCHR | 0o666),
+            _ => other(0o600),
+        })
+    }
+
+    /// A null or empty path means the descriptor itself, if `AT_EMPTY_PATH` is among the flags.
+    fn status(&self, directory: i32, pointer: u64, flags: i32) -> Result<Status> {
+        let is_empty = pointer == 0 || self.memory().read::<u8>(pointer)? == 0;
+        match directory {
+            _ if !is_empty || flags & libc::AT_EMPTY_PATH == 0 => {
+                self.status_of_path(&self.path_at(directory, pointer)?)
+            }
+            libc::AT_FDCWD => self.status_of_path(&self.process().directory),
+            _ => self.status_of_object(self.object_of(directory)?),
+        }
+    }
+
+    fn status_unless_null(&self, directory: i32, pointer: u64) -> Result<Status> {
+        self.status(directory, pointer, if pointer == 0 { libc::AT_EMPTY_PATH } else { 0 })
+    }
+
+    pub fn stat(&mut self, directory: i32, pointer: u64, out: u64, flags: i32) -> Answer {
+        // glibc takes a character device with this number for a pseudo-terminal.
+        const TERMINAL: u64 = 136 << 8;
+        let Status { device, inode, mode, size, modified } =
+            self.status(directory, pointer, flags)?;
+        let special = if mode & S_IFMT == S_IFCHR { TERMINAL } else { 0 };
+        let (owner_and_mode, blocks) =
+            (OWNER << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
+        self.memory().write(
+            out,
+            [device, inode, 1, owner_and_mode, OWNER, special, size, BLOCK_BYTES, blocks],
+        )?;
+        self.memory().write(out + 72, [timespec(modified); 3])?;
+        Ok(0)
+    }
+
+    pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
+        const ALL_FIELDS: u64 = 0xfff;
+        let Status { device, inode, mode, size, modified } =
+            self.status(directory, pointer, flags)?;
+        let (mut record, blocks) = ([0u64; 32], size.next_multiple_of(BLOCK_BYTES) / 512);
+        let start = [
+            BLOCK_BYTES << 32 | ALL_FIELDS,
+            0,
+            OWNER << 32 | 1,
+            u64::from(mode) << 32 | OWNER,
+            inode,
+            size,
+            blocks,
+        ];
+        record[..7].copy_from_slice(&start);
+        record[8..16].copy_from_slice([timespec(modified); 4].as_flattened());
+        record[17] = device << 32;
+        self.memory().write(out, record)?;
+        Ok(0)
+    }
+
+    pub fn statfs(&mut self, directory: i32, pointer: u64, out: u64) -> Answer {
+        const EXT4: u64 = 0xef53;
+        self.status_unless_null(directory, pointer)?;
+        let (blocks, inodes) = (DISK_BYTES / BLOCK_BYTES, 1 << 24);
+        let free = blocks / 8 * 7;
+        self.memory().write(
+            out,
+            [
+                EXT4,
+                BLOCK_BYTES,
+                blocks,
+                free,
+                free,
+                inodes,
+                inodes / 2,
+                1,
+                255,
+                BLOCK_BYTES,
+                0x20,
+                0,
+                0,
+                0,
+                0,
+            ],
+        )?;
+        Ok(0)
+    }
+
+    /// Succeeds if the file exists. Calls that set owners and times do no more than this.
+    pub fn access(&mut self, directory: i32, pointer: u64) -> Answer {
+        self.status_unless_null(directory, pointer)?;
+        Ok(0)
+    }
+
+    pub fn chmod(&mut self, directory: i32, pointer: u64, mode: u32) -> Answer {
+        if let Status { device: 1, inode, .. } = self.status_unless_null(directory, pointer)? {
+            self.io.attributes.entry(inode - 1).or_default().permissions = Some(mode & 0o7777);
+        }
+        Ok(0)
+    }
+}

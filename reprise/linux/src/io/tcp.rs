@@ -1,0 +1,250 @@
+//! TCP sockets, on the simulator's connections.
+
+use super::addresses::{Address, is_private, on_network_of};
+use super::sockets::Socket;
+use super::{Kind, ObjectId};
+use crate::errno::*;
+use crate::kernel::{Answer, Running, Stop, fail};
+use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
+use reprise_host::{Party, SocketError, SocketId, Span, address_of};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+#[derive(Clone, Copy)]
+pub(super) struct Connection {
+    pub socket: SocketId,
+    /// Linux reports a connection's error once. After that it reads as ended.
+    has_reported_error: bool,
+    /// Whether `connect` has yet to report how the handshake went.
+    is_connecting: bool,
+    input_shut: bool,
+}
+
+impl Connection {
+    fn new(socket: SocketId, is_connecting: bool) -> Connection {
+        Connection { socket, has_reported_error: false, is_connecting, input_shut: false }
+    }
+}
+
+fn errno(error: SocketError) -> Errno {
+    match error {
+        SocketError::WouldBlock => EAGAIN,
+        SocketError::PortInUse => EADDRINUSE,
+        SocketError::Refused => ECONNREFUSED,
+        SocketError::Reset => ECONNRESET,
+        SocketError::TimedOut => ETIMEDOUT,
+        SocketError::BrokenPipe => EPIPE,
+    }
+}
+
+impl Running<'_> {
+    #[inline]
+    fn connection(&mut self, id: ObjectId) -> &mut Connection {
+        match self.io.kind(id) {
+            Kind::Tcp(connection) => connection,
+            _ => unreachable!("the object is a TCP connection"),
+        }
+    }
+
+    pub fn socket_changed(&mut self, socket: SocketId) {
+        if let Some(&id) = self.io.connections.get(&socket) {
+            self.notify(id);
+        } else if let Some((&port, _)) = self.io.listeners.iter().find(|(_, it)| **it == socket) {
+            while let Ok(connection) = self.machine().accept(socket) {
+                self.hand_to_listener(port, connection);
+            }
+        }
+    }
+
+    fn listeners_on(&self, port: u16) -> Vec<(ObjectId, SocketAddr)> {
+        let listening = self
+            .bound_sockets()
+            .filter(|(id, _)| matches!(self.io.objects[*id].kind, Kind::Listener(_)));
+        listening
+            .filter_map(|(id, it)| Some((id, it.local_ip().filter(|it| it.port() == port)?)))
+            .collect()
+    }
+
+    /// The simulator's connections have no destination address. A connection from this machine
+    /// goes to any socket on its port, and one from elsewhere to any that is not on loopback.
+    fn hand_to_listener(&mut self, port: u16, connection: SocketId) {
+        let Some((party, peer_port)) = self.machine().socket_state(connection).peer else { return };
+        let is_local = party == Party::Node(self.node);
+        let reachable =
+            self.listeners_on(port).into_iter().filter(|(_, it)| is_local || !is_private(it.ip()));
+        let Some((listener, address)) =
+            reachable.min_by_key(|(_, it)| (it.is_ipv6(), !it.ip().is_loopback()))
+        else {
+            return self.machine().close_socket(connection);
+        };
+        let (own, peer) = match (address.ip(), party) {
+            (ip, _) if is_local => (self.source_for(ip), self.source_for(ip)),
+            (IpAddr::V4(ip), Party::Node(node)) if ip.is_loopback() => {
+                (ip.into(), on_network_of(ip, node).into())
+            }
+            (ip, _) if ip.is_loopback() => (ip, Ipv4Addr::LOCALHOST.into()),
+            _ => (address_of(self.node).into(), party.address().into()),
+        };
+        let socket = Socket {
+            local: Some(Address::Ip((own, port).into())),
+            peer: Some(Address::Ip((peer, peer_port).into())),
+            ..self.socket_at(listener).clone()
+        };
+        let id = self.add_socket(Kind::Tcp(Connection::new(connection, false)), socket, 0);
+        self.io.connections.insert(connection, id);
+        self.apply_tcp_options(id);
+        self.queue_for_accept(listener, id);
+    }
+
+    pub(super) fn listen_on_port(&mut self, port: u16) -> Result<()> {
+        if !self.io.listeners.contains_key(&port) {
+            let listener = self.machine().listen(port).map_err(errno)?;
+            self.io.listeners.insert(port, listener);
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_unused_listeners(&mut self) {
+        for (port, listener) in self.io.listeners.clone() {
+            if self.listeners_on(port).is_empty() {
+                self.io.listeners.remove(&port);
+                self.machine().close_socket(listener);
+            }
+        }
+    }
+
+    pub(super) fn connect_tcp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
+        let is_first_try = matches!(self.io.kind(id), Kind::Unconnected);
+        if is_first_try {
+            let node = self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
+            let socket = self.machine().connect(node, to.port());
+            let local = (self.source_for(to.ip()), self.machine().socket_state(socket).local_port);
+            *self.io.kind(id) = Kind::Tcp(Connection::new(socket, true));
+            (self.socket_at(id).local, self.socket_at(id).peer) =
+                (Some(Address::Ip(local.into())), Some(Address::Ip(to)));
+            self.io.connections.insert(socket, id);
+            self.apply_tcp_options(id);
+        }
+        let Connection { socket, is_connecting, .. } = *self.connection(id);
+        if self.machine().socket_state(socket).connecting {
+            return match self.would_block(id, 0, true) {
+                Err(Stop::Error(EAGAIN)) => fail(if is_first_try { EINPROGRESS } else { EALREADY }),
+                waiting => waiting,
+            };
+        }
+        self.connection(id).is_connecting = false;
+        match self.take_socket_error(id) {
+            _ if !is_connecting => fail(EISCONN),
+            None => Ok(0),
+            Some(error) => {
+                // The socket can be connected again.
+                let failed = *self.connection(id);
+                self.close_connection(failed);
+                *self.io.kind(id) = Kind::Unconnected;
+                (self.socket_at(id).local, self.socket_at(id).peer) = (None, None);
+                fail(error)
+            }
+        }
+    }
+
+    pub(super) fn is_connected(&mut self, id: ObjectId) -> bool {
+        let socket = self.connection(id).socket;
+        let state = self.machine().socket_state(socket);
+        !state.connecting && state.error.is_none()
+    }
+
+    pub(super) fn take_socket_error(&mut self, id: ObjectId) -> Option<Errno> {
+        match self.io.kind(id) {
+            Kind::Udp(inbox) => inbox.error.take(),
+            &mut Kind::Tcp(Connection { socket, has_reported_error: false, .. }) => {
+                let error = self.machine().socket_state(socket).error?;
+                self.connection(id).has_reported_error = true;
+                Some(errno(error))
+            }
+            _ => None,
+        }
+    }
+
+    /// Passes keepalives and the user timeout on to the simulator.
+    pub(super) fn apply_tcp_options(&mut self, id: ObjectId) {
+        const DEFAULT_IDLE_SECONDS: i32 = 7_200;
+        let Kind::Tcp(Connection { socket, .. }) = *self.io.kind(id) else { return };
+        let options = self.socket_at(id);
+        let idle = Some(options.option(IPPROTO_TCP, libc::TCP_KEEPIDLE)).filter(|&it| it > 0);
+        let idle = Span::millis(idle.unwrap_or(DEFAULT_IDLE_SECONDS) as u64 * 1_000);
+        let keepalive = (options.option(SOL_SOCKET, libc::SO_KEEPALIVE) != 0).then_some(idle);
+        if let millis @ 1.. = options.option(IPPROTO_TCP, libc::TCP_USER_TIMEOUT) {
+            self.machine().set_timeout(socket, Span::millis(millis as u64));
+        }
+        self.machine().set_keepalive(socket, keepalive);
+    }
+
+    pub(super) fn read_connection(
+        &mut self,
+        id: ObjectId,
+        most: usize,
+        peeks: bool,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Connection { socket, input_shut, .. } = *self.connection(id);
+        let machine = self.machine();
+        bytes.resize(machine.socket_state(socket).unread.clamp(1, most), 0);
+        let result = machine.receive(socket, bytes, peeks);
+        bytes.truncate(result.unwrap_or(0));
+        match result {
+            Ok(_) => Ok(()),
+            Err(SocketError::WouldBlock) => {
+                if input_shut {
+                    Ok(())
+                } else {
+                    Err(EAGAIN)
+                }
+            }
+            Err(_) => self.take_socket_error(id).map_or(Ok(()), Err),
+        }
+    }
+
+    pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
+        let socket = self.connection(id).socket;
+        match self.machine().send(socket, bytes) {
+            Ok(count) => Ok(count),
+            Err(SocketError::WouldBlock) => Err(EAGAIN),
+            Err(_) => Err(self.take_socket_error(id).unwrap_or(EPIPE)),
+        }
+    }
+
+    pub(super) fn shut_down_connection(
+        &mut self,
+        id: ObjectId,
+        input: bool,
+        output: bool,
+    ) -> Result<()> {
+        let socket = self.connection(id).socket;
+        if self.machine().socket_state(socket).error.is_some() {
+            return Err(ENOTCONN);
+        }
+        self.connection(id).input_shut |= input;
+        if output {
+            self.machine().shut_down(socket);
+        }
+        self.notify(id);
+        Ok(())
+    }
+
+    pub(super) fn close_connection(&mut self, connection: Connection) {
+        self.io.connections.remove(&connection.socket);
+        self.machine().close_socket(connection.socket);
+    }
+
+    #[inline]
+    pub(super) fn connection_events(&mut self, id: ObjectId) -> i32 {
+        let Connection { socket, has_reported_error, input_shut, .. } = *self.connection(id);
+        let state = self.machine().socket_state(socket);
+        let (failed, input_ended) = (state.error.is_some(), state.input_ended || input_shut);
+        let when = |condition: bool, events: i32| if condition { events } else { 0 };
+        when(state.readable, EPOLLIN)
+            | when(state.writable || state.output_ended || failed, EPOLLOUT)
+            | when(input_ended || failed, EPOLLIN | EPOLLRDHUP)
+            | when(input_ended && state.output_ended || failed, EPOLLHUP)
+            | when(failed && !has_reported_error, EPOLLERR)
+    }
+}

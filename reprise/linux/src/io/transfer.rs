@@ -1,0 +1,272 @@
+//! Reading and writing, for every kind of object.
+
+use super::addresses::Address;
+use super::{Kind, ObjectId};
+use crate::errno::{EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EPIPE, ESPIPE, Result};
+use crate::kernel::{Answer, Kernel, NEVER, Running, Stop, Wait, fail};
+use libc::{MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, O_ACCMODE, O_RDONLY, O_WRONLY};
+
+/// Linux, too, moves no more than about this in one call.
+const BYTES_MAX: u64 = 1 << 30;
+/// No stream or device gives more than this at once.
+const STREAM_BYTES_MAX: usize = 1 << 20;
+
+/// Where a program keeps the bytes of a transfer.
+#[derive(Clone, Copy)]
+pub(crate) enum Buffers {
+    /// An address and a length.
+    One(u64, u64),
+    /// The address and length of an array of `iovec`s.
+    Many(u64, u64),
+}
+
+/// The options of one transfer.
+#[derive(Clone, Default)]
+pub(crate) struct Transfer {
+    /// Where in the file, if not at its own offset.
+    pub(super) offset: Option<u64>,
+    /// The `MSG_` flags.
+    pub(super) flags: i32,
+    /// Whether to sync the file afterwards.
+    pub(super) syncs: bool,
+    /// Where a datagram goes.
+    pub(super) to: Option<Address>,
+}
+
+impl Transfer {
+    pub fn at(offset: u64) -> Result<Transfer> {
+        i64::try_from(offset).or(Err(EINVAL))?;
+        Ok(Transfer { offset: Some(offset), ..Transfer::default() })
+    }
+
+    /// For `preadv2` and `pwritev2`.
+    pub fn with_file_flags(offset: u64, flags: i32) -> Result<Transfer> {
+        let transfer = if offset == u64::MAX { Transfer::default() } else { Transfer::at(offset)? };
+        Ok(Transfer { syncs: flags & (libc::RWF_SYNC | libc::RWF_DSYNC) != 0, ..transfer })
+    }
+}
+
+impl Kernel {
+    /// Calls `each` with the address and length of each buffer.
+    #[inline]
+    fn each_buffer(
+        &self,
+        buffers: Buffers,
+        mut each: impl FnMut(u64, usize) -> Result<()>,
+    ) -> Result<()> {
+        match buffers {
+            Buffers::One(address, length) => each(address, length.min(BYTES_MAX) as usize),
+            Buffers::Many(_, 1025..) => Err(EINVAL),
+            Buffers::Many(array, count) => (0..count).try_for_each(|index| {
+                let [address, length]: [u64; 2] =
+                    self.memory().read(array.wrapping_add(16 * index))?;
+                each(address, length.min(BYTES_MAX) as usize)
+            }),
+        }
+    }
+
+    #[inline]
+    pub(super) fn capacity(&self, buffers: Buffers) -> Result<usize> {
+        let mut total = 0;
+        self.each_buffer(buffers, |_, length| {
+            total += length;
+            Ok(())
+        })?;
+        Ok(total)
+    }
+
+    /// Copies bytes into the program's buffers, after the first `skipped` bytes of those.
+    #[inline]
+    fn scatter(&mut self, buffers: Buffers, mut skipped: usize, mut bytes: &[u8]) -> Result<()> {
+        if !self.process().shared_mappings.is_empty() {
+            let mut ranges = Vec::new();
+            self.each_buffer(buffers, |address, length| {
+                ranges.push(address..address.saturating_add(length as u64));
+                Ok(())
+            })?;
+            for range in ranges {
+                self.begin_watching(range);
+            }
+        }
+        self.each_buffer(buffers, |address, length| {
+            let start = skipped.min(length);
+            let (now, later) = bytes.split_at(bytes.len().min(length - start));
+            (skipped, bytes) = (skipped - start, later);
+            self.memory().write_bytes(address + start as u64, now)
+        })
+    }
+}
+
+impl Running<'_> {
+    /// Fails with `EAGAIN`, or waits for the object to change, as its flags and timeouts say.
+    #[inline]
+    pub(super) fn would_block(&mut self, id: ObjectId, flags: i32, writes: bool) -> Answer {
+        let object = &self.io.objects[id];
+        let timeout =
+            object.socket.as_ref().map_or(0, |socket| socket.timeouts[usize::from(writes)]);
+        let is_nonblocking = object.flags & libc::O_NONBLOCK != 0 || flags & MSG_DONTWAIT != 0;
+        let so_far = match self.call().progress {
+            0 => fail(EAGAIN),
+            progress => Ok(progress as u64),
+        };
+        if is_nonblocking {
+            return so_far;
+        }
+        self.set_deadline(|kernel| {
+            Ok(if timeout == 0 { NEVER } else { kernel.clock.after(timeout) })
+        })?;
+        self.wait_or(Wait::Object(id), so_far)
+    }
+
+    pub fn read(&mut self, descriptor: i32, buffers: Buffers, transfer: Transfer) -> Answer {
+        let (id, capacity) = (self.object_of(descriptor)?, self.capacity(buffers)?);
+        if self.io.objects[id].flags & O_ACCMODE == O_WRONLY {
+            return fail(EBADF);
+        }
+        let fills = transfer.flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
+            && !matches!(self.io.kind(id), Kind::Udp(_));
+        loop {
+            let (done, mut bytes) = (self.call().progress, std::mem::take(&mut self.io.scratch));
+            bytes.clear();
+            let result = self.read_object(id, capacity - done, &transfer, &mut bytes);
+            let (result, count) =
+                (result.and_then(|()| self.scatter(buffers, done, &bytes)), bytes.len());
+            self.io.scratch = bytes;
+            match result {
+                Ok(()) if fills && count > 0 && done + count < capacity => {
+                    self.call().progress += count
+                }
+                Ok(()) => return Ok((done + count) as u64),
+                Err(EAGAIN) => return self.would_block(id, transfer.flags, false),
+                Err(error) => return if done > 0 { Ok(done as u64) } else { fail(error) },
+            }
+        }
+    }
+
+    /// Puts up to `most` bytes in `bytes`, which is empty.
+    #[inline]
+    fn read_object(
+        &mut self,
+        id: ObjectId,
+        most: usize,
+        transfer: &Transfer,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
+        let peeks = transfer.flags & MSG_PEEK != 0;
+        match self.kernel.io.kind(id) {
+            Kind::File(file) => file.read(transfer.offset, most, bytes)?,
+            Kind::ReadOnly(file) => file.read(transfer.offset, most, bytes),
+            Kind::Directory(_) => return Err(EISDIR),
+            Kind::Null | Kind::Output(_) => {}
+            Kind::Zero => bytes.resize(most.min(STREAM_BYTES_MAX), 0),
+            Kind::Random => {
+                bytes.resize(most.min(STREAM_BYTES_MAX), 0);
+                self.fill_with_random(bytes);
+            }
+            _ if transfer.offset.is_some() => return Err(ESPIPE),
+            Kind::Udp(_) => self.read_datagram(id, most, peeks, bytes)?,
+            Kind::Tcp(_) | Kind::Channel(_) if most == 0 => {}
+            Kind::Tcp(_) => self.read_connection(id, most, peeks, bytes)?,
+            Kind::Channel(_) => self.read_channel(id, most, peeks, bytes)?,
+            Kind::Counter(_) | Kind::Timer(_) | Kind::Signals(_) => {
+                self.read_counter(id, most, bytes)?
+            }
+            Kind::Unconnected | Kind::Listener(_) => return Err(ENOTCONN),
+            Kind::Epoll(_) => return Err(EINVAL),
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, descriptor: i32, buffers: Buffers, transfer: Transfer) -> Answer {
+        let (id, mut bytes) = (self.object_of(descriptor)?, std::mem::take(&mut self.io.scratch));
+        bytes.clear();
+        let gathered =
+            self.each_buffer(buffers, |at, length| self.memory().append(at, length, &mut bytes));
+        let answer =
+            gathered.map_err(Stop::Error).and_then(|()| self.write_all(id, &bytes, &transfer));
+        self.io.scratch = bytes;
+        answer
+    }
+
+    /// A blocking write waits until all of its bytes have gone.
+    #[inline]
+    fn write_all(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Answer {
+        let flags = self.io.objects[id].flags;
+        if flags & O_ACCMODE == O_RDONLY {
+            return fail(EBADF);
+        }
+        let done = self.call().progress.min(bytes.len());
+        match self.write_object(id, &bytes[done..], transfer) {
+            Ok(count) if done + count < bytes.len() => {
+                self.call().progress += count;
+                self.would_block(id, transfer.flags, true)
+            }
+            Ok(_) => match self.io.kind(id) {
+                Kind::File(file) if transfer.syncs || flags & libc::O_DSYNC != 0 => {
+                    let file = file.handle.clone();
+                    self.sync_and_answer(&file, bytes.len() as u64)
+                }
+                _ => Ok(bytes.len() as u64),
+            },
+            Err(EAGAIN) => self.would_block(id, transfer.flags, true),
+            Err(_) if done > 0 => Ok(done as u64),
+            Err(error) => {
+                if error == EPIPE && transfer.flags & MSG_NOSIGNAL == 0 {
+                    self.kernel.signal_thread(self.kernel.current, libc::SIGPIPE);
+                }
+                fail(error)
+            }
+        }
+    }
+
+    #[inline]
+    fn write_object(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Result<usize> {
+        match *self.io.kind(id) {
+            Kind::File(_) => self.write_file(id, transfer.offset, bytes)?,
+            Kind::Output(stream) => self.print(stream, bytes),
+            Kind::Null | Kind::Zero | Kind::Random | Kind::ReadOnly(_) => {}
+            _ if transfer.offset.is_some() => return Err(ESPIPE),
+            Kind::Tcp(_) => return self.write_connection(id, bytes),
+            Kind::Channel(_) => return self.write_channel(id, bytes),
+            Kind::Udp(_) => self.send_datagram(id, transfer.to.as_ref(), bytes)?,
+            Kind::Counter(_) => self.add_to_counter(id, bytes)?,
+            Kind::Unconnected | Kind::Listener(_) => return Err(EPIPE),
+            _ => return Err(EINVAL),
+        }
+        Ok(bytes.len())
+    }
+
+    /// `sendfile` and `copy_file_range`. Each offset is the address of one, or null.
+    pub fn copy_between(
+        &mut self,
+        from: i32,
+        from_offset: u64,
+        to: i32,
+        to_offset: u64,
+        most: u64,
+    ) -> Answer {
+        let (source, target) = (self.object_of(from)?, self.object_of(to)?);
+        let offset_at =
+            |address: u64| (address != 0).then(|| self.memory().read::<u64>(address)).transpose();
+        let (given, offset) = (offset_at(from_offset)?, offset_at(to_offset)?);
+        let start = given.unwrap_or(*self.offset_of(source).ok_or(EINVAL)?);
+        let mut bytes = Vec::new();
+        self.read_object(
+            source,
+            STREAM_BYTES_MAX.min(most as usize),
+            &Transfer::at(start)?,
+            &mut bytes,
+        )?;
+        let count =
+            match self.write_object(target, &bytes, &Transfer { offset, ..Transfer::default() }) {
+                Err(EAGAIN) => return self.would_block(target, 0, true),
+                result => result? as u64,
+            };
+        match given {
+            Some(_) => self.memory().write(from_offset, start + count)?,
+            None => *self.offset_of(source).ok_or(EINVAL)? = start + count,
+        }
+        self.memory().write_if_asked(to_offset, offset.unwrap_or(0) + count)?;
+        Ok(count)
+    }
+}

@@ -1,0 +1,351 @@
+//! The table of system calls, and what happens around each one.
+
+use super::signals::DEFAULT;
+use super::system_info::USER_ID;
+use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
+use crate::Report;
+use crate::errno::{EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::io::{Buffers, Transfer};
+use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
+use syscalls::x86_64::Sysno;
+
+impl Running<'_> {
+    /// Makes the current thread's system call, or tries it again. Says whether the thread runs on.
+    #[inline]
+    pub(super) fn system_call(&mut self) -> bool {
+        let thread = self.thread();
+        thread.wakes_at = NEVER;
+        let registers = &thread.registers;
+        let number = registers.rax as u32;
+        let arguments = [
+            registers.rdi,
+            registers.rsi,
+            registers.rdx,
+            registers.r10,
+            registers.r8,
+            registers.r9,
+        ];
+        let call = Sysno::new(number as usize);
+        let answer = match (thread.call.as_mut().and_then(|call| call.answer.take()), call) {
+            (Some(decided), _) => decided.map_err(Stop::Error),
+            (None, Some(Sysno::futex)) => self.futex(arguments),
+            (None, Some(call)) => {
+                self.write_back_mappings();
+                self.observe_call(call);
+                let answer = self.dispatch(call, arguments);
+                self.read_clocks();
+                answer
+            }
+            (None, None) => fail(ENOSYS),
+        };
+        if self.is_halted {
+            return false;
+        }
+        let name = || call.map_or("", |call| call.name());
+        let result = match answer {
+            Ok(value) => value,
+            Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
+            Err(Stop::Wait(wait)) => return self.wait_or_interrupt(wait, call),
+            Err(Stop::NoReturn) => {
+                let current = self.current;
+                return self.threads.get_mut(current).map(|thread| thread.call = None).is_some();
+            }
+            Err(Stop::Unsupported(argument)) => {
+                let call = if argument.is_empty() {
+                    name().into()
+                } else {
+                    format!("{} with {argument}", name())
+                };
+                self.halt_as_unsupported(call, self.stack(self.current));
+                return false;
+            }
+            Err(Stop::Refused(Errno(error))) => {
+                let report =
+                    Report::Unsupported { call: name().into(), stack: self.stack(self.current) };
+                self.refused = Some((report, self.clock.monotonic));
+                -i64::from(error) as u64
+            }
+        };
+        self.hash(u64::from(number) << 48 ^ result);
+        let thread = self.thread();
+        (thread.registers.rax, thread.call) = (result, None);
+        if let Some(mask) = thread.signals.saved_mask.take() {
+            thread.signals.mask = mask;
+        }
+        true
+    }
+
+    /// Says whether the thread runs on, to handle a signal.
+    #[inline]
+    fn wait_or_interrupt(&mut self, wait: Wait, call: Option<Sysno>) -> bool {
+        if !self.has_signal() || matches!(wait, Wait::Sync | Wait::Vfork(_)) {
+            self.begin_waiting(wait);
+            return false;
+        }
+        let [handler, flags, ..] = self.process().signals.actions[self.next_signal() as usize];
+        let unfinished = self.thread().call.take().unwrap_or_default();
+        let is_poll =
+            matches!(call, Some(Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2))
+                || matches!(wait, Wait::AnyObject | Wait::Signal);
+        let may_restart = !is_poll && unfinished.deadline.is_none_or(|deadline| deadline == NEVER);
+        if unfinished.progress > 0 {
+            self.thread().registers.rax = unfinished.progress as u64;
+        } else if may_restart && (handler == DEFAULT || flags as i32 & libc::SA_RESTART != 0) {
+            // Back to the `syscall` instruction, or to the two that replaced it.
+            let rip = self.thread().registers.rip;
+            let is_original = self.memory().read(rip - 2) == Ok([0x0f_u8, 0x05]);
+            self.thread().registers.rip -= if is_original { 2 } else { 14 };
+        } else {
+            self.thread().registers.rax = -i64::from(EINTR.0) as u64;
+        }
+        true
+    }
+
+    fn dispatch(&mut self, call: Sysno, arguments: [u64; 6]) -> Answer {
+        use Sysno::*;
+        let [a, b, c, d, e, f] = arguments;
+        // The first four again, for parameters that are C `int`s.
+        let [i, j, k, l] = [a, b, c, d].map(|it| it as i32);
+        let (one, many) = (Buffers::One(b, c), Buffers::Many(b, c));
+        match call {
+            // Descriptors.
+            read => self.read(i, one, Transfer::default()),
+            readv => self.read(i, many, Transfer::default()),
+            pread64 => self.read(i, one, Transfer::at(d)?),
+            preadv => self.read(i, many, Transfer::at(d)?),
+            preadv2 => self.read(i, many, Transfer::with_file_flags(d, f as i32)?),
+            write => self.write(i, one, Transfer::default()),
+            writev => self.write(i, many, Transfer::default()),
+            pwrite64 => self.write(i, one, Transfer::at(d)?),
+            pwritev => self.write(i, many, Transfer::at(d)?),
+            pwritev2 => self.write(i, many, Transfer::with_file_flags(d, f as i32)?),
+            sendfile => self.copy_between(j, c, i, 0, d),
+            copy_file_range => self.copy_between(i, b, k, d, e),
+            close => self.close(i),
+            close_range => self.close_range(a as u32, b as u32, c as u32),
+            dup => self.duplicate(i, 0, false),
+            dup2 if i == j => self.fcntl(i, libc::F_GETFD, 0).map(|_| a),
+            dup2 => self.duplicate_onto(i, j, 0),
+            dup3 => self.duplicate_onto(i, j, k),
+            fcntl => self.fcntl(i, j, c),
+            ioctl => self.ioctl(i, b as u32, c),
+            pipe => self.pipe(a, 0),
+            pipe2 => self.pipe(a, j),
+            eventfd => self.eventfd(a as u32, 0),
+            eventfd2 => self.eventfd(a as u32, j),
+            timerfd_create => self.timerfd_create(i, j),
+            timerfd_settime => self.timerfd_settime(i, j, c, d),
+            timerfd_gettime => self.timerfd_settime(i, 0, 0, b),
+            signalfd => self.signalfd(i, b, 0),
+            signalfd4 => self.signalfd(i, b, l),
+
+            // Polling.
+            epoll_create => self.epoll_create(0),
+            epoll_create1 => self.epoll_create(i),
+            epoll_ctl => self.epoll_ctl(i, j, k, d),
+            epoll_wait | epoll_pwait | epoll_pwait2 => {
+                if call == epoll_pwait2 {
+                    self.set_timeout(d, 1)
+                } else {
+                    self.set_timeout_in_millis(l)
+                }?;
+                self.mask_during_call(if call == epoll_wait { 0 } else { e })?;
+                self.epoll_wait(i, b, k)
+            }
+            poll => {
+                self.set_timeout_in_millis(k)?;
+                self.poll(a, b)
+            }
+            ppoll => {
+                self.set_timeout(c, 1)?;
+                self.mask_during_call(d)?;
+                self.poll(a, b)
+            }
+            select => self.select(i, [b, c, d], e, 1_000),
+            pselect6 => {
+                let mask = if f == 0 { 0 } else { self.memory().read(f)? };
+                self.mask_during_call(mask)?;
+                self.select(i, [b, c, d], e, 1)
+            }
+
+            // Sockets.
+            socket => self.socket(i, j),
+            socketpair => self.socketpair(i, j, d),
+            bind => self.bind(i, b, c),
+            listen => self.listen(i),
+            accept => self.accept(i, b, c, 0),
+            accept4 => self.accept(i, b, c, l),
+            connect => self.connect(i, b, c),
+            shutdown => self.shutdown(i, j),
+            sendto => self.send_to(i, one, l, e, f),
+            recvfrom => self.receive_from(i, one, l, e, f),
+            sendmsg => self.sendmsg(i, b, k),
+            recvmsg => self.recvmsg(i, b, k),
+            sendmmsg => self.many_messages(b, c as u32, |it, header, _| it.sendmsg(i, header, l)),
+            recvmmsg => self
+                .many_messages(b, c as u32, |it, header, flags| it.recvmsg(i, header, l | flags)),
+            getsockname => self.socket_name(i, b, c, false),
+            getpeername => self.socket_name(i, b, c, true),
+            setsockopt => self.setsockopt(i, j, k, d),
+            getsockopt => self.getsockopt(i, j, k, d, e),
+
+            // Open files.
+            lseek => self.lseek(i, b as i64, k),
+            fsync | fdatasync => self.fsync(i),
+            sync | syncfs => self.sync_everything(),
+            ftruncate => self.ftruncate(i, b),
+            fallocate => self.fallocate(i, j, c, d),
+            flock => self.flock(i, j),
+            getdents64 => self.getdents(i, b, c as u32),
+            fstat => self.stat(i, 0, b, AT_EMPTY_PATH),
+            fchmod => self.chmod(i, 0, b as u32),
+            fchdir => self.chdir(i, 0),
+            // `sync_file_range` flushes neither metadata nor the device's cache, so it promises nothing.
+            sync_file_range | fadvise64 | readahead | fchown => {
+                self.object_of(i).map(|_| 0).map_err(Stop::Error)
+            }
+
+            // Paths.
+            open => self.open(AT_FDCWD, a, j, c as u32),
+            openat => self.open(i, b, k, d as u32),
+            creat => self.open(AT_FDCWD, a, O_CREAT | O_WRONLY | O_TRUNC, b as u32),
+            memfd_create => self.memfd_create(b as u32),
+            stat | lstat => self.stat(AT_FDCWD, a, b, 0),
+            newfstatat => self.stat(i, b, c, l),
+            statx => self.statx(i, b, k, e),
+            statfs => self.statfs(AT_FDCWD, a, b),
+            fstatfs => self.statfs(i, 0, b),
+            access | chown | lchown | utime | utimes => self.access(AT_FDCWD, a),
+            faccessat | faccessat2 | fchownat | utimensat | futimesat => self.access(i, b),
+            chmod => self.chmod(AT_FDCWD, a, b as u32),
+            fchmodat => self.chmod(i, b, c as u32),
+            truncate => self.truncate(a, b),
+            mkdir => self.mkdir(AT_FDCWD, a, b as u32),
+            mkdirat => self.mkdir(i, b, c as u32),
+            rmdir => self.unlink(AT_FDCWD, a, AT_REMOVEDIR),
+            unlink => self.unlink(AT_FDCWD, a, 0),
+            unlinkat => self.unlink(i, b, k),
+            rename => self.rename((AT_FDCWD, a), (AT_FDCWD, b), 0),
+            renameat => self.rename((i, b), (k, d), 0),
+            renameat2 => self.rename((i, b), (k, d), e as u32),
+            link => self.link((AT_FDCWD, a), (AT_FDCWD, b)),
+            linkat => self.link((i, b), (k, d)),
+            readlink => self.readlink(AT_FDCWD, a, b, c),
+            readlinkat => self.readlink(i, b, c, d),
+            chdir => self.chdir(AT_FDCWD, a),
+            getcwd => self.getcwd(a, b),
+            umask => Ok(std::mem::replace(&mut self.process_mut().umask, a as u32 & 0o777).into()),
+            getxattr | lgetxattr | fgetxattr | listxattr | llistxattr | flistxattr => {
+                fail(EOPNOTSUPP)
+            }
+            setxattr | lsetxattr | fsetxattr => Err(Stop::Refused(EOPNOTSUPP)),
+
+            // Memory.
+            brk => Ok(self.process_mut().memory.set_break(a)),
+            mmap => self.mmap(arguments),
+            munmap => self.munmap(a, b),
+            mremap => self.mremap(arguments),
+            mprotect => self.mprotect(a, b, c),
+            madvise => self.madvise(a, b, k),
+            msync => self.msync(a, k),
+            mincore => self.mincore(a, b, c),
+            mlock | mlock2 | munlock | mlockall | munlockall | membarrier => Ok(0),
+
+            // Threads and processes.
+            clone => self.clone(arguments),
+            fork => self.clone([0; 6]),
+            vfork => self.clone([libc::CLONE_VFORK as u64, 0, 0, 0, 0, 0]),
+            execve => self.execve(a, b, c),
+            exit => self.exit_thread(a as u8),
+            exit_group => self.exit_process(a as u8),
+            wait4 => self.wait4(i, b, k, d),
+            waitid => self.waitid(a as u32, j, c, l),
+            sched_yield => self.sched_yield(),
+            set_tid_address => {
+                self.thread().clear_on_exit = a;
+                Ok(self.thread().tid.into())
+            }
+            gettid => Ok(self.thread().tid.into()),
+            getpid | getpgrp | getpgid | getsid | setsid => Ok(self.process().pid.into()),
+            getppid => Ok(self.parent_pid()),
+            prctl => self.prctl(i, b),
+            arch_prctl => self.arch_prctl(a, b),
+
+            // Signals.
+            rt_sigaction => self.sigaction(i, b, c),
+            rt_sigprocmask => self.sigprocmask(i, b, c),
+            rt_sigreturn => self.sigreturn(),
+            rt_sigpending => self.sigpending(a),
+            rt_sigsuspend => self.sigsuspend(a),
+            rt_sigtimedwait => self.sigtimedwait(a, b, c),
+            sigaltstack => self.sigaltstack(a, b),
+            pause => self.sigsuspend(0),
+            kill => self.kill(i, j),
+            tkill => self.kill_thread(a as u32, j),
+            tgkill => self.kill_thread(b as u32, k),
+
+            // Time and randomness.
+            clock_gettime => self.clock_gettime(i, b),
+            clock_getres => self.answer_with(b, [0u64, 1]),
+            gettimeofday => self.gettimeofday(a, b),
+            time => self.time(a),
+            nanosleep => self.sleep(libc::CLOCK_MONOTONIC, 0, a, b),
+            clock_nanosleep => self.sleep(i, j, c, d),
+            setitimer => self.setitimer(i, b, c),
+            getitimer => self.setitimer(i, 0, b),
+            alarm => self.alarm(a as u32),
+            getrandom => {
+                let mut bytes = vec![0; b.min(1 << 20) as usize];
+                self.fill_with_random(&mut bytes);
+                self.memory().write_bytes(a, &bytes)?;
+                Ok(bytes.len() as u64)
+            }
+
+            // Facts about the machine, and settings that make no difference to it.
+            uname => self.uname(a),
+            sysinfo => self.sysinfo(a),
+            prlimit64 => self.prlimit(b as u32, c, d),
+            getrlimit => self.prlimit(a as u32, 0, b),
+            setrlimit => self.prlimit(a as u32, b, 0),
+            getrusage => self.getrusage(b),
+            times => self.times(a),
+            sched_getaffinity => self.sched_getaffinity(b, c),
+            getcpu => self.answer_with(a, 0u32).and_then(|_| self.answer_with(b, 0u32)),
+            sched_getparam => self.answer_with(b, 0u32),
+            getuid | geteuid | getgid | getegid => Ok(USER_ID),
+            getresuid | getresgid => {
+                [a, b, c].into_iter().try_fold(0, |_, at| self.answer_with(at, USER_ID as u32))
+            }
+            getpriority => Ok(20),
+            setuid | setgid if a != USER_ID => fail(EPERM),
+            setuid
+            | setgid
+            | setpgid
+            | getgroups
+            | set_robust_list
+            | setpriority
+            | ioprio_set
+            | ioprio_get
+            | sched_setaffinity
+            | sched_setscheduler
+            | sched_getscheduler
+            | sched_setparam
+            | sched_get_priority_min
+            | sched_get_priority_max => Ok(0),
+
+            // Newer calls that C libraries and runtimes try first, and do without.
+            clone3 | rseq | openat2 | pidfd_open | futex_waitv | get_mempolicy | set_mempolicy
+            | mbind => fail(ENOSYS),
+            splice => Err(Stop::Refused(EINVAL)),
+            io_uring_setup | io_setup | inotify_init | inotify_init1 | perf_event_open
+            | userfaultfd | bpf | seccomp | capget | timer_create => Err(Stop::Refused(ENOSYS)),
+            _ => unsupported(""),
+        }
+    }
+
+    /// Succeeds, with a value written through a pointer that may be null.
+    fn answer_with<T: bytemuck::Pod>(&mut self, address: u64, value: T) -> Answer {
+        self.memory().write_if_asked(address, value)?;
+        Ok(0)
+    }
+}

@@ -1,0 +1,184 @@
+//! Starting a program: the first one, and `execve`.
+
+use super::signals::{ProcessSignals, ThreadSignals};
+use super::system_info::{OPEN_FILES_MAX, USER_ID};
+use super::{Answer, GuestProcess, MAIN, Running, Stop, Timer, Wait, unsupported};
+use crate::errno::{E2BIG, EACCES, ENOENT, ENOEXEC, Result};
+use crate::memory::{AddressSpace, STACK_BYTES};
+use crate::slab::Slab;
+use crate::sys::PAGE;
+use crate::sys::switch::Registers;
+use crate::{Command, Stack};
+
+/// Settings that a program gets unless its command has its own.
+const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
+    // One arena, and few requests to the kernel, since mapping memory is the dearest part of a run.
+    (
+        "GLIBC_TUNABLES",
+        "glibc.malloc.arena_max=1:glibc.malloc.trim_threshold=0x4000000:glibc.malloc.mmap_threshold=0x400000",
+    ),
+    // Another distribution's dynamic linker would not look here by itself.
+    ("LD_LIBRARY_PATH", "/lib/x86_64-linux-gnu"),
+    ("PATH", "/usr/local/bin:/usr/bin:/bin"),
+];
+
+impl Running<'_> {
+    /// Starts the node's main process.
+    pub fn start(&mut self, command: &Command) {
+        let mut environment = command.environment.clone();
+        for (name, value) in DEFAULT_ENVIRONMENT {
+            environment.entry(name.into()).or_insert_with(|| value.into());
+        }
+        let environment: Vec<_> =
+            environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        let arguments = [std::slice::from_ref(&command.program), &command.arguments].concat();
+        let (memory, registers) = match self.load(&command.program, &arguments, &environment) {
+            Ok(loaded) => loaded,
+            Err(error) => {
+                let reason = std::io::Error::from_raw_os_error(error.0);
+                let call = format!("execve of {}: {reason}", command.program);
+                return self.halt_as_unsupported(call, Stack::default());
+            }
+        };
+        let pid = self.next_tid;
+        self.processes.insert(GuestProcess {
+            pid,
+            parent: None,
+            memory,
+            descriptors: Slab::default(),
+            directory: command.directory.clone(),
+            program: command.program.clone(),
+            arguments,
+            umask: 0o022,
+            shared_mappings: Vec::new(),
+            has_shared_memory: false,
+            signals: ProcessSignals::default(),
+            alarm: Timer::default(),
+            open_files_limit: OPEN_FILES_MAX,
+        });
+        self.open_standard_streams();
+        self.add_thread(MAIN, registers, file_name(&command.program), ThreadSignals::default());
+    }
+
+    /// Lays out a new address space as Linux does, and returns it with its first thread's registers.
+    fn load(
+        &mut self,
+        path: &str,
+        arguments: &[String],
+        environment: &[String],
+    ) -> Result<(AddressSpace, Registers)> {
+        let image = self.image.clone();
+        let executable =
+            |path: &str| image.file(path).ok_or(ENOENT)?.executable.as_ref().ok_or(ENOEXEC);
+        let program = executable(path)?;
+        let interpreter = program.interpreter.as_deref().map(executable).transpose()?;
+        let mut memory = AddressSpace::new(self.node.index())?;
+        let base = memory.load(program)?;
+        let interpreter_base = interpreter.map(|it| memory.load(it)).transpose()?;
+
+        let mut random = [0; 16];
+        self.fill_with_random(&mut random);
+        let mut top = memory.stack_top() - 16;
+        let mut push = |bytes: &[u8]| {
+            top -= bytes.len() as u64 + 1;
+            if memory.stack_top() - top > STACK_BYTES / 4 {
+                return Err(E2BIG);
+            }
+            memory.write_bytes(top, bytes).map(|()| top)
+        };
+        let (path, platform, random) = (push(path.as_bytes())?, push(b"x86_64")?, push(&random)?);
+        // The strings lie in order, since some programs overwrite them with a title.
+        let strings = arguments.iter().chain(environment).rev().map(|it| push(it.as_bytes()));
+        let mut words = strings.collect::<Result<Vec<u64>>>()?;
+        words.push(arguments.len() as u64);
+        words.reverse();
+        words.insert(1 + arguments.len(), 0);
+        words.push(0);
+        // No vDSO is offered, so that the clocks are read through system calls.
+        let auxiliary = [
+            [libc::AT_PHDR, base + program.program_headers.0],
+            [libc::AT_PHENT, 56],
+            [libc::AT_PHNUM, program.program_headers.1],
+            [libc::AT_PAGESZ, PAGE],
+            [libc::AT_BASE, interpreter_base.unwrap_or(0)],
+            [libc::AT_ENTRY, base + program.entry],
+            [libc::AT_UID, USER_ID],
+            [libc::AT_EUID, USER_ID],
+            [libc::AT_GID, USER_ID],
+            [libc::AT_EGID, USER_ID],
+            [libc::AT_SECURE, 0],
+            [libc::AT_CLKTCK, 100],
+            [libc::AT_PLATFORM, platform],
+            [libc::AT_RANDOM, random],
+            [libc::AT_EXECFN, path],
+            [libc::AT_NULL, 0],
+        ];
+        words.extend(auxiliary.as_flattened());
+        let stack = (top - 8 * words.len() as u64) & !63;
+        memory.write_bytes(stack, bytemuck::cast_slice(&words))?;
+        let entry = interpreter
+            .zip(interpreter_base)
+            .map_or(base + program.entry, |(it, base)| base + it.entry);
+        Ok((memory, Registers::at(entry, stack)))
+    }
+
+    pub(super) fn execve(&mut self, path: u64, arguments: u64, environment: u64) -> Answer {
+        let mut path = self.path_at(libc::AT_FDCWD, path)?;
+        let (mut arguments, environment) = (self.strings(arguments)?, self.strings(environment)?);
+        if path == "/proc/self/exe" {
+            path = self.process().program.clone();
+        }
+        let Some(file) = self.image.file(&path) else {
+            return match self.io.tree.stat(&path) {
+                Ok(found) if found.is_directory => Err(EACCES.into()),
+                Ok(_) => {
+                    unsupported(format_args!("{path}, which is not one of the build's programs"))
+                }
+                // A shell tries each directory on its path in turn.
+                Err(_) => Err(Stop::Refused(ENOENT)),
+            };
+        };
+        if let Some(script) = file.bytes.strip_prefix(b"#!") {
+            let line =
+                String::from_utf8_lossy(script.split(|&it| it == b'\n').next().unwrap_or_default());
+            let words = line.trim().splitn(2, ' ').map(String::from);
+            arguments.splice(..arguments.len().min(1), words.chain([path]));
+            path = arguments[0].clone();
+        }
+        let (memory, registers) = self.load(&path, &arguments, &environment)?;
+
+        let (current, id) = (self.current, self.current_process);
+        self.write_back_mappings();
+        let others = self.threads.find_all(|thread| thread.process == id).into_iter();
+        others.filter(|&other| other != current).for_each(|other| self.forget_thread(other));
+        for descriptor in self.process().descriptors.find_all(|it| it.closes_on_exec) {
+            self.close(descriptor as i32)?;
+        }
+        let process = self.process_mut();
+        process.signals.forget_handlers();
+        (process.memory, process.shared_mappings, process.has_shared_memory) =
+            (memory, Vec::new(), false);
+        (process.program, process.arguments) = (path.clone(), arguments);
+        let (pid, thread) = (process.pid, self.thread());
+        (thread.registers, thread.name, thread.tid) = (registers, file_name(&path), pid);
+        (thread.clear_on_exit, thread.signals) = (0, thread.signals.inherited());
+        self.wake_all(|wait| wait == Wait::Vfork(id));
+        Err(Stop::NoReturn)
+    }
+
+    /// Reads a null-terminated array of strings.
+    fn strings(&self, array: u64) -> Result<Vec<String>> {
+        let mut strings = Vec::new();
+        for entry in (array..).step_by(8).take_while(|_| array != 0) {
+            match self.memory().read::<u64>(entry)? {
+                0 => break,
+                address => strings.push(self.memory().string(address)?),
+            }
+        }
+        Ok(strings)
+    }
+}
+
+fn file_name(path: &str) -> String {
+    path.rsplit('/').next().unwrap_or_default().chars().take(15).collect()
+}

@@ -1,0 +1,134 @@
+//! The system calls that manage memory.
+
+use super::{Answer, Running, fail};
+use crate::errno::{EEXIST, EINVAL, ENOMEM, Result};
+use crate::memory::Purpose;
+use crate::sys::PAGE;
+use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_SHARED, MAP_STACK};
+use std::ops::Range;
+
+fn pages(start: u64, length: u64) -> Result<Range<u64>> {
+    let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
+    if start.is_multiple_of(PAGE) { Ok(start..end.ok_or(ENOMEM)?) } else { Err(EINVAL) }
+}
+
+impl Running<'_> {
+    pub(super) fn mmap(
+        &mut self,
+        [hint, length, protection, flags, descriptor, offset]: [u64; 6],
+    ) -> Answer {
+        let (has, descriptor) = (|flag: i32| flags & flag as u64 != 0, descriptor as i32);
+        let length = pages(offset, length).map(|it| it.end - it.start)?;
+        if length == 0 {
+            return fail(EINVAL);
+        }
+        // The dynamic linker's first call for a library lays out the whole of the rewritten copy,
+        // so its later calls, for each segment, have nothing to do.
+        if has(MAP_FIXED) && self.memory().module_at(hint).is_some() {
+            return Ok(hint);
+        }
+        if !has(MAP_ANONYMOUS)
+            && let Some(library) = self.library_to_load(descriptor)?
+        {
+            return Ok(self.process_mut().memory.load(&library)? + library.span.start);
+        }
+
+        let purpose = match protection {
+            _ if !has(MAP_ANONYMOUS) => Purpose::File,
+            _ if has(MAP_STACK) => Purpose::Stack,
+            0 => Purpose::Reserved,
+            _ => Purpose::Data,
+        };
+        let start = if has(MAP_FIXED | MAP_FIXED_NOREPLACE) {
+            let range = pages(hint, length)?;
+            if !has(MAP_FIXED) && !self.memory().is_free(&range) {
+                return fail(EEXIST);
+            }
+            self.forget_shared_mappings(range.clone());
+            self.process_mut().memory.map_at(range, purpose).map(|()| hint)?
+        } else {
+            self.process_mut().memory.map(hint / PAGE * PAGE, length, purpose)?
+        };
+        if has(MAP_ANONYMOUS) {
+            self.process_mut().has_shared_memory |= has(MAP_SHARED);
+        } else if let Err(error) = self.map_file(
+            start..start + length,
+            descriptor,
+            offset,
+            has(MAP_SHARED),
+            protection as i32,
+        ) {
+            self.process_mut().memory.unmap(start..start + length);
+            return fail(error);
+        }
+        Ok(start)
+    }
+
+    pub(super) fn munmap(&mut self, start: u64, length: u64) -> Answer {
+        let range = pages(start, length)?;
+        self.forget_shared_mappings(range.clone());
+        self.process_mut().memory.unmap(range);
+        Ok(0)
+    }
+
+    pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
+        let range = pages(start, length)?;
+        if protection as i32 & libc::PROT_WRITE != 0 {
+            self.allow_stores(range.clone());
+        }
+        if protection != 0 {
+            self.process_mut().memory.commit(range);
+        }
+        Ok(0)
+    }
+
+    pub(super) fn mremap(&mut self, [start, old, new, flags, target, _]: [u64; 6]) -> Answer {
+        let (old, new, flags) = (pages(start, old)?, pages(start, new)?, flags as i32);
+        let (length, is_fixed) = (new.end - new.start, flags & libc::MREMAP_FIXED != 0);
+        if old.is_empty() || new.is_empty() {
+            return fail(EINVAL);
+        }
+        if new.end <= old.end && !is_fixed {
+            return self.munmap(new.end, old.end - new.end).map(|_| start);
+        }
+        let shared = self.shared_mapping_at(start);
+        let purpose = if shared.is_some() { Purpose::File } else { Purpose::Data };
+        let memory = &mut self.process_mut().memory;
+        let moved_to = if is_fixed {
+            memory.map_at(pages(target, length)?, purpose).map(|()| target)?
+        } else if memory.is_free(&(old.end..new.end)) {
+            memory.map_at(old.end..new.end, purpose).map(|()| start)?
+        } else if flags & libc::MREMAP_MAYMOVE != 0 {
+            memory.map(0, length, purpose)?
+        } else {
+            return fail(ENOMEM);
+        };
+        if let Some(mapping) = shared {
+            self.forget_shared_mappings(old.clone());
+            self.share(mapping.moved_to(moved_to..moved_to + length))?;
+        } else if moved_to != start {
+            memory.copy_pages(start..old.end.min(new.end), moved_to);
+        }
+        if moved_to != start {
+            self.process_mut().memory.unmap(old);
+        }
+        Ok(moved_to)
+    }
+
+    pub(super) fn madvise(&mut self, start: u64, length: u64, advice: i32) -> Answer {
+        let range = pages(start, length)?;
+        if advice == libc::MADV_DONTNEED {
+            self.process_mut().memory.discard(range);
+        }
+        Ok(0)
+    }
+
+    /// Every page is said to be in memory.
+    pub(super) fn mincore(&mut self, start: u64, length: u64, out: u64) -> Answer {
+        let range = pages(start, length)?;
+        self.memory().read::<u8>(start).or(Err(ENOMEM))?;
+        self.memory()
+            .write_bytes(out, &vec![1; ((range.end - range.start) / PAGE).min(1 << 26) as usize])?;
+        Ok(0)
+    }
+}

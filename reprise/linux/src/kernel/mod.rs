@@ -1,0 +1,278 @@
+//! One node's kernel: its processes and threads, and the system calls that concern them.
+//!
+//! Threads are coroutines. During one event of the simulator, the runnable ones run one at a time
+//! until all of them wait, and no simulated time passes meanwhile. A system call that must wait
+//! returns [`Stop::Wait`], and is made again from the start when its thread is woken.
+
+mod cpuid;
+mod deadlock;
+mod dispatch;
+mod exec;
+mod futex;
+mod mmap;
+mod observation;
+mod processes;
+mod scheduler;
+mod signal_frames;
+mod signals;
+mod stacks;
+mod system_info;
+mod time;
+
+pub(crate) use cpuid::check_processor;
+pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
+pub(crate) use time::{Clock, NEVER, Timer, timespec};
+
+use crate::errno::{Errno, Result};
+use crate::io::{Descriptor, Io, ObjectId, SharedMapping};
+use crate::memory::{AddressSpace, Arena};
+use crate::slab::Slab;
+use crate::sys::switch::Registers;
+use crate::{Image, Report, Stack};
+use reprise_host::{Host, Machine, NodeId};
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+
+/// Places in [`Kernel::threads`] and [`Kernel::processes`]. Programs see other numbers.
+pub(crate) type ThreadId = usize;
+pub(crate) type ProcessId = usize;
+
+/// The process that the node started. The node's life ends with it.
+const MAIN: ProcessId = 0;
+
+pub(crate) struct Kernel {
+    pub image: Image,
+    pub node: NodeId,
+    pub hostname: String,
+    pub processes: Slab<GuestProcess>,
+    pub threads: Slab<Box<Thread>>,
+    pub io: Io,
+    pub clock: Clock,
+    /// The thread that is running, and its process.
+    pub current: ThreadId,
+    pub current_process: ProcessId,
+    scheduler: scheduler::Scheduler,
+    /// Children that have ended, and that their parents have yet to wait for.
+    zombies: Vec<processes::Zombie>,
+    next_tid: u32,
+    threads_started: u32,
+    /// Set once the node is to run no further.
+    is_halted: bool,
+    /// Whether a fault has sent SIGTERM.
+    is_terminated: bool,
+    /// The latest feature that was refused in the hope that the program does without, and when.
+    refused: Option<(Report, u64)>,
+    /// When to look for threads that wait for each other's locks.
+    next_lock_check: u64,
+    /// A hash of the present event's system calls.
+    digest: u64,
+    arena: Rc<Arena>,
+}
+
+pub(crate) struct GuestProcess {
+    pub pid: u32,
+    pub parent: Option<ProcessId>,
+    pub memory: AddressSpace,
+    pub descriptors: Slab<Descriptor>,
+    pub directory: String,
+    pub program: String,
+    pub arguments: Vec<String>,
+    pub umask: u32,
+    pub shared_mappings: Vec<SharedMapping>,
+    /// Whether it has anonymous memory that a child would have to share.
+    has_shared_memory: bool,
+    signals: signals::ProcessSignals,
+    alarm: Timer,
+    open_files_limit: u64,
+}
+
+pub(crate) struct Thread {
+    registers: Registers,
+    pub process: ProcessId,
+    tid: u32,
+    /// How many threads the node started before it.
+    pub ordinal: u32,
+    name: String,
+    /// What it waits for, unless it is runnable.
+    pub wait: Option<Wait>,
+    wakes_at: u64,
+    /// The system call that it is in the middle of.
+    pub call: Option<Unfinished>,
+    /// The futex that is cleared and woken when it exits.
+    clear_on_exit: u64,
+    signals: signals::ThreadSignals,
+    /// How many time slices, and how many yields, it has used since it last waited for something.
+    busy_slices: u32,
+    yields: u32,
+}
+
+/// What a system call keeps from one try to the next.
+#[derive(Default)]
+pub(crate) struct Unfinished {
+    deadline: Option<u64>,
+    /// How many bytes it has written so far.
+    pub progress: usize,
+    /// The result that whoever woke it has decided.
+    pub answer: Option<Result<u64>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wait {
+    /// It is runnable in the program's eyes, but has no processor for a while.
+    Descheduled,
+    Sleep,
+    Futex {
+        address: u64,
+        bits: u32,
+    },
+    Object(ObjectId),
+    /// A change in any file lock.
+    Lock,
+    /// A change in any object.
+    AnyObject,
+    /// The end of a sync. A signal does not interrupt this, or the next.
+    Sync,
+    /// A child made by `vfork` to exit or to run another program.
+    Vfork(ProcessId),
+    Child,
+    Signal,
+}
+
+/// Why a system call has no ordinary result.
+pub(crate) enum Stop {
+    Error(Errno),
+    /// Try again when this happens, or at the call's deadline.
+    Wait(Wait),
+    /// The thread is gone, or its registers have been replaced.
+    NoReturn,
+    /// The simulator does not emulate the call with this argument.
+    Unsupported(String),
+    /// As `Unsupported`, but some real kernels refuse it too, so programs usually cope.
+    Refused(Errno),
+}
+
+pub(crate) type Answer = std::result::Result<u64, Stop>;
+
+impl From<Errno> for Stop {
+    fn from(error: Errno) -> Stop {
+        Stop::Error(error)
+    }
+}
+
+pub(crate) fn fail<T>(error: Errno) -> std::result::Result<T, Stop> {
+    Err(Stop::Error(error))
+}
+
+pub(crate) fn unsupported<T>(argument: impl ToString) -> std::result::Result<T, Stop> {
+    Err(Stop::Unsupported(argument.to_string()))
+}
+
+/// A kernel with its host, for the length of one event.
+pub(crate) struct Running<'a> {
+    pub kernel: &'a mut Kernel,
+    pub host: &'a mut dyn Host,
+}
+
+impl Deref for Running<'_> {
+    type Target = Kernel;
+
+    fn deref(&self) -> &Kernel {
+        self.kernel
+    }
+}
+
+impl DerefMut for Running<'_> {
+    fn deref_mut(&mut self) -> &mut Kernel {
+        self.kernel
+    }
+}
+
+#[inline]
+pub(crate) fn machine(host: &mut dyn Host) -> &mut dyn Machine {
+    host.machine().expect("executables run only in the simulator")
+}
+
+impl Kernel {
+    pub fn new(image: &Image, node: NodeId, hostname: &str, host: &mut dyn Host) -> Kernel {
+        Kernel {
+            image: image.clone(),
+            node,
+            hostname: hostname.into(),
+            processes: Slab::default(),
+            threads: Slab::default(),
+            io: Io::new(machine(host).files()),
+            clock: Clock::default(),
+            current: 0,
+            current_process: MAIN,
+            scheduler: scheduler::Scheduler::default(),
+            zombies: Vec::new(),
+            // Five digits always, so that a program's output keeps its length from run to run.
+            next_tid: 10_000 + (host.random() % 20_000) as u32,
+            threads_started: 0,
+            is_halted: false,
+            is_terminated: false,
+            refused: None,
+            next_lock_check: NEVER,
+            digest: 0,
+            arena: Arena::acquire(),
+        }
+    }
+
+    #[inline]
+    pub fn thread(&mut self) -> &mut Thread {
+        &mut self.threads[self.current]
+    }
+
+    #[inline]
+    pub fn process(&self) -> &GuestProcess {
+        &self.processes[self.current_process]
+    }
+
+    #[inline]
+    pub fn process_mut(&mut self) -> &mut GuestProcess {
+        &mut self.processes[self.current_process]
+    }
+
+    #[inline]
+    pub fn memory(&self) -> &AddressSpace {
+        &self.process().memory
+    }
+
+    /// The state of the system call that is being made.
+    #[inline]
+    pub fn call(&mut self) -> &mut Unfinished {
+        self.thread().call.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn hash(&mut self, word: u64) {
+        self.digest = (self.digest.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
+impl Running<'_> {
+    #[inline]
+    pub fn machine(&mut self) -> &mut dyn Machine {
+        machine(self.host)
+    }
+
+    /// Fills a buffer from the simulator's keyed randomness.
+    pub fn fill_with_random(&mut self, buffer: &mut [u8]) {
+        let seed = self.host.random();
+        for (index, chunk) in buffer.chunks_mut(8).enumerate() {
+            let word = xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), seed);
+            chunk.copy_from_slice(&word.to_le_bytes()[..chunk.len()]);
+        }
+    }
+
+    /// Tells the checks why the node runs no further.
+    fn halt(&mut self, report: &Report) {
+        self.flush_output();
+        self.is_halted = true;
+        self.host.announce(report);
+    }
+
+    fn halt_as_unsupported(&mut self, call: String, stack: Stack) {
+        self.halt(&Report::Unsupported { call, stack });
+    }
+}

@@ -1,0 +1,239 @@
+//! Chooses which thread runs, and for how long.
+//!
+//! A thread runs until it waits, with two exceptions. A `preempt` or `thread_stall` fault can stop
+//! it at a *preemption point*: a system call, an atomic exchange or a turn of a spin loop. And
+//! computing takes no simulated time, so a busy thread could keep time from ever passing. It is
+//! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
+
+use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
+use crate::Report;
+use crate::sys::switch::Exit;
+use reprise_host::{Host, Span};
+
+/// Work is counted in preemption points, and a system call counts as several.
+const TIME_SLICE: u64 = 16_384;
+const SYSTEM_CALL_WORK: u64 = 16;
+/// What a time slice costs in nanoseconds. The cost grows while a thread stays busy, so that a spin
+/// loop that lasts for simulated seconds is cheap to run.
+const SLICE_COST: u64 = 200_000;
+const SLICE_COST_MAX: u64 = 20_000_000;
+const SLICES_PER_INCREASE: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    runnable: Vec<ThreadId>,
+    /// What is left of the time slice.
+    slice: u64,
+    /// How many preemption points come before the next at which a fault strikes.
+    until_fault: u64,
+    /// The thread that the trace last named during this event.
+    pub traced: Option<ThreadId>,
+    pub is_traced: bool,
+    /// Whether the latest system call was `sched_yield`.
+    yielded: bool,
+}
+
+impl Kernel {
+    /// Makes a thread runnable, unless it is.
+    pub fn wake(&mut self, id: ThreadId) {
+        if self.threads[id].wait.take().is_some() {
+            self.scheduler.runnable.push(id);
+        }
+    }
+
+    #[inline]
+    pub fn wake_all(&mut self, waits_for_it: impl Fn(Wait) -> bool) {
+        for (id, thread) in self.threads.iter_mut() {
+            if thread.wait.take_if(|wait| waits_for_it(*wait)).is_some() {
+                self.scheduler.runnable.push(id);
+            }
+        }
+    }
+
+    pub(super) fn wake_overdue(&mut self) {
+        for (id, thread) in self.threads.iter_mut() {
+            if thread.wakes_at <= self.clock.monotonic && thread.wait.take().is_some() {
+                self.scheduler.runnable.push(id);
+            }
+        }
+    }
+
+    pub(super) fn forget_thread(&mut self, id: ThreadId) {
+        self.scheduler.runnable.retain(|&other| other != id);
+        self.threads.remove(id);
+    }
+
+    pub(super) fn charge(&mut self, work: u64) {
+        self.scheduler.slice = self.scheduler.slice.saturating_sub(work).max(1);
+    }
+
+    fn deschedule(&mut self, nanos: u64) {
+        let wakes_at = self.clock.monotonic + nanos;
+        let thread = self.thread();
+        (thread.wait, thread.wakes_at) = (Some(Wait::Descheduled), wakes_at);
+    }
+}
+
+impl Running<'_> {
+    /// Handles one event of the simulator: applies it, and runs threads until all of them wait.
+    #[inline]
+    pub fn handle(kernel: &mut Kernel, host: &mut dyn Host, apply: impl FnOnce(&mut Running<'_>)) {
+        let mut running = Running { kernel, host };
+        if running.read_clocks() {
+            running.scheduler.is_traced = running.machine().is_traced();
+            apply(&mut running);
+            running.run_threads();
+        }
+    }
+
+    fn run_threads(&mut self) {
+        if !self.scheduler.runnable.is_empty() {
+            self.scheduler.until_fault = self.machine().points_until_preemption();
+            (self.scheduler.slice, self.scheduler.traced) = (TIME_SLICE, None);
+        }
+        let mut next = self.choose();
+        while let Some(thread) = next.filter(|_| !self.is_halted) {
+            (self.current, self.current_process) = (thread, self.threads[thread].process);
+            let was_preempted = self.run_current();
+            next = self.choose();
+            if was_preempted {
+                self.scheduler.runnable.push(thread);
+                next = next.or_else(|| self.choose());
+            }
+        }
+        if self.digest != 0 {
+            let digest = std::mem::take(&mut self.digest);
+            self.machine().add_to_hash(digest);
+        }
+        if !self.is_halted {
+            self.write_back_mappings();
+            self.set_timer();
+        }
+    }
+
+    #[inline]
+    fn choose(&mut self) -> Option<ThreadId> {
+        match self.scheduler.runnable.len() {
+            0 | 1 => self.scheduler.runnable.pop(),
+            count => {
+                let place = self.machine().scheduling_luck() % count as u64;
+                Some(self.scheduler.runnable.swap_remove(place as usize))
+            }
+        }
+    }
+
+    /// Runs the current thread until it stops. Says whether it is still runnable.
+    fn run_current(&mut self) -> bool {
+        let mut in_call = self.thread().call.is_some();
+        loop {
+            if in_call {
+                let goes_on = self.system_call();
+                self.charge(SYSTEM_CALL_WORK);
+                if !goes_on || self.is_halted {
+                    return false;
+                }
+                self.scheduler.slice -= 1;
+                self.scheduler.until_fault -= 1;
+            }
+            if self.scheduler.until_fault == 0 && self.strike() {
+                return self.thread().wait.is_none();
+            }
+            if self.scheduler.slice == 0 {
+                self.end_time_slice();
+                return false;
+            }
+            if self.thread().yields > 0 && in_call && self.has_just_yielded() {
+                return self.thread().wait.is_none();
+            }
+            if self.has_signal() && !self.deliver_signal() {
+                return false;
+            }
+            let exit = self.run_guest();
+            in_call = exit == Exit::Syscall;
+            match exit {
+                Exit::Syscall | Exit::Countdown => {}
+                Exit::Cpuid => super::cpuid::answer(&mut self.thread().registers),
+                Exit::Rdtsc | Exit::Rdtscp => {
+                    self.read_cycle_counter(exit == Exit::Rdtscp);
+                    self.charge(SYSTEM_CALL_WORK);
+                    self.scheduler.slice -= 1;
+                }
+                Exit::Fault { signal, code, address } => {
+                    if !self.handle_fault(signal, code, address) {
+                        return false;
+                    }
+                }
+                Exit::Spinning => {
+                    self.halt(&Report::Hung { stack: self.stack(self.current) });
+                    return false;
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn run_guest(&mut self) -> Exit {
+        let Kernel { threads, processes, scheduler, arena, clock, current, .. } = &mut *self.kernel;
+        let thread = &mut threads[*current];
+        processes[thread.process].memory.activate();
+        let allowed = scheduler.slice.min(scheduler.until_fault);
+        let mut left = allowed;
+        let exit = arena.processor.run(&mut thread.registers, &mut left);
+        scheduler.slice -= allowed - left;
+        scheduler.until_fault -= allowed - left;
+        clock.count_readings(&arena.processor);
+        exit
+    }
+
+    /// Applies the fault that is due at this preemption point. Says whether the thread stops.
+    #[cold]
+    fn strike(&mut self) -> bool {
+        let (kernel, machine) = (&*self.kernel, machine(self.host));
+        let describe = || {
+            let stack = kernel.stack(kernel.current);
+            format!("thread {} in {}", stack.thread, stack.culprit())
+        };
+        let stall = machine.preempt(!kernel.scheduler.runnable.is_empty(), &describe);
+        self.kernel.scheduler.until_fault = machine.points_until_preemption();
+        if let Some(stall) = stall.filter(|&stall| stall > Span::ZERO) {
+            self.deschedule(stall.as_micros() * 1_000);
+        }
+        stall.is_some()
+    }
+
+    fn end_time_slice(&mut self) {
+        self.scheduler.slice = TIME_SLICE;
+        let busy = u64::from(self.thread().busy_slices);
+        self.thread().busy_slices += 1;
+        self.deschedule((SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX));
+    }
+
+    pub(super) fn sched_yield(&mut self) -> Answer {
+        self.thread().yields += 1;
+        self.scheduler.yielded = true;
+        Ok(0)
+    }
+
+    /// A thread that keeps yielding is waiting for another, so it sleeps for longer and longer.
+    fn has_just_yielded(&mut self) -> bool {
+        const FREE_YIELDS: u32 = 16;
+        let yielded = std::mem::take(&mut self.scheduler.yielded);
+        if let Some(more) = self.thread().yields.checked_sub(FREE_YIELDS).filter(|_| yielded) {
+            self.deschedule(1_000 << (more / 2).min(11));
+        }
+        yielded
+    }
+
+    /// Makes the current thread's system call wait, unless its deadline has passed.
+    pub fn wait_or(&mut self, wait: Wait, on_timeout: Answer) -> Answer {
+        let is_overdue = self.call().deadline.is_some_and(|it| it <= self.clock.monotonic);
+        if is_overdue { on_timeout } else { Err(Stop::Wait(wait)) }
+    }
+
+    pub(super) fn begin_waiting(&mut self, wait: Wait) {
+        let wakes_at = self.call().deadline.unwrap_or(NEVER);
+        let thread = self.thread();
+        (thread.wait, thread.wakes_at) = (Some(wait), wakes_at);
+        (thread.busy_slices, thread.yields) = (0, 0);
+    }
+}

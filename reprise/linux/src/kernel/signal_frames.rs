@@ -1,0 +1,174 @@
+//! Running a program's signal handlers, on stack frames laid out as Linux lays them out.
+
+use super::processes::End;
+use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
+use super::{Answer, Kernel, Running, Stop, fail};
+use crate::errno::{ENOMEM, Result};
+use crate::sys::switch::Registers;
+
+const RED_ZONE: u64 = 128;
+/// Places in a `ucontext_t`, in words.
+const REGISTERS: usize = 5;
+const FLOATS_POINTER: usize = 28;
+const MASK: usize = 37;
+type Context = [u64; 38];
+/// Offsets in the frame, which starts with the return address.
+const INFO: u64 = 8 + size_of::<Context>() as u64;
+const FRAME_BYTES: u64 = INFO + 128;
+/// Offsets in the area that `fxsave` writes.
+const MXCSR: u64 = 24;
+const XMM: u64 = 160;
+const FLOATS_BYTES: u64 = 512;
+
+/// A `siginfo_t`. `detail` is the address of a fault, or the ID of the sender.
+pub(super) fn info(signal: i32, code: i32, detail: u64) -> [u64; 16] {
+    let mut info = [0; 16];
+    info[..3].copy_from_slice(&[signal as u64, u64::from(code as u32), detail]);
+    info
+}
+
+impl Kernel {
+    fn is_on_signal_stack(&mut self) -> bool {
+        let thread = self.thread();
+        thread
+            .signals
+            .stack
+            .is_some_and(|(start, size)| thread.registers.rsp.wrapping_sub(start) <= size)
+    }
+
+    /// The thread's alternate stack, as a `stack_t`.
+    fn signal_stack(&mut self) -> [u64; 3] {
+        let flags = if self.is_on_signal_stack() { libc::SS_ONSTACK as u64 } else { 0 };
+        self.thread()
+            .signals
+            .stack
+            .map_or([0, libc::SS_DISABLE as u64, 0], |(start, size)| [start, flags, size])
+    }
+
+    pub(super) fn sigaltstack(&mut self, new: u64, old: u64) -> Answer {
+        let earlier = self.signal_stack();
+        if new != 0 {
+            let [start, flags, size]: [u64; 3] = self.memory().read(new)?;
+            let is_enabled = flags as i32 & libc::SS_DISABLE == 0;
+            if is_enabled && size < 2048 {
+                return fail(ENOMEM);
+            }
+            self.thread().signals.stack = is_enabled.then_some((start, size));
+        }
+        self.memory().write_if_asked(old, earlier)?;
+        Ok(0)
+    }
+
+    fn enter_handler(&mut self, signal: i32, info: [u64; 16], action: Action) -> Result<()> {
+        let [handler, flags, restorer, blocked] = action;
+        let has = |flag: i32| flags & u64::from(flag as u32) != 0;
+        let (stack, mut registers) = (self.signal_stack(), self.thread().registers.clone());
+        let top = match stack {
+            [start, 0, size] if has(libc::SA_ONSTACK) => start.wrapping_add(size),
+            _ => registers.rsp.wrapping_sub(RED_ZONE),
+        };
+        let floats = top.wrapping_sub(FLOATS_BYTES) & !63;
+        let frame = (floats.wrapping_sub(FRAME_BYTES) & !15).wrapping_sub(8);
+
+        let (mut context, signals): (Context, _) = ([0; _], &mut self.thread().signals);
+        context[2..REGISTERS].copy_from_slice(&stack);
+        context[REGISTERS..][..18].copy_from_slice(&registers.in_signal_order().map(|it| *it));
+        (context[FLOATS_POINTER], context[MASK]) =
+            (floats, signals.saved_mask.take().unwrap_or(signals.mask));
+        signals.mask |=
+            (blocked | if has(libc::SA_NODEFER) { 0 } else { bit(signal) }) & !UNBLOCKABLE;
+
+        let memory = self.memory();
+        memory.write(floats, [0u8; FLOATS_BYTES as usize])?;
+        memory.write(floats + MXCSR, registers.mxcsr)?;
+        memory.write(floats + XMM, registers.xmm)?;
+        memory.write(frame, restorer)?;
+        memory.write(frame + 8, context)?;
+        memory.write(frame + INFO, info)?;
+        if has(libc::SA_RESETHAND) {
+            self.process_mut().signals.actions[signal as usize] = Action::default();
+        }
+        let (rdi, rsi, rdx) = (signal as u64, frame + INFO, frame + 8);
+        self.thread().registers =
+            Registers { rip: handler, rsp: frame, rax: 0, rdi, rsi, rdx, ..registers };
+        Ok(())
+    }
+
+    pub(super) fn sigreturn(&mut self) -> Answer {
+        let mut registers = self.thread().registers.clone();
+        let context: Context = self.memory().read(registers.rsp)?;
+        for (register, &value) in registers.in_signal_order().into_iter().zip(&context[REGISTERS..])
+        {
+            *register = value;
+        }
+        registers.xmm = self.memory().read(context[FLOATS_POINTER].wrapping_add(XMM))?;
+        registers.mxcsr =
+            self.memory().read::<u32>(context[FLOATS_POINTER].wrapping_add(MXCSR))? & 0xffff;
+        let thread = self.thread();
+        (thread.registers, thread.signals.mask) = (registers, context[MASK] & !UNBLOCKABLE);
+        Err(Stop::NoReturn)
+    }
+}
+
+impl Running<'_> {
+    /// Acts on the current thread's next signal. Says whether the thread lives on.
+    #[cold]
+    pub(super) fn deliver_signal(&mut self) -> bool {
+        let (signal, sender) = (self.next_signal(), self.process().pid);
+        let code = if self.thread().signals.pending & bit(signal) != 0 {
+            libc::SI_TKILL
+        } else {
+            libc::SI_USER
+        };
+        self.take_signal(bit(signal));
+        self.process().signals.ignores(signal)
+            || self.act_on(signal, info(signal, code, sender.into()))
+    }
+
+    fn act_on(&mut self, signal: i32, info: [u64; 16]) -> bool {
+        let action = self.process().signals.actions[signal as usize];
+        let is_handled = action[0] != DEFAULT && self.enter_handler(signal, info, action).is_ok();
+        if !is_handled {
+            self.die_of(signal);
+        }
+        is_handled
+    }
+
+    fn die_of(&mut self, signal: i32) {
+        // Rust's handler for a stack overflow turns SIGSEGV into SIGABRT.
+        let origin = self
+            .process_mut()
+            .signals
+            .origin
+            .take()
+            .filter(|it| it.0 == signal || signal == libc::SIGABRT);
+        let stack = origin.map_or_else(|| self.stack(self.current), |(_, stack)| stack);
+        self.end_process(self.current_process, End::Killed(signal, stack));
+    }
+
+    /// Handles an instruction that the processor refused. Says whether the thread lives on.
+    #[cold]
+    pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
+        let rip = self.thread().registers.rip;
+        let stub = self
+            .memory()
+            .module_at(rip)
+            .and_then(|it| Some(it.base + it.executable.stub_for_trap(rip - it.base)?));
+        if let Some(stub) = stub.filter(|_| signal == libc::SIGILL) {
+            self.thread().registers.rip = stub;
+            // A trap takes as long as hundreds of ordinary preemption points.
+            self.charge(256);
+            return true;
+        }
+        if signal == libc::SIGSEGV && self.begin_watching(address..address.saturating_add(1)) {
+            return true;
+        }
+        let stack = self.stack(self.current);
+        self.process_mut().signals.origin = Some((signal, stack));
+        if self.thread().signals.mask & bit(signal) != 0 || self.process().signals.ignores(signal) {
+            self.die_of(signal);
+            return false;
+        }
+        self.act_on(signal, info(signal, code, address))
+    }
+}

@@ -1,0 +1,171 @@
+//! Reads an executable or a library, and rewrites it to run under the simulator.
+//!
+//! Addresses here are those in the file. A position-independent file is later placed at some
+//! *base*, which is added to all of them. The base of a file with a fixed address is zero.
+
+mod elf;
+mod functions;
+mod rewrite;
+mod stubs;
+mod targets;
+mod unwind;
+
+pub use elf::{Dependencies, dependencies};
+pub(crate) use unwind::Frame;
+
+use crate::sys::pages::{self, Access};
+use crate::sys::{FIXED_END, PAGE};
+use elf::Elf;
+use functions::Functions;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+/// Pages move between addresses fastest in aligned blocks of this size.
+const LARGE_PAGE: u64 = 2 << 20;
+
+/// Why a file cannot be run.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// It is something else, such as a script.
+    #[error("it is not an ELF executable or library; name the program itself, not a script")]
+    NotElf,
+    /// It is for another processor.
+    #[error("it is not built for x86-64 Linux, which is all that the simulator runs")]
+    WrongProcessor,
+    /// It is damaged or laid out in an unusual way.
+    #[error("it is not a usable ELF file: {0}")]
+    Malformed(String),
+    /// This machine cannot run what the virtual processor offers to programs.
+    #[error("this machine's processor lacks {0}, which the simulated processor has")]
+    OldProcessor(&'static str),
+    /// One of an image's files has one of the other problems.
+    #[error("cannot load {path}: {source}")]
+    InFile {
+        /// The file's path in the image.
+        path: String,
+        /// What is wrong with it.
+        source: Box<LoadError>,
+    },
+}
+
+impl From<object::Error> for LoadError {
+    fn from(error: object::Error) -> LoadError {
+        LoadError::Malformed(error.to_string())
+    }
+}
+
+/// A rewritten executable or library, ready to be placed in any number of address spaces.
+pub(crate) struct Executable {
+    /// The last part of its path.
+    pub name: String,
+    pub interpreter: Option<String>,
+    pub is_fixed: bool,
+    pub entry: u64,
+    /// The address of its program headers, and their number.
+    pub program_headers: (u64, u64),
+    /// The start of the file as the dynamic linker must see it.
+    pub header: Vec<u8>,
+    /// All its pages, with the stubs at the end.
+    pub span: Range<u64>,
+    contents: Contents,
+    /// The writable pages, and the bytes with which they start. The rest are zeros.
+    pub writable: Range<u64>,
+    pub data: Vec<u8>,
+    functions: Functions,
+    stubs: stubs::StubMap,
+    unwinder: unwind::Unwinder,
+}
+
+/// The bytes of an executable's pages.
+enum Contents {
+    /// In a file in memory, which all nodes map, so that they share the processor's caches.
+    Shared(File),
+    /// By address. Each node gets a copy, since a sandbox forbids files in memory.
+    Copied([(u64, Vec<u8>); 2]),
+}
+
+fn share(span: &Range<u64>, parts: &[(u64, Vec<u8>)]) -> std::io::Result<File> {
+    let file = pages::memory_file()?;
+    file.set_len(span.end - span.start)?;
+    parts.iter().try_for_each(|(address, bytes)| file.write_all_at(bytes, address - span.start))?;
+    Ok(file)
+}
+
+impl Executable {
+    /// Maps a private copy of all its pages.
+    pub fn map(&self, base: u64, access: Access) {
+        let range = base + self.span.start..base + self.span.end;
+        match &self.contents {
+            Contents::Shared(file) => pages::map(range, access, Some(file)),
+            Contents::Copied(parts) => {
+                pages::map(range.clone(), Access::All, None);
+                parts.iter().for_each(|(address, bytes)| pages::write(base + address, bytes));
+                pages::protect(range, access);
+            }
+        }
+    }
+
+    pub fn load(name: &str, bytes: &'static [u8]) -> Result<Executable, LoadError> {
+        let elf = Elf::parse(bytes)?;
+        let mut memory = elf.lay_out()?;
+        let unwinder = unwind::Unwinder::new(&elf);
+        let functions = Functions::find(&elf, unwinder.ranges());
+        let (code, stubs) = rewrite::rewrite(&elf, &functions, &mut memory);
+
+        let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
+        let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
+        let span = start..(elf.span.end + code.len() as u64).next_multiple_of(alignment);
+        if span.end > FIXED_END {
+            return Err(LoadError::Malformed("its segments reach beyond 2 GiB".into()));
+        }
+        let data = memory.at(elf.writable.start).into();
+        let parts = [(memory.start, memory.bytes), (elf.span.end, code)];
+        let contents = share(&span, &parts).map_or(Contents::Copied(parts), Contents::Shared);
+
+        Ok(Executable {
+            name: name.into(),
+            interpreter: elf.dependencies()?.interpreter,
+            is_fixed: elf.is_fixed,
+            entry: elf.entry(),
+            program_headers: elf.program_headers(),
+            header: elf.header_with_page_alignment(),
+            span,
+            contents,
+            data,
+            writable: elf.writable.clone(),
+            functions,
+            stubs,
+            unwinder,
+        })
+    }
+
+    /// The stub to run in place of the instruction here, if that had no room for a jump.
+    pub fn stub_for_trap(&self, address: u64) -> Option<u64> {
+        self.stubs.traps.get(&address).copied()
+    }
+
+    /// The address that an instruction had before it was moved to a stub.
+    pub fn original_address(&self, address: u64) -> u64 {
+        self.stubs.original_address(address)
+    }
+
+    /// The name of the function at an original address, or else its place in this file.
+    pub fn function_name(&self, address: u64) -> String {
+        match self.functions.at(address) {
+            Some(functions::Function { name: Some(name), .. }) => functions::demangle(name),
+            Some(function) => format!("{}+{:#x}", self.name, function.range.start),
+            None => format!("{}+{address:#x}", self.name),
+        }
+    }
+
+    /// The caller of a frame whose code is at this original address.
+    pub fn caller(
+        &self,
+        address: u64,
+        frame: Frame,
+        read: &dyn Fn(u64) -> Option<u64>,
+    ) -> Option<Frame> {
+        self.unwinder.caller(address, frame, read)
+    }
+}

@@ -1,0 +1,193 @@
+//! Finds the instructions that reach the world or that another thread could wait for, and replaces
+//! each with a jump to a stub.
+
+use super::elf::{Elf, Layout};
+use super::functions::Functions;
+use super::stubs::{Site, StubMap, Stubs};
+use super::targets::Targets;
+use iced_x86::{
+    Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
+    OpKind,
+};
+use std::ops::Range;
+
+const JUMP_BYTES: u64 = 5;
+/// The longest loop, in instructions, that is checked for doing nothing but wait.
+const WAITING_LOOP_MAX: usize = 8;
+
+/// Rewrites `memory`, and returns the stubs' code, which belongs just after the file's last page.
+pub(super) fn rewrite(elf: &Elf, functions: &Functions, memory: &mut Layout) -> (Vec<u8>, StubMap) {
+    let pieces = pieces_of_code(elf, functions, memory);
+    let targets = Targets::find(memory, &pieces);
+    let (mut stubs, mut code) = (Stubs::new(elf.span.end), Vec::new());
+    for piece in &pieces {
+        code.clear();
+        code.extend(decode(memory, piece));
+        rewrite_piece(&mut code, &targets, &mut stubs, memory);
+    }
+    stubs.finish()
+}
+
+fn decode<'a>(memory: &'a Layout, range: &Range<u64>) -> Decoder<'a> {
+    Decoder::with_ip(64, memory.get(range), range.start, DecoderOptions::NONE)
+}
+
+/// The functions, and the gaps between them that read as plausible code. glibc's `clone` has its
+/// `syscall` in such a gap, and a stripped program without unwinding tables is one large gap.
+fn pieces_of_code(elf: &Elf, functions: &Functions, memory: &Layout) -> Vec<Range<u64>> {
+    let is_plausible = |range: &Range<u64>| {
+        let is_odd = |it: Instruction| {
+            it.is_invalid() || it.is_privileged() && it.mnemonic() != Mnemonic::Hlt
+        };
+        !range.is_empty() && !decode(memory, range).into_iter().any(is_odd)
+    };
+    let mut pieces: Vec<Range<u64>> = Vec::new();
+    for section in elf.code() {
+        let inside = functions.0.iter().map(|it| it.range.clone());
+        let inside = inside.filter(|it| section.contains(&it.start));
+        let (mut end, first) = (section.start, pieces.len());
+        for mut function in inside.chain(std::iter::once(section.end..section.end)) {
+            // A signal's return stub is described from one byte before its start.
+            const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+            if !function.is_empty() && memory.at(function.start + 1).starts_with(&SIGRETURN) {
+                function.start += 1;
+            }
+            let gap = end..function.start;
+            match pieces[first..].last_mut() {
+                Some(last) if is_plausible(&gap) => last.end = gap.end,
+                None if is_plausible(&gap) => pieces.push(gap),
+                _ => {}
+            }
+            end = function.end;
+            pieces.extend(Some(function).filter(|it| !it.is_empty()));
+        }
+    }
+    pieces
+}
+
+fn rewrite_piece(
+    code: &mut [Instruction],
+    targets: &Targets,
+    stubs: &mut Stubs,
+    memory: &mut Layout,
+) {
+    // A switch keeps only the SSE registers, so code that uses wider ones is never preempted.
+    let is_wide =
+        |it: &Instruction| (0..2).map(|n| it.op_register(n)).any(|r| r.is_ymm() || r.is_zmm());
+    let may_preempt = !code.iter().any(is_wide);
+    let site_at =
+        |index| site(code, index).filter(|site| may_preempt || !site.is_preemption_point());
+    let sites: Vec<Option<Site>> = (0..code.len()).map(site_at).collect();
+
+    // There is one real thread, so a lock only costs time. This prefix has no effect.
+    for instruction in code.iter_mut().filter(|it| it.has_lock_prefix()) {
+        let bytes = memory.get_mut(instruction.ip()..instruction.next_ip());
+        bytes.iter_mut().filter(|byte| **byte == 0xf0).take(1).for_each(|byte| *byte = 0x3e);
+        instruction.set_has_lock_prefix(false);
+    }
+
+    let mut done = 0;
+    for (index, site) in sites.iter().enumerate() {
+        let Some(site) = site.filter(|_| index >= done) else { continue };
+        let window = window(code, index, done, targets);
+        // A trap costs microseconds, which is too much for every lock.
+        if window.is_none() && matches!(site, Site::Atomic | Site::Exchange) {
+            continue;
+        }
+        let moved = window.clone().unwrap_or(index..index + 1);
+        let (start, end) = (code[moved.start].ip(), code[moved.end - 1].next_ip());
+        let Some(stub) = stubs.add(&code[moved.clone()], &sites[moved.clone()]) else { continue };
+        let bytes = memory.get_mut(start..end);
+        bytes.fill(0xcc);
+        if window.is_some() {
+            bytes[0] = 0xe9;
+            bytes[1..5].copy_from_slice(&((stub - start - JUMP_BYTES) as u32).to_le_bytes());
+        } else {
+            bytes[..2].copy_from_slice(&[0x0f, 0x0b]); // ud2
+            stubs.add_trap(start, stub);
+        }
+        done = moved.end;
+    }
+}
+
+fn site(code: &[Instruction], index: usize) -> Option<Site> {
+    let instruction = &code[index];
+    match instruction.mnemonic() {
+        Mnemonic::Syscall => Some(Site::Syscall),
+        Mnemonic::Cpuid => Some(Site::Cpuid),
+        Mnemonic::Rdtsc => Some(Site::Rdtsc),
+        Mnemonic::Rdtscp => Some(Site::Rdtscp),
+        Mnemonic::Pause => Some(Site::Pause),
+        Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => Some(Site::Exchange),
+        // Locks and channels use these. The other atomics mostly count references.
+        Mnemonic::Cmpxchg | Mnemonic::Xadd if instruction.has_lock_prefix() => Some(Site::Atomic),
+        _ => ends_waiting_loop(code, index).then_some(Site::WaitingLoop),
+    }
+}
+
+/// The instructions around `index` that make room for a jump, none of them before `earliest`.
+fn window(
+    code: &[Instruction],
+    index: usize,
+    earliest: usize,
+    targets: &Targets,
+) -> Option<Range<usize>> {
+    let can_move = |it: &Instruction| {
+        use FlowControl::{ConditionalBranch, IndirectBranch, Next, Return, UnconditionalBranch};
+        let has_no_long_form = it.is_jcx_short() || it.is_loop() || it.is_loopcc();
+        it.mnemonic() == Mnemonic::Syscall
+            || !has_no_long_form
+                && matches!(
+                    it.flow_control(),
+                    Next | ConditionalBranch | UnconditionalBranch | IndirectBranch | Return
+                )
+    };
+    let (mut start, mut end) = (index, index + 1);
+    while code[end - 1].next_ip() - code[start].ip() < JUMP_BYTES {
+        if start > earliest && !targets.contains(code[start].ip()) && can_move(&code[start - 1]) {
+            start -= 1;
+        } else if code.get(end).is_some_and(|next| !targets.contains(next.ip()) && can_move(next)) {
+            end += 1;
+        } else {
+            return None;
+        }
+    }
+    Some(start..end)
+}
+
+/// Whether this is the backward branch of a short loop that changes nothing, so that only another
+/// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
+fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
+    let branch = &code[index];
+    let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
+    if !is_branch || branch.near_branch_target() > branch.ip() {
+        return false;
+    }
+    let recent = &code[index.saturating_sub(WAITING_LOOP_MAX)..index];
+    let body = match recent.iter().position(|it| it.ip() == branch.near_branch_target()) {
+        Some(first) => &recent[first..],
+        None => return branch.near_branch_target() == branch.ip(),
+    };
+    // It changes nothing if it stores nothing, and no register carries a value round the loop.
+    let (mut factory, mut inputs, mut outputs) =
+        (InstructionInfoFactory::new(), Vec::new(), Vec::new());
+    for instruction in body {
+        let info = factory.info(instruction);
+        if !matches!(instruction.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch)
+            || instruction.mnemonic() == Mnemonic::Pause
+            || info.used_memory().iter().any(|memory| memory.access() != OpAccess::Read)
+        {
+            return false;
+        }
+        let only_compares = info.used_memory().is_empty()
+            && matches!(instruction.mnemonic(), Mnemonic::Test | Mnemonic::Cmp);
+        let used =
+            info.used_registers().iter().map(|it| (it.register().full_register(), it.access()));
+        let is_input = |(register, access): &(_, _)| {
+            *access != OpAccess::Write && !only_compares && !outputs.contains(register)
+        };
+        inputs.extend(used.clone().filter(is_input).map(|it| it.0));
+        outputs.extend(used.filter(|it| it.1 != OpAccess::Read).map(|it| it.0));
+    }
+    !inputs.iter().any(|register| outputs.contains(register))
+}

@@ -1,0 +1,193 @@
+//! Assembles the stubs. A stub runs the instructions that its jump displaced, with each site among
+//! them replaced, and jumps back. It keeps the flags and never touches the stack.
+
+use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SYSCALL_GATE};
+use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
+use std::collections::BTreeMap;
+
+/// An instruction that cannot run as it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Site {
+    Syscall,
+    Cpuid,
+    Rdtsc,
+    Rdtscp,
+    /// `pause`, as in a spin lock.
+    Pause,
+    /// A locked instruction that overwrites the flags.
+    Atomic,
+    /// `xchg` with memory.
+    Exchange,
+    /// The backward branch of a loop that only reads.
+    WaitingLoop,
+}
+
+impl Site {
+    /// Whether the site is there only so that another thread can run before it.
+    pub fn is_preemption_point(self) -> bool {
+        matches!(self, Site::Pause | Site::Atomic | Site::Exchange | Site::WaitingLoop)
+    }
+}
+
+/// How the stubs relate to the original code.
+#[derive(Default)]
+pub(super) struct StubMap {
+    /// Addresses in stubs, in order, with those of the instructions for which they stand.
+    origins: Vec<(u32, u32)>,
+    /// Sites that had no room for a jump and now trap, with their stubs.
+    pub traps: BTreeMap<u64, u64>,
+}
+
+impl StubMap {
+    pub fn original_address(&self, address: u64) -> u64 {
+        let before = &self.origins[..self.origins.partition_point(|it| u64::from(it.0) <= address)];
+        before.last().map_or(address, |it| it.1.into())
+    }
+}
+
+pub(super) struct Stubs {
+    start: u64,
+    code: Vec<u8>,
+    map: StubMap,
+}
+
+impl Stubs {
+    pub fn new(start: u64) -> Stubs {
+        Stubs { start, code: Vec::new(), map: StubMap::default() }
+    }
+
+    pub fn finish(self) -> (Vec<u8>, StubMap) {
+        (self.code, self.map)
+    }
+
+    pub fn add_trap(&mut self, site: u64, stub: u64) {
+        self.map.traps.insert(site, stub);
+    }
+
+    /// Returns the stub's address, unless one of the instructions cannot be encoded there.
+    pub fn add(&mut self, moved: &[Instruction], sites: &[Option<Site>]) -> Option<u64> {
+        let (stub, mut countdowns) = (self.here(), Vec::new());
+        for (instruction, site) in moved.iter().zip(sites) {
+            self.stands_for(instruction.ip());
+            match site {
+                None => self.encode(instruction)?,
+                Some(Site::Syscall) => self.jump_through(SYSCALL_GATE, None),
+                Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
+                Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
+                Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),
+                Some(Site::Pause) => self.count_down_keeping_flags(),
+                Some(Site::Atomic) => {
+                    self.with_address(&[0x48, 0xff, 0x0c, 0x25], COUNTDOWN); // dec qword [COUNTDOWN]
+                    self.code.extend([0x0f, 0x84, 0, 0, 0, 0]); // jz, to be filled in
+                    countdowns.push((self.here(), instruction.ip()));
+                    self.encode(instruction)?;
+                }
+                Some(Site::Exchange) => {
+                    self.count_down_keeping_flags();
+                    self.exchange_without_lock(instruction)?;
+                }
+                Some(Site::WaitingLoop) => {
+                    self.count_down_keeping_flags();
+                    self.encode(instruction)?;
+                }
+            }
+        }
+        let next = moved.last()?.next_ip();
+        self.stands_for(next);
+        self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, next).ok()?)?;
+
+        for (resume, origin) in countdowns {
+            let (distance, end) = ((self.here() - resume) as u32, (resume - self.start) as usize);
+            self.code[end - 4..end].copy_from_slice(&distance.to_le_bytes());
+            self.stands_for(origin);
+            self.leave(Reason::Countdown, Some(resume));
+        }
+        Some(stub)
+    }
+
+    fn here(&self) -> u64 {
+        self.start + self.code.len() as u64
+    }
+
+    fn stands_for(&mut self, origin: u64) {
+        self.map.origins.push((self.here() as u32, origin as u32));
+    }
+
+    fn encode(&mut self, instruction: &Instruction) -> Option<()> {
+        let (mut instruction, mut encoder) = (*instruction, Encoder::new(64));
+        instruction.as_near_branch();
+        encoder.encode(&instruction, self.here()).ok()?;
+        self.code.extend(encoder.take_buffer());
+        Some(())
+    }
+
+    fn with_address(&mut self, opcode: &[u8], field: u64) {
+        self.code.extend(opcode);
+        self.code.extend((field as u32).to_le_bytes());
+    }
+
+    /// Jumps to a gate, with the address at which to resume in `rcx`. That is the next instruction
+    /// unless another is given.
+    fn jump_through(&mut self, gate: u64, resume: Option<u64>) {
+        const INSTRUCTION_BYTES: u64 = 7;
+        let next = self.here() + INSTRUCTION_BYTES;
+        let distance = resume.map_or(INSTRUCTION_BYTES, |resume| resume.wrapping_sub(next));
+        self.with_address(&[0x48, 0x8d, 0x0d], distance); // lea rcx, [rip + distance]
+        self.with_address(&[0xff, 0x24, 0x25], gate); // jmp [gate]
+    }
+
+    fn leave(&mut self, reason: Reason, resume: Option<u64>) {
+        self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+        self.leave_having_saved(reason, resume);
+    }
+
+    fn leave_having_saved(&mut self, reason: Reason, resume: Option<u64>) {
+        self.with_address(&[0xc6, 0x04, 0x25], REASON); // mov byte [REASON], reason
+        self.code.push(reason as u8);
+        self.jump_through(GATE, resume);
+    }
+
+    fn count_down_keeping_flags(&mut self) {
+        const LEAVE_BYTES: u8 = 22;
+        const RESTORE_BYTES: u8 = 8;
+        self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+        self.with_address(&[0x48, 0x8b, 0x0c, 0x25], COUNTDOWN); // mov rcx, [COUNTDOWN]
+        self.code.extend([0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
+        self.with_address(&[0x48, 0x89, 0x0c, 0x25], COUNTDOWN); // mov [COUNTDOWN], rcx
+        self.code.extend([0xe3, 2, 0xeb, LEAVE_BYTES]); // jrcxz to leave; jmp to restore
+        let resume = self.here() + u64::from(LEAVE_BYTES + RESTORE_BYTES);
+        self.leave_having_saved(Reason::Countdown, Some(resume));
+        self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
+        assert_eq!(self.here(), resume);
+    }
+
+    /// `xchg` with memory is always locked, and costs as much as twenty plain moves.
+    fn exchange_without_lock(&mut self, exchange: &Instruction) -> Option<()> {
+        use Register::{EAX, ECX, EDX, ESI, RAX, RCX, RDX, RSI};
+        let (load, store) = match exchange.op1_register().size() {
+            4 => (Code::Mov_r32_rm32, Code::Mov_rm32_r32),
+            8 => (Code::Mov_r64_rm64, Code::Mov_rm64_r64),
+            _ => return self.encode(exchange),
+        };
+        let mut factory = InstructionInfoFactory::new();
+        let used = factory.info(exchange).used_registers();
+        let (wide, narrow) = [(RAX, EAX), (RCX, ECX), (RDX, EDX), (RSI, ESI)]
+            .into_iter()
+            .find(|(wide, _)| used.iter().all(|it| it.register().full_register() != *wide))?;
+        let spare = if load == Code::Mov_r64_rm64 { wide } else { narrow };
+        let operands = (wide.number() as u8) << 3 | 4;
+
+        let (mut loading, mut storing) = (*exchange, *exchange);
+        loading.set_code(load);
+        loading.set_op0_kind(OpKind::Register);
+        loading.set_op0_register(spare);
+        loading.set_op1_kind(OpKind::Memory);
+        storing.set_code(store);
+        self.with_address(&[0x48, 0x89, operands, 0x25], SAVED); // mov [SAVED], spare
+        self.encode(&loading)?;
+        self.encode(&storing)?;
+        self.encode(&Instruction::with2(load, exchange.op1_register(), spare).ok()?)?;
+        self.with_address(&[0x48, 0x8b, operands, 0x25], SAVED); // mov spare, [SAVED]
+        Some(())
+    }
+}

@@ -1,0 +1,79 @@
+//! Every address that control may reach other than by falling through. A jump to a stub may cover
+//! several instructions, but only the first of them may be such an address.
+//!
+//! A false target only costs a slower stub, while a missed one crashes the program, so anything
+//! that looks like a target counts as one.
+
+use super::elf::Layout;
+use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+pub(super) struct Targets {
+    code: Range<u64>,
+    bits: Vec<u64>,
+}
+
+impl Targets {
+    /// `pieces` are the ranges that hold instructions, in order.
+    pub fn find(memory: &Layout, pieces: &[Range<u64>]) -> Targets {
+        let code = pieces.first().map_or(0, |it| it.start)..pieces.last().map_or(0, |it| it.end);
+        let mut targets =
+            Targets { bits: vec![0; (code.end - code.start) as usize / 64 + 1], code };
+        let (mut tables, mut instruction) = (BTreeSet::new(), Instruction::default());
+        for piece in pieces {
+            targets.insert(piece.start);
+            let mut decoder =
+                Decoder::with_ip(64, memory.get(piece), piece.start, DecoderOptions::NONE);
+            while decoder.can_decode() {
+                decoder.decode_out(&mut instruction);
+                targets.insert(instruction.near_branch_target());
+                // Calls return to the next instruction, and exceptions land after calls and jumps.
+                let falls_through = instruction.mnemonic() == Mnemonic::Syscall
+                    || matches!(
+                        instruction.flow_control(),
+                        FlowControl::Next | FlowControl::ConditionalBranch
+                    );
+                if !falls_through {
+                    targets.insert(instruction.next_ip());
+                }
+                if instruction.mnemonic() == Mnemonic::Lea && instruction.is_ip_rel_memory_operand()
+                {
+                    tables.insert(instruction.ip_rel_memory_address());
+                }
+            }
+        }
+
+        // An address that code computes may be a label, or a jump table of 32-bit offsets.
+        let ends = tables.iter().copied().skip(1).chain([u64::MAX]);
+        for (&table, end) in tables.iter().zip(ends) {
+            targets.insert(table);
+            let entries = memory.at(table).as_chunks().0.iter().take(((end - table) / 4) as usize);
+            for &entry in entries {
+                if !targets.insert(table.wrapping_add_signed(i32::from_le_bytes(entry).into())) {
+                    break;
+                }
+            }
+        }
+        // Other jump tables, and relocations, hold whole addresses.
+        for &word in memory.bytes.as_chunks().0 {
+            targets.insert(u64::from_le_bytes(word));
+        }
+        targets
+    }
+
+    /// Says whether the address is within the code.
+    fn insert(&mut self, address: u64) -> bool {
+        let (is_code, offset) =
+            (self.code.contains(&address), address.wrapping_sub(self.code.start));
+        if is_code {
+            self.bits[offset as usize / 64] |= 1 << (offset % 64);
+        }
+        is_code
+    }
+
+    pub fn contains(&self, address: u64) -> bool {
+        let offset = address - self.code.start;
+        self.bits[offset as usize / 64] & 1 << (offset % 64) != 0
+    }
+}

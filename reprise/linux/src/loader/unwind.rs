@@ -1,0 +1,83 @@
+//! Walks a thread's stack with a file's unwinding tables, or else by frame pointers, as for Go.
+
+use super::elf::Elf;
+use gimli::{
+    BaseAddresses, CfaRule, CieOrFde, EhFrame, EhFrameOffset, EndianSlice, LittleEndian,
+    RegisterRule, UnwindContext, UnwindSection, X86_64,
+};
+use std::ops::Range;
+
+/// The registers that unwinding needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Frame {
+    pub rip: u64,
+    pub rsp: u64,
+    pub rbp: u64,
+}
+
+pub(super) struct Unwinder {
+    tables: EhFrame<EndianSlice<'static, LittleEndian>>,
+    bases: BaseAddresses,
+    /// The code that each entry describes, in order of address.
+    entries: Vec<(Range<u64>, EhFrameOffset)>,
+}
+
+impl Unwinder {
+    pub fn new(elf: &Elf<'static>) -> Unwinder {
+        let (address, bytes) = elf.section(".eh_frame").unwrap_or_default();
+        let tables = EhFrame::new(bytes, LittleEndian);
+        let bases = BaseAddresses::default().set_eh_frame(address);
+        let (mut entries, mut all) = (Vec::new(), tables.entries(&bases));
+        while let Ok(Some(entry)) = all.next() {
+            if let CieOrFde::Fde(partial) = entry
+                && let Ok(entry) = partial.parse(EhFrame::cie_from_offset)
+            {
+                entries.push((entry.initial_address()..entry.end_address(), entry.offset().into()));
+            }
+        }
+        entries.sort_by_key(|(range, _)| range.start);
+        Unwinder { tables, bases, entries }
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.entries.iter().map(|(range, _)| range.clone())
+    }
+
+    pub fn caller(
+        &self,
+        address: u64,
+        frame: Frame,
+        read: &dyn Fn(u64) -> Option<u64>,
+    ) -> Option<Frame> {
+        let before = &self.entries[..self.entries.partition_point(|it| it.0.start <= address)];
+        let Some((_, offset)) = before.last().filter(|it| it.0.contains(&address)) else {
+            let (rip, rbp) = (read(frame.rbp.checked_add(8)?)?, read(frame.rbp)?);
+            return Some(Frame { rip, rsp: frame.rbp + 16, rbp });
+        };
+        let entry =
+            self.tables.fde_from_offset(&self.bases, *offset, EhFrame::cie_from_offset).ok()?;
+        if entry.is_signal_trampoline() {
+            // The stack holds the `ucontext_t` of the code that the signal interrupted.
+            let saved = |register: i32| read(frame.rsp + 40 + 8 * register as u64);
+            let (rip, rsp) = (saved(libc::REG_RIP)?, saved(libc::REG_RSP)?);
+            return Some(Frame { rip: rip + 1, rsp, rbp: saved(libc::REG_RBP)? });
+        }
+        let mut context = UnwindContext::new();
+        let row =
+            entry.unwind_info_for_address(&self.tables, &self.bases, &mut context, address).ok()?;
+        let rsp = match *row.cfa() {
+            CfaRule::RegisterAndOffset { register: X86_64::RSP, offset } => {
+                frame.rsp.wrapping_add_signed(offset)
+            }
+            CfaRule::RegisterAndOffset { register: X86_64::RBP, offset } => {
+                frame.rbp.wrapping_add_signed(offset)
+            }
+            _ => return None,
+        };
+        let saved = |register| match row.register(register) {
+            RegisterRule::Offset(offset) => read(rsp.wrapping_add_signed(offset)),
+            _ => None,
+        };
+        Some(Frame { rip: saved(X86_64::RA)?, rsp, rbp: saved(X86_64::RBP).unwrap_or(frame.rbp) })
+    }
+}

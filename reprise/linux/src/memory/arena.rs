@@ -1,0 +1,281 @@
+//! The real address space that all nodes' processes share.
+//!
+//! A program's behaviour can depend on its addresses, so each node has its own *slots* at fixed
+//! addresses, and an address space lives in one slot. Two kinds of address space need the same
+//! addresses as another: a forked child, and a program that is linked at a fixed address. They take
+//! turns. The pages of the one that is not running are moved to its *parking area*.
+
+use crate::loader::Executable;
+use crate::sys::GUEST_RANGE;
+use crate::sys::pages::{self, Access};
+use crate::sys::switch::Processor;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub const SLOT_BYTES: u64 = 256 << 30;
+/// How many different programs a node can run at once.
+const SLOTS_PER_NODE: usize = 8;
+const SLOTS: usize = 16 * SLOTS_PER_NODE;
+/// Offsets within a slot. Executables come first, and anonymous memory is mapped a chunk at a time.
+const FIXED_PARKING: u64 = 2 << 30;
+pub const ANONYMOUS: u64 = 4 << 30;
+const CHUNK: u64 = 1 << 30;
+
+/// An address space. Its number is also that of its parking area.
+pub type SpaceId = usize;
+
+#[derive(Default)]
+struct Slot {
+    /// Whose pages are in place.
+    occupant: Option<SpaceId>,
+    /// The end of the anonymous memory that is mapped and that no parked address space holds.
+    mapped_end: u64,
+    /// The executables whose code is mapped, by base. The next boot can use them as they are.
+    placed: Vec<(u64, Arc<Executable>)>,
+    next_base: u64,
+}
+
+#[derive(Clone)]
+struct Space {
+    slot: usize,
+    /// The writable pages of its position-independent executables.
+    data: Vec<Range<u64>>,
+    anonymous_end: u64,
+    fixed: Option<Range<u64>>,
+}
+
+struct State {
+    slots: BTreeMap<usize, Slot>,
+    spaces: Vec<Option<Space>>,
+    /// Whose executable is at the fixed addresses.
+    fixed_occupant: Option<SpaceId>,
+}
+
+static STATE: Mutex<State> =
+    Mutex::new(State { slots: BTreeMap::new(), spaces: Vec::new(), fixed_occupant: None });
+
+/// One thread's exclusive use of the guests' addresses, for as long as it has any process.
+pub struct Arena {
+    pub processor: Processor,
+    /// The address space that was last put in place.
+    active: Cell<Option<SpaceId>>,
+    state: RefCell<MutexGuard<'static, State>>,
+}
+
+fn slot_start(slot: usize) -> u64 {
+    GUEST_RANGE.start + slot as u64 * SLOT_BYTES
+}
+
+fn parking(space: SpaceId) -> u64 {
+    slot_start(SLOTS + space)
+}
+
+impl Space {
+    /// Its pages in the slot, each range with the address at which it is parked.
+    fn ranges(&self, id: SpaceId) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let start = slot_start(self.slot);
+        let chunks = (start + ANONYMOUS..self.anonymous_end).step_by(CHUNK as usize);
+        let all = self.data.iter().cloned().chain(chunks.map(|at| at..at + CHUNK));
+        all.map(move |range| (range.clone(), parking(id) + (range.start - start)))
+    }
+
+    fn fixed_range(&self, id: SpaceId) -> Option<(Range<u64>, u64)> {
+        self.fixed.clone().map(|range| (range.clone(), parking(id) + FIXED_PARKING + range.start))
+    }
+}
+
+fn park((range, parked): (Range<u64>, u64)) {
+    pages::relocate(range, parked);
+}
+
+fn unpark((range, parked): (Range<u64>, u64)) {
+    pages::relocate(parked..parked + (range.end - range.start), range.start);
+}
+
+impl State {
+    fn space(&mut self, id: SpaceId) -> &mut Space {
+        self.spaces[id].as_mut().expect("the address space exists")
+    }
+
+    fn slot_of(&mut self, id: SpaceId) -> &mut Slot {
+        let slot = self.space(id).slot;
+        self.slots.entry(slot).or_default()
+    }
+
+    fn add(&mut self, space: Space) -> Option<SpaceId> {
+        let id = self.spaces.iter().position(Option::is_none).unwrap_or(self.spaces.len());
+        if parking(id) >= GUEST_RANGE.end {
+            return None;
+        }
+        self.spaces.resize(self.spaces.len().max(id + 1), None);
+        self.spaces[id] = Some(space);
+        Some(id)
+    }
+
+    fn users(&self, slot: usize) -> usize {
+        self.spaces.iter().flatten().filter(|space| space.slot == slot).count()
+    }
+
+    fn take_fixed_addresses(&mut self, id: SpaceId) -> bool {
+        let earlier = self.fixed_occupant.replace(id);
+        if let Some(other) = earlier.filter(|&other| other != id) {
+            self.space(other).fixed_range(other).into_iter().for_each(park);
+        }
+        earlier != Some(id)
+    }
+}
+
+impl Arena {
+    /// The calling thread's arena. It waits until no other thread has one.
+    pub fn acquire() -> Rc<Arena> {
+        thread_local!(static HELD: RefCell<Weak<Arena>> = const { RefCell::new(Weak::new()) });
+        HELD.with_borrow_mut(|held| {
+            held.upgrade().unwrap_or_else(|| {
+                let state = RefCell::new(STATE.lock().unwrap_or_else(PoisonError::into_inner));
+                let arena =
+                    Rc::new(Arena { processor: Processor::claim(), active: None.into(), state });
+                *held = Rc::downgrade(&arena);
+                arena
+            })
+        })
+    }
+
+    /// An empty address space in the node's first free slot, and that slot's address.
+    pub fn create(&self, node: usize) -> Option<(SpaceId, u64)> {
+        let mut state = self.state.borrow_mut();
+        let mut slots = node * SLOTS_PER_NODE..((node + 1) * SLOTS_PER_NODE).min(SLOTS);
+        let slot = slots.find(|&slot| state.users(slot) == 0)?;
+        let start = slot_start(slot);
+        let id = state.add(Space { slot, data: Vec::new(), anonymous_end: 0, fixed: None })?;
+        let slot = state.slot_of(id);
+        (slot.occupant, slot.next_base) = (Some(id), start);
+        slot.mapped_end = slot.mapped_end.max(start + ANONYMOUS);
+        state.space(id).anonymous_end = start + ANONYMOUS;
+        Some((id, start))
+    }
+
+    /// Puts an address space's pages at their own addresses.
+    #[inline]
+    pub fn activate(&self, id: SpaceId) {
+        if self.active.replace(Some(id)) != Some(id) {
+            self.move_in(id);
+        }
+    }
+
+    fn move_in(&self, id: SpaceId) {
+        let mut state = self.state.borrow_mut();
+        let earlier = state.slot_of(id).occupant.replace(id);
+        if earlier != Some(id) {
+            if let Some(other) = earlier {
+                state.space(other).ranges(other).for_each(park);
+            }
+            state.space(id).ranges(id).for_each(unpark);
+            state.slot_of(id).mapped_end = state.space(id).anonymous_end;
+        }
+        if state.space(id).fixed.is_some() && state.take_fixed_addresses(id) {
+            state.space(id).fixed_range(id).into_iter().for_each(unpark);
+        }
+    }
+
+    /// Makes sure that anonymous memory is mapped up to `end`.
+    pub fn extend(&self, id: SpaceId, end: u64) {
+        self.activate(id);
+        let (mut state, end) = (self.state.borrow_mut(), end.next_multiple_of(CHUNK));
+        let space = state.space(id);
+        space.anonymous_end = space.anonymous_end.max(end);
+        let slot = state.slot_of(id);
+        if slot.mapped_end < end {
+            pages::map(slot.mapped_end..end, Access::All, None);
+            slot.mapped_end = end;
+        }
+    }
+
+    /// Maps an executable with fresh data, and returns its base, unless there is no room.
+    pub fn place(&self, id: SpaceId, executable: &Arc<Executable>) -> Option<u64> {
+        self.activate(id);
+        let mut state = self.state.borrow_mut();
+        let Executable { span, writable, .. } = &**executable;
+        if executable.is_fixed {
+            state.space(id).fixed.is_none().then_some(())?;
+            state.take_fixed_addresses(id);
+            executable.map(0, Access::All);
+            state.space(id).fixed = Some(span.clone());
+            return Some(0);
+        }
+        let limit = slot_start(state.space(id).slot) + FIXED_PARKING;
+        let slot = state.slot_of(id);
+        let base = Some(slot.next_base).filter(|base| base + span.end <= limit)?;
+        let data = base + writable.start..base + writable.end;
+        slot.next_base += span.end;
+        if slot.placed.iter().any(|(at, it)| *at == base && Arc::ptr_eq(it, executable)) {
+            let given = (executable.data.len() as u64) & !4095;
+            pages::clear((data.start + given).min(data.end)..data.end);
+        } else {
+            slot.placed.retain(|(at, it)| at + it.span.end <= base || base + span.end <= *at);
+            slot.placed.push((base, executable.clone()));
+            executable.map(base, Access::ReadAndRun);
+            if !data.is_empty() {
+                pages::map(data.clone(), Access::All, None);
+            }
+        }
+        pages::write(data.start, &executable.data);
+        state.space(id).data.extend(Some(data).filter(|data| !data.is_empty()));
+        Some(base)
+    }
+
+    /// Copies an address space. `used` are the ranges of anonymous memory that may hold data, and
+    /// `fixed_data` the writable pages of its fixed executable, with that executable.
+    pub fn fork(
+        &self,
+        id: SpaceId,
+        used: &[Range<u64>],
+        fixed: Option<&Executable>,
+    ) -> Option<SpaceId> {
+        self.activate(id);
+        let mut state = self.state.borrow_mut();
+        let space = state.space(id).clone();
+        let child = state.add(space.clone())?;
+        let parked = |address: u64| parking(child) + (address - slot_start(space.slot));
+        for (range, at) in space.ranges(child) {
+            pages::map(at..at + (range.end - range.start), Access::All, None);
+        }
+        for range in space.data.iter().chain(used) {
+            pages::copy_touched(range.clone(), parked(range.start));
+        }
+        if let Some((executable, (range, at))) = fixed.zip(space.fixed_range(child)) {
+            executable.map(at - range.start, Access::All);
+            let data = executable.writable.clone();
+            pages::copy(data.clone(), at + (data.start - range.start), false);
+        }
+        // An executable that only one of them loads from now on is not in place for the other.
+        state.slot_of(id).placed.clear();
+        Some(child)
+    }
+
+    /// Ends an address space. `clear` must zero its anonymous memory, if the slot is left empty.
+    pub fn destroy(&self, id: SpaceId, clear: impl FnOnce()) {
+        let mut state = self.state.borrow_mut();
+        let slot = state.space(id).slot;
+        let (is_last, was_parked) =
+            (state.users(slot) == 1, state.slot_of(id).occupant != Some(id));
+        if is_last && was_parked {
+            // A forked relative left its own pages here.
+            state.slot_of(id).mapped_end = 0;
+            state.slot_of(id).placed.clear();
+        } else if is_last {
+            clear();
+        }
+        if state.fixed_occupant.take_if(|it| *it == id).is_some() {
+            state.space(id).fixed.clone().into_iter().for_each(pages::unmap);
+        }
+        if was_parked || state.space(id).fixed.is_some() {
+            pages::unmap(parking(id)..parking(id) + SLOT_BYTES);
+        }
+        state.slot_of(id).occupant.take_if(|it| *it == id);
+        state.spaces[id] = None;
+        self.active.set(None);
+    }
+}

@@ -1,0 +1,303 @@
+//! A process's memory: its executables, stack, heap and mappings, and checked access to them.
+
+mod arena;
+mod mappings;
+
+pub(crate) use arena::Arena;
+pub(crate) use mappings::Purpose;
+
+use crate::errno::{EFAULT, ENAMETOOLONG, ENOMEM, Result};
+use crate::loader::Executable;
+use crate::sys::PAGE;
+use crate::sys::pages::{self, Access};
+use arena::{ANONYMOUS, SLOT_BYTES, SpaceId};
+use bytemuck::Pod;
+use mappings::Mappings;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+/// Offsets within a slot. Nothing is mapped just below the main thread's stack.
+pub(crate) const STACK_BYTES: u64 = 8 << 20;
+const HEAP: u64 = ANONYMOUS + STACK_BYTES;
+const MAPPINGS: u64 = ANONYMOUS + (1 << 30);
+
+/// An executable or library in an address space.
+#[derive(Clone)]
+pub(crate) struct Module {
+    pub base: u64,
+    pub executable: Arc<Executable>,
+}
+
+impl Module {
+    fn covers(&self, part: &Range<u64>, range: &Range<u64>) -> bool {
+        self.base + part.start <= range.start && range.end <= self.base + part.end
+    }
+}
+
+pub(crate) struct AddressSpace {
+    arena: Rc<Arena>,
+    id: SpaceId,
+    slot: u64,
+    pub modules: Vec<Module>,
+    heap_end: u64,
+    mappings: Mappings,
+    /// The end of the highest mapping that there has been.
+    high_water: u64,
+    /// The pages that are really protected: stacks' guard pages, and the clean pages of shared
+    /// mappings. A program's own `mprotect` is not enforced, since it would slow every run.
+    protected: BTreeMap<u64, (u64, Access)>,
+}
+
+impl AddressSpace {
+    pub fn new(node: usize) -> Result<AddressSpace> {
+        let arena = Arena::acquire();
+        let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
+        arena.extend(id, slot + MAPPINGS);
+        Ok(AddressSpace {
+            arena,
+            id,
+            slot,
+            modules: Vec::new(),
+            heap_end: slot + HEAP,
+            mappings: Mappings::new(slot + MAPPINGS..slot + SLOT_BYTES),
+            high_water: slot + MAPPINGS,
+            protected: BTreeMap::new(),
+        })
+    }
+
+    /// Puts the pages in place, so that the process can run.
+    #[inline]
+    pub fn activate(&self) {
+        self.arena.activate(self.id);
+    }
+
+    pub fn stack_top(&self) -> u64 {
+        self.slot + HEAP
+    }
+
+    /// Maps an executable, and returns its base.
+    pub fn load(&mut self, executable: &Arc<Executable>) -> Result<u64> {
+        let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
+        self.modules.push(Module { base, executable: executable.clone() });
+        Ok(base)
+    }
+
+    pub fn module_at(&self, address: u64) -> Option<&Module> {
+        self.modules
+            .iter()
+            .find(|it| it.covers(&it.executable.span, &(address..address.saturating_add(1))))
+    }
+
+    /// The anonymous memory that may hold data.
+    fn used(&self) -> Vec<Range<u64>> {
+        let stack_and_heap = self.slot + ANONYMOUS..self.heap_end.next_multiple_of(PAGE);
+        std::iter::once(stack_and_heap).chain(self.mappings.accessible()).collect()
+    }
+
+    /// The child has no protected pages.
+    pub fn fork(&self) -> Result<AddressSpace> {
+        self.activate();
+        let fixed = self.modules.iter().map(|it| &*it.executable).find(|it| it.is_fixed);
+        let unreadable = self.protected.iter().filter(|(_, (_, access))| *access == Access::None);
+        unreadable.clone().for_each(|(&start, &(end, _))| pages::protect(start..end, Access::All));
+        let id = self.arena.fork(self.id, &self.used(), fixed);
+        unreadable.for_each(|(&start, &(end, _))| pages::protect(start..end, Access::None));
+        Ok(AddressSpace {
+            arena: self.arena.clone(),
+            id: id.ok_or(ENOMEM)?,
+            modules: self.modules.clone(),
+            mappings: self.mappings.clone(),
+            protected: BTreeMap::new(),
+            ..*self
+        })
+    }
+
+    /// Moves the end of the heap if it can, and returns where that is.
+    pub fn set_break(&mut self, end: u64) -> u64 {
+        if (self.slot + HEAP..=self.slot + MAPPINGS).contains(&end) {
+            self.activate();
+            let (old, new) = (self.heap_end.next_multiple_of(PAGE), end.next_multiple_of(PAGE));
+            pages::clear(new.min(old)..old);
+            self.heap_end = end;
+        }
+        self.heap_end
+    }
+
+    /// Maps zeros, at the hinted address if that is free.
+    pub fn map(&mut self, hint: u64, length: u64, purpose: Purpose) -> Result<u64> {
+        let start = self.mappings.find_room(hint, length).ok_or(ENOMEM)?;
+        self.map_at(start..start + length, purpose)?;
+        Ok(start)
+    }
+
+    /// Replaces whatever is there with zeros.
+    pub fn map_at(&mut self, range: Range<u64>, purpose: Purpose) -> Result<()> {
+        if !self.mappings.may_hold(&range) {
+            return Err(ENOMEM);
+        }
+        self.unmap(range.clone());
+        if range.end > self.high_water {
+            self.high_water = range.end;
+            self.arena.extend(self.id, range.end);
+        }
+        self.mappings.insert(range, purpose);
+        Ok(())
+    }
+
+    pub fn is_free(&self, range: &Range<u64>) -> bool {
+        self.mappings.is_free(range)
+    }
+
+    pub fn unmap(&mut self, range: Range<u64>) {
+        self.unprotect(range.clone());
+        self.mappings.remove(range).into_iter().for_each(pages::clear);
+    }
+
+    /// Notes that reserved pages may be used from now on.
+    pub fn commit(&mut self, range: Range<u64>) {
+        self.mappings.commit(range);
+    }
+
+    /// Zeroes the anonymous pages in a range. A file's pages would read the same afterwards.
+    pub fn discard(&mut self, range: Range<u64>) {
+        let heap = range.start.max(self.slot + ANONYMOUS)..range.end.min(self.slot + MAPPINGS);
+        for part in self.mappings.anonymous_in(range).into_iter().chain([heap]) {
+            if !part.is_empty() {
+                self.unprotect(part.clone());
+                pages::clear(part);
+            }
+        }
+    }
+
+    /// The low half of the stack pointer of the thread that last locked the mutex at this address.
+    pub fn last_taker(&self, _mutex: u64) -> Option<u32> {
+        None
+    }
+
+    /// Copies whole pages onto a new mapping.
+    pub fn copy_pages(&mut self, from: Range<u64>, to: u64) {
+        self.unprotect(from.clone());
+        pages::copy_touched(from, to);
+    }
+
+    /// Makes an overflow of the thread stack that holds this address fault.
+    pub fn guard_stack(&mut self, address: u64) {
+        if let Some(start) = self.mappings.start_of_stack(address)
+            && !self.protected.contains_key(&start)
+        {
+            self.protect(start..start + PAGE, Access::None);
+        }
+    }
+
+    pub fn protect(&mut self, range: Range<u64>, access: Access) {
+        self.unprotect(range.clone());
+        pages::protect(range.clone(), access);
+        self.protected.insert(range.start, (range.end, access));
+    }
+
+    pub fn unprotect(&mut self, range: Range<u64>) {
+        self.activate();
+        while let Some((start, end, access)) = self.protection_in(&range) {
+            self.protected.remove(&start);
+            pages::protect(start.max(range.start)..end.min(range.end), Access::All);
+            let rest = [start..range.start, range.end..end].into_iter().filter(|it| !it.is_empty());
+            self.protected.extend(rest.map(|it| (it.start, (it.end, access))));
+        }
+    }
+
+    #[inline]
+    fn protection_in(&self, range: &Range<u64>) -> Option<(u64, u64, Access)> {
+        let (&start, &(end, access)) = self.protected.range(..range.end).next_back()?;
+        (end > range.start && !range.is_empty()).then_some((start, end, access))
+    }
+
+    /// Makes sure that the simulator can touch these bytes on the program's behalf.
+    #[inline]
+    fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
+        self.activate();
+        let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
+        let is_allowed = if self.slot + ANONYMOUS <= range.start && range.end <= self.high_water {
+            self.protection_in(&range).is_none_or(|(.., access)| !writes && access != Access::None)
+        } else {
+            self.modules.iter().any(|it| {
+                it.covers(
+                    if writes { &it.executable.writable } else { &it.executable.span },
+                    &range,
+                )
+            })
+        };
+        if is_allowed { Ok(()) } else { Err(EFAULT) }
+    }
+
+    #[inline]
+    pub fn read_bytes(&self, address: u64, buffer: &mut [u8]) -> Result<()> {
+        if !buffer.is_empty() {
+            self.check(address, buffer.len(), false)?;
+            pages::read(address, buffer);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn write_bytes(&self, address: u64, bytes: &[u8]) -> Result<()> {
+        if !bytes.is_empty() {
+            self.check(address, bytes.len(), true)?;
+            pages::write(address, bytes);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn read<T: Pod>(&self, address: u64) -> Result<T> {
+        let mut value = T::zeroed();
+        self.read_bytes(address, bytemuck::bytes_of_mut(&mut value))?;
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn write<T: Pod>(&self, address: u64, value: T) -> Result<()> {
+        self.write_bytes(address, bytemuck::bytes_of(&value))
+    }
+
+    /// Writes a value unless the address is null.
+    pub fn write_if_asked<T: Pod>(&self, address: u64, value: T) -> Result<()> {
+        if address == 0 { Ok(()) } else { self.write(address, value) }
+    }
+
+    /// Appends bytes to a buffer.
+    pub fn append(&self, address: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
+        if length > 0 {
+            self.check(address, length, false)?;
+        }
+        let start = buffer.len();
+        buffer.resize(start + length, 0);
+        self.read_bytes(address, &mut buffer[start..])
+    }
+
+    /// Reads a C string. Bytes that are not UTF-8 are replaced.
+    pub fn string(&self, address: u64) -> Result<String> {
+        const LONGEST: usize = 128 << 10;
+        let mut bytes = Vec::new();
+        while bytes.len() < LONGEST {
+            let (start, at) = (bytes.len(), address.wrapping_add(bytes.len() as u64));
+            self.append(at, 64 - at as usize % 64, &mut bytes)?;
+            if let Some(end) = bytes[start..].iter().position(|&byte| byte == 0) {
+                return Ok(String::from_utf8_lossy(&bytes[..start + end]).into());
+            }
+        }
+        Err(ENAMETOOLONG)
+    }
+}
+
+impl Drop for AddressSpace {
+    fn drop(&mut self) {
+        self.arena.destroy(self.id, || {
+            self.protected
+                .iter()
+                .for_each(|(&start, &(end, _))| pages::protect(start..end, Access::All));
+            self.used().into_iter().for_each(pages::clear);
+        });
+    }
+}

@@ -1,0 +1,70 @@
+//! A running program as a node of the simulator.
+
+use crate::kernel::{Kernel, Running};
+use crate::{Image, Stack};
+use reprise_host::{Event, Host, Node, NodeId, SocketId};
+use std::collections::BTreeMap;
+
+/// How to start a process.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Command {
+    /// The executable's path in the [`Image`].
+    pub program: String,
+    /// Its arguments, after its own name.
+    pub arguments: Vec<String>,
+    /// Its environment variables.
+    pub environment: BTreeMap<String, String>,
+    /// Its working directory, which must exist.
+    pub directory: String,
+    /// The machine's name.
+    pub hostname: String,
+}
+
+/// A running program, with its threads and child processes. It announces each
+/// [`Report`](crate::Report) to the system's checks. Dropping it kills it.
+///
+/// One thread at a time can have processes, since they live at fixed addresses. Another thread's
+/// [`Process::boot`] waits.
+pub struct Process(Box<Kernel>);
+
+impl Process {
+    /// Starts a program, and runs it until all its threads wait.
+    ///
+    /// # Panics
+    ///
+    /// If the host is not the simulator, or has no directory tree.
+    pub fn boot(image: &Image, node: NodeId, command: &Command, host: &mut dyn Host) -> Process {
+        let mut kernel = Box::new(Kernel::new(image, node, &command.hostname, host));
+        Running::handle(&mut kernel, host, |running| running.start(command));
+        Process(kernel)
+    }
+
+    /// What its threads are doing, in a few `name: value` lines.
+    pub fn describe(&self) -> String {
+        self.0.describe()
+    }
+
+    /// The stack of each thread.
+    pub fn stacks(&self) -> Vec<Stack> {
+        self.0.threads.iter().map(|(thread, _)| self.0.stack(thread)).collect()
+    }
+}
+
+impl Node for Process {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        Running::handle(&mut self.0, host, |running| match event {
+            Event::Timer(_) => running.timer_fired(),
+            Event::Message { from, bytes } => running.receive_datagram(from, bytes),
+            Event::Synced { token, result } => running.finish_sync(token, result),
+            _ => {}
+        });
+    }
+
+    fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
+        Running::handle(&mut self.0, host, |running| running.socket_changed(socket));
+    }
+
+    fn terminate(&mut self, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.terminate());
+    }
+}

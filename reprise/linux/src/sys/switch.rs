@@ -1,0 +1,317 @@
+//! Runs a guest's thread as a coroutine, until it needs the simulator.
+//!
+//! Rewritten instructions leave the guest through the *control block*, one page at a fixed address
+//! below 2 GiB. Any instruction can name that page without a register or the stack, so leaving the
+//! guest disturbs nothing that the program can see.
+
+use super::FIXED_END;
+use std::arch::{asm, global_asm};
+use std::mem::offset_of;
+
+pub const CONTROL: u64 = FIXED_END;
+/// Holds the address to which a system call jumps, with the return address in `rcx`.
+pub const SYSCALL_GATE: u64 = CONTROL;
+/// The same for every other exit. The guest's own `rcx` is then in [`SAVED`].
+pub const GATE: u64 = CONTROL + 8;
+/// How many more preemption points the thread may pass.
+pub const COUNTDOWN: u64 = CONTROL + 16;
+pub const SAVED: u64 = CONTROL + 24;
+/// A [`Reason`], as a number.
+pub const REASON: u64 = CONTROL + 32;
+const RESUME: u64 = CONTROL + 40;
+pub(super) const CONTEXT: u64 = CONTROL + 48;
+const HOST_STACK: u64 = CONTROL + 56;
+pub(super) const HOST_FS: u64 = CONTROL + 64;
+const HAS_FSGSBASE: u64 = CONTROL + 72;
+const TICKS: u64 = CONTROL + 80;
+const TICKS_MAX: u64 = CONTROL + 88;
+/// The wall clock and the monotonic clock, as two `timespec`s.
+const CLOCKS: u64 = CONTROL + 96;
+/// The signal, its code and its address.
+pub(super) const FAULT: u64 = CONTROL + 128;
+
+const ARCH_SET_FS: u64 = 0x1002;
+const ARCH_GET_FS: u64 = 0x1003;
+
+/// Why a thread left the guest, as rewritten code writes it.
+#[derive(Clone, Copy)]
+pub enum Reason {
+    Syscall,
+    Countdown,
+    Cpuid,
+    Rdtsc,
+    Rdtscp,
+    Fault,
+    Spinning,
+}
+
+/// Why a thread left the guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Syscall,
+    /// It passed as many preemption points as it was allowed.
+    Countdown,
+    Cpuid,
+    Rdtsc,
+    Rdtscp,
+    /// The processor refused an instruction.
+    Fault {
+        signal: i32,
+        code: i32,
+        address: u64,
+    },
+    /// The build's watchdog stopped it.
+    Spinning,
+}
+
+/// A thread's registers. The virtual processor has no AVX, so there are no others to keep.
+#[repr(C, align(16))]
+#[derive(Clone, Default)]
+pub struct Registers {
+    pub xmm: [u128; 16],
+    pub rax: u64,
+    pub rcx: u64,
+    pub rdx: u64,
+    pub rbx: u64,
+    pub rsp: u64,
+    pub rbp: u64,
+    pub rsi: u64,
+    pub rdi: u64,
+    pub r8: u64,
+    pub r9: u64,
+    pub r10: u64,
+    pub r11: u64,
+    pub r12: u64,
+    pub r13: u64,
+    pub r14: u64,
+    pub r15: u64,
+    pub rip: u64,
+    pub flags: u64,
+    pub fs: u64,
+    pub mxcsr: u32,
+}
+
+impl Registers {
+    /// The registers with which a program starts.
+    pub fn at(rip: u64, rsp: u64) -> Registers {
+        Registers { rip, rsp, mxcsr: 0x1f80, ..Registers::default() }
+    }
+
+    /// The first 18 words of a signal's `mcontext_t`, in its order.
+    pub fn in_signal_order(&mut self) -> [&mut u64; 18] {
+        let Registers { r8, r9, r10, r11, r12, r13, r14, r15, .. } = self;
+        let (rdi, rsi, rbp, rbx) = (&mut self.rdi, &mut self.rsi, &mut self.rbp, &mut self.rbx);
+        let (rdx, rax, rcx, rsp) = (&mut self.rdx, &mut self.rax, &mut self.rcx, &mut self.rsp);
+        let (rip, flags) = (&mut self.rip, &mut self.flags);
+        [r8, r9, r10, r11, r12, r13, r14, r15, rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, flags]
+    }
+}
+
+global_asm!(
+    ".macro reprise_set_fs", // To rsi. Clobbers rax, rcx, rdi, r11 and the flags.
+    "cmp qword ptr [{has_fsgsbase}], 0; je 8f",
+    "wrfsbase rsi; jmp 9f",
+    "8: mov eax, 158; mov edi, {arch_set_fs}; syscall",
+    "9:",
+    ".endm",
+    //
+    ".globl reprise_enter_guest, reprise_syscall_gate, reprise_gate, reprise_leave_guest",
+    "reprise_enter_guest:",
+    "push rbx; push rbp; push r12; push r13; push r14; push r15",
+    "mov qword ptr [{host_stack}], rsp",
+    "mov qword ptr [{context}], rdi",
+    "mov rbx, rdi",
+    "mov rsi, [rbx + {fs}]",
+    "reprise_set_fs",
+    "ldmxcsr [rbx + {mxcsr}]",
+    ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
+    "movaps xmm\\n, [rbx + 16 * \\n]",
+    ".endr",
+    "mov rax, [rbx + {rip}]; mov qword ptr [{resume}], rax",
+    // `popf` is slow. An addition sets the overflow flag, and `sahf` sets the others.
+    "mov rax, [rbx + {flags}]; xchg ah, al; and al, 8; add al, 0x7c; sahf",
+    "mov rax, [rbx + {r}]; mov rcx, [rbx + {r} + 8]; mov rdx, [rbx + {r} + 16]",
+    "mov rsp, [rbx + {r} + 32]; mov rbp, [rbx + {r} + 40]",
+    "mov rsi, [rbx + {r} + 48]; mov rdi, [rbx + {r} + 56]",
+    ".irp n,8,9,10,11,12,13,14,15",
+    "mov r\\n, [rbx + {r} + 8 * \\n]",
+    ".endr",
+    "mov rbx, [rbx + {r} + 24]",
+    "jmp qword ptr [{resume}]",
+    //
+    // `clock_gettime` is most of a program's calls, so it is answered here, as a vDSO would.
+    "2: cmp edi, 1; ja 3f",
+    "mov rcx, qword ptr [{ticks}]; cmp rcx, qword ptr [{ticks_max}]; jae 3f",
+    "inc rcx; mov qword ptr [{ticks}], rcx",
+    "lea eax, [rdi + rdi]",
+    "add rcx, [8 * rax + {clocks} + 8]; mov [rsi + 8], rcx",
+    "mov rcx, [8 * rax + {clocks}]; mov [rsi], rcx",
+    "xor eax, eax; jmp r11",
+    "reprise_syscall_gate:",
+    "mov r11, rcx; lea ecx, [rax - 228]; jrcxz 2b",
+    "3: mov qword ptr [{reason}], 0; mov qword ptr [{saved}], r11; mov rcx, r11",
+    //
+    "reprise_gate:",
+    "mov qword ptr [{resume}], rcx",
+    "mov rcx, qword ptr [{context}]",
+    "mov [rcx + {r}], rax; mov [rcx + {r} + 16], rdx; mov [rcx + {r} + 24], rbx",
+    "mov [rcx + {r} + 32], rsp; mov [rcx + {r} + 40], rbp",
+    "mov [rcx + {r} + 48], rsi; mov [rcx + {r} + 56], rdi",
+    ".irp n,8,9,10,11,12,13,14,15",
+    "mov [rcx + {r} + 8 * \\n], r\\n",
+    ".endr",
+    "mov rax, qword ptr [{saved}]; mov [rcx + {r} + 8], rax",
+    "mov rax, qword ptr [{resume}]; mov [rcx + {rip}], rax",
+    "mov rsp, qword ptr [{host_stack}]",
+    "pushfq; pop qword ptr [rcx + {flags}]",
+    "stmxcsr [rcx + {mxcsr}]",
+    ".irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
+    "movaps [rcx + 16 * \\n], xmm\\n",
+    ".endr",
+    //
+    "reprise_leave_guest:",
+    "mov rsp, qword ptr [{host_stack}]",
+    "mov rsi, qword ptr [{host_fs}]",
+    "reprise_set_fs",
+    "pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx",
+    "ret",
+    has_fsgsbase = const HAS_FSGSBASE,
+    arch_set_fs = const ARCH_SET_FS,
+    host_stack = const HOST_STACK,
+    host_fs = const HOST_FS,
+    context = const CONTEXT,
+    resume = const RESUME,
+    reason = const REASON,
+    saved = const SAVED,
+    ticks = const TICKS,
+    ticks_max = const TICKS_MAX,
+    clocks = const CLOCKS,
+    r = const offset_of!(Registers, rax),
+    rip = const offset_of!(Registers, rip),
+    flags = const offset_of!(Registers, flags),
+    fs = const offset_of!(Registers, fs),
+    mxcsr = const offset_of!(Registers, mxcsr),
+);
+
+unsafe extern "sysv64" {
+    fn reprise_enter_guest(registers: *mut Registers);
+    fn reprise_syscall_gate();
+    fn reprise_gate();
+    pub(super) fn reprise_leave_guest();
+}
+
+/// The right to run guests. Its maker ensures that one thread at a time holds one.
+pub struct Processor(std::marker::PhantomData<*const ()>);
+
+impl Processor {
+    /// Prepares the control block and the traps for the calling thread.
+    pub fn claim() -> Processor {
+        static MAPPED: std::sync::Once = std::sync::Once::new();
+        MAPPED.call_once(|| {
+            let (access, flags) = (
+                libc::PROT_READ | libc::PROT_WRITE,
+                libc::MAP_FIXED_NOREPLACE | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS,
+            );
+            // SAFETY: the call replaces no existing mapping.
+            let at = unsafe { libc::mmap(CONTROL as _, 4096, access, flags, -1, 0) };
+            assert_eq!(at as u64, CONTROL, "the address of the control block is taken");
+            const HWCAP2_FSGSBASE: u64 = 2;
+            // SAFETY: the call takes only a number.
+            store(HAS_FSGSBASE, unsafe { libc::getauxval(libc::AT_HWCAP2) } & HWCAP2_FSGSBASE);
+            store(SYSCALL_GATE, reprise_syscall_gate as *const () as u64);
+            store(GATE, reprise_gate as *const () as u64);
+        });
+        store(HOST_FS, fs_base());
+        super::traps::install();
+        Processor(std::marker::PhantomData)
+    }
+
+    /// Runs a thread, whose address space must be in place. It may pass `countdown` preemption
+    /// points, which must be at least one, and `countdown` is left with the rest.
+    #[inline]
+    pub fn run(&self, registers: &mut Registers, countdown: &mut u64) -> Exit {
+        store(COUNTDOWN, *countdown);
+        // SAFETY: the guest returns through a gate or a trap, and both restore the host's stack,
+        // FS base and callee-saved registers. See the parent module for what else it can do.
+        unsafe { reprise_enter_guest(registers) };
+        *countdown = load(COUNTDOWN);
+        const EXITS: [Exit; 5] =
+            [Exit::Syscall, Exit::Countdown, Exit::Cpuid, Exit::Rdtsc, Exit::Rdtscp];
+        match load(REASON) as usize {
+            reason if reason < EXITS.len() => EXITS[reason],
+            reason if reason == Reason::Spinning as usize => Exit::Spinning,
+            _ => Exit::Fault {
+                signal: load(FAULT) as i32,
+                code: load(FAULT + 8) as i32,
+                address: load(FAULT + 16),
+            },
+        }
+    }
+
+    /// Lets the guest read the wall clock and the monotonic clock up to `reads` times without an
+    /// exit. Both are in nanoseconds, and each reading is one nanosecond later than the last.
+    #[inline]
+    pub fn offer_clocks(&self, clocks: [u64; 2], mut reads: u64) {
+        const SECOND: u64 = 1_000_000_000;
+        for (at, nanos) in [CLOCKS, CLOCKS + 16].into_iter().zip(clocks) {
+            store(at, nanos / SECOND);
+            store(at + 8, nanos % SECOND);
+            reads = reads.min(SECOND - 1 - nanos % SECOND);
+        }
+        store(TICKS, 0);
+        store(TICKS_MAX, reads);
+    }
+
+    /// How often the guest has read the clocks since they were offered.
+    #[inline]
+    pub fn clock_reads(&self) -> u64 {
+        load(TICKS)
+    }
+}
+
+#[inline]
+pub(super) fn load(field: u64) -> u64 {
+    // SAFETY: callers name fields of the control block, which is never unmapped.
+    unsafe { (field as *const u64).read_volatile() }
+}
+
+#[inline]
+pub(super) fn store(field: u64, value: u64) {
+    // SAFETY: as for `load`.
+    unsafe { (field as *mut u64).write_volatile(value) }
+}
+
+/// The base of the thread-local storage in use. It reads none of that storage itself.
+pub(super) fn fs_base() -> u64 {
+    let mut base = 0u64;
+    if load(HAS_FSGSBASE) != 0 {
+        // SAFETY: the kernel has said that the instruction is enabled.
+        unsafe { asm!("rdfsbase {}", out(reg) base, options(nomem, nostack)) };
+    } else {
+        // SAFETY: the call writes one word through the pointer.
+        unsafe { arch_prctl(ARCH_GET_FS, &raw mut base as u64) };
+    }
+    base
+}
+
+/// # Safety
+///
+/// Host code may use thread-local storage only while the base is the host's.
+pub(super) unsafe fn set_fs_base(base: u64) {
+    // SAFETY: the caller's promise, and the kernel's that the instruction is enabled.
+    unsafe {
+        match load(HAS_FSGSBASE) {
+            0 => arch_prctl(ARCH_SET_FS, base),
+            _ => asm!("wrfsbase {}", in(reg) base, options(nostack)),
+        }
+    }
+}
+
+/// The C library's wrapper would touch `errno`, which is thread-local.
+unsafe fn arch_prctl(operation: u64, argument: u64) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        asm!("syscall", inout("rax") libc::SYS_arch_prctl => _, in("rdi") operation,
+            in("rsi") argument, out("rcx") _, out("r11") _, options(nostack));
+    }
+}

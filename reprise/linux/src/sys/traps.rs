@@ -1,0 +1,146 @@
+//! Real signals that arrive while a guest runs, and the seccomp backstop.
+//!
+//! A guest's fault becomes an [`Exit`](super::switch::Exit). A system call that the rewriter missed
+//! is stopped by seccomp before it reaches the kernel, and becomes an ordinary exit too, only
+//! slower. Every signal that is not a guest's goes on to the handler that was there before.
+
+use super::switch::{self, CONTEXT, FAULT, HOST_FS, REASON, Reason, Registers, load, store};
+use super::{GUEST_RANGE, is_guest_address};
+use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, ucontext_t};
+use std::cell::Cell;
+use std::sync::Once;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// What the build's watchdog sends to a thread that has used up its CPU time.
+const SPINNING: c_int = libc::SIGUSR1;
+const FAULTS: [c_int; 6] = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS];
+const WATCHDOG: [c_int; 3] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ];
+
+/// The earlier handler of each signal.
+static EARLIER: [AtomicUsize; 32] = [const { AtomicUsize::new(0) }; 32];
+
+/// Installs the handlers once for the process, and the backstop once for the calling thread.
+pub(super) fn install() {
+    static HANDLERS: Once = Once::new();
+    thread_local!(static HAS_BACKSTOP: Cell<bool> = const { Cell::new(false) });
+    HANDLERS.call_once(|| FAULTS.into_iter().chain(WATCHDOG).for_each(catch));
+    if !HAS_BACKSTOP.replace(true) {
+        install_backstop();
+    }
+}
+
+/// The handler runs on the alternate stack that Rust's runtime gives each thread.
+fn catch(signal: c_int) {
+    // SAFETY: all zeros is a valid `sigaction`, and the handler has the signature that
+    // `SA_SIGINFO` calls for.
+    unsafe {
+        let (mut action, mut earlier): (libc::sigaction, libc::sigaction) = std::mem::zeroed();
+        action.sa_sigaction = align_stack_and_handle as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+        assert_eq!(libc::sigaction(signal, &action, &mut earlier), 0);
+        EARLIER[signal as usize].store(earlier.sa_sigaction, Relaxed);
+    }
+}
+
+/// Traps every system call that is made from a guest's addresses. Emulators refuse the filter, and
+/// there the rewriting stands alone.
+fn install_backstop() {
+    const LOAD: u16 = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16;
+    const IF_EQUAL: u16 = (libc::BPF_JMP | libc::BPF_JEQ) as u16;
+    const IF_AT_LEAST: u16 = (libc::BPF_JMP | libc::BPF_JGE) as u16;
+    const RETURN: u16 = libc::BPF_RET as u16;
+    const CALLER_HIGH_HALF: u32 = 12;
+    let step = |code, k, jt, jf| libc::sock_filter { code, jt, jf, k };
+    let mut steps = [
+        step(LOAD, CALLER_HIGH_HALF, 0, 0),
+        step(IF_EQUAL, 0, 3, 0),
+        step(IF_EQUAL, u32::MAX, 2, 0), // The legacy vsyscall page.
+        step(IF_AT_LEAST, (GUEST_RANGE.start >> 32) as u32, 0, 2),
+        step(IF_AT_LEAST, (GUEST_RANGE.end >> 32) as u32, 1, 0),
+        step(RETURN, libc::SECCOMP_RET_TRAP, 0, 0),
+        step(RETURN, libc::SECCOMP_RET_ALLOW, 0, 0),
+    ];
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    // SAFETY: the kernel copies the program, which is valid for the length of the call.
+    unsafe {
+        libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0, &program);
+    }
+}
+
+/// QEMU 7 enters signal handlers on a misaligned stack.
+// SAFETY: this is an ordinary frame around one call, which passes on the three arguments.
+#[unsafe(naked)]
+extern "C" fn align_stack_and_handle() {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rbp; .cfi_def_cfa_offset 16; .cfi_offset rbp, -16",
+        "mov rbp, rsp; .cfi_def_cfa_register rbp; and rsp, -16; call {}",
+        "leave; .cfi_def_cfa rsp, 8; ret",
+        ".cfi_endproc",
+        sym handle,
+    )
+}
+
+/// It may run with the guest's FS base, so it must not use thread-local storage.
+extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    let fs = switch::fs_base();
+    if !is_guest_address(fs) {
+        return pass_on(signal, info, context);
+    }
+    let rip = context.uc_mcontext.gregs[libc::REG_RIP as usize] as u64;
+    match signal {
+        SIGSYS => leave_guest(Reason::Syscall, context),
+        SPINNING if is_guest_address(rip) => leave_guest(Reason::Spinning, context),
+        // The thread is half way through a switch. The watchdog will try again.
+        SPINNING => {}
+        _ if FAULTS.contains(&signal) && info.si_code > 0 => {
+            store(FAULT, signal as u64);
+            store(FAULT + 8, info.si_code as u64);
+            // SAFETY: these signals set `si_addr`.
+            store(FAULT + 16, unsafe { info.si_addr() } as u64);
+            leave_guest(Reason::Fault, context);
+        }
+        // SAFETY: the earlier handler is host code, and runs with the host's base.
+        _ => unsafe {
+            switch::set_fs_base(load(HOST_FS));
+            pass_on(signal, info, context);
+            switch::set_fs_base(fs);
+        },
+    }
+}
+
+/// Saves the guest's registers as a gate would, and makes the signal return to the host.
+fn leave_guest(reason: Reason, context: &mut ucontext_t) {
+    const DIRECTION_FLAG: i64 = 0x400;
+    let machine = &mut context.uc_mcontext;
+    // SAFETY: a guest is running, so `Processor::run` has lent its registers, and the kernel has
+    // saved the floating-point state.
+    let (registers, floats) =
+        unsafe { (&mut *(load(CONTEXT) as *mut Registers), &*machine.fpregs) };
+    for (register, value) in registers.in_signal_order().into_iter().zip(machine.gregs) {
+        *register = value as u64;
+    }
+    for (register, value) in registers.xmm.iter_mut().zip(&floats._xmm) {
+        *register = bytemuck::cast(value.element);
+    }
+    registers.mxcsr = floats.mxcsr;
+    store(REASON, reason as u64);
+    machine.gregs[libc::REG_EFL as usize] &= !DIRECTION_FLAG;
+    machine.gregs[libc::REG_RIP as usize] = switch::reprise_leave_guest as *const () as i64;
+}
+
+fn pass_on(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
+    // SAFETY: any other value is a handler, and one that takes fewer arguments ignores the rest.
+    unsafe {
+        match EARLIER[signal as usize].load(Relaxed) {
+            libc::SIG_IGN => {}
+            libc::SIG_DFL => {
+                libc::signal(signal, libc::SIG_DFL);
+                libc::raise(signal);
+            }
+            handler => std::mem::transmute::<usize, Handler>(handler)(signal, info, context),
+        }
+    }
+}

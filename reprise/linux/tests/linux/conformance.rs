@@ -1,0 +1,66 @@
+//! `programs/conformance.c` prints the result of each of its calls. Real Linux is the reference: the
+//! simulated run must print the same, however the program is linked and its threads are scheduled.
+
+use crate::lab::Program;
+use reprise_linux::Report;
+use serde_json::json;
+
+const SUITES: [&str; 12] = [
+    "files",
+    "directories",
+    "locks",
+    "memory",
+    "mapped_files",
+    "pipes",
+    "polling",
+    "tcp",
+    "other_sockets",
+    "threads",
+    "signals",
+    "processes",
+];
+
+fn conforms(options: &[&str]) {
+    let program = Program::compile("conformance.c", options);
+    let preempt = json!({ "preempt": { "per_million": 200_000 } });
+    let preempted = json!([{ "at": "0s", "lasts": "8s", "target": "all", "do": preempt }]);
+    for suite in SUITES {
+        let expected = program.run_for_real(suite);
+        assert!(expected.len() >= 10, "{suite} checks too little");
+        for (luck, faults) in [(1, json!([])), (2, preempted.clone())] {
+            let run = program.simulate(suite, luck, faults.clone());
+            let differences: Vec<_> =
+                expected.iter().zip(&run.lines).filter(|(a, b)| a != b).collect();
+            assert!(differences.is_empty(), "{suite}, real and simulated: {differences:#?}");
+            let last = run.lines.last();
+            assert_eq!(
+                run.reports,
+                [Report::Exited { code: 0, terminated: false }],
+                "{suite} after {last:?}"
+            );
+            assert_eq!(run.lines.len(), expected.len());
+            let again = program.simulate(suite, luck, faults);
+            assert_eq!(again.outcome.trace_hash, run.outcome.trace_hash, "{suite} does not repeat");
+        }
+    }
+}
+
+#[test]
+fn a_dynamically_linked_program_sees_what_it_would_on_linux() {
+    conforms(&["-pie"]);
+}
+
+#[test]
+fn a_dynamically_linked_program_at_a_fixed_address_sees_what_it_would_on_linux() {
+    conforms(&["-no-pie", "-fno-pie"]);
+}
+
+#[test]
+fn a_static_program_sees_what_it_would_on_linux() {
+    conforms(&["-static-pie"]);
+}
+
+#[test]
+fn a_stripped_static_program_at_a_fixed_address_sees_what_it_would_on_linux() {
+    conforms(&["-static", "-s"]);
+}

@@ -1,0 +1,144 @@
+//! Compiles a program of `programs/`, and runs it on one simulated node or on this machine.
+
+use reprise_host::{Host, NodeId};
+use reprise_linux::{Command, Image, Process, Report, dependencies};
+use reprise_plan::{Outcome, Plan, PlanError, Violation};
+use reprise_sim::{ClientEvent, Clients, Inspector, Machines, Observation, Setup, Spec, System};
+use serde_json::{Value, json};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::Path;
+use tempfile::TempDir;
+
+pub struct Program {
+    directory: TempDir,
+    image: Image,
+}
+
+pub struct Run {
+    pub outcome: Outcome,
+    pub lines: Vec<String>,
+    /// Every report that is not a line.
+    pub reports: Vec<Report>,
+}
+
+thread_local! {
+    static STARTS: RefCell<Option<(Image, Command)>> = const { RefCell::new(None) };
+    static REPORTS: RefCell<Vec<Report>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Program {
+    pub fn compile(source: &str, options: &[&str]) -> Program {
+        let directory = TempDir::new().unwrap();
+        let (sources, output) = (
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/linux/programs"),
+            directory.path().join("program"),
+        );
+        let (compiler, usual) = if source.ends_with(".rs") {
+            ("rustc", ["-O", "--edition=2024"])
+        } else {
+            ("cc", ["-O1", "-w"])
+        };
+        let mut command = std::process::Command::new(compiler);
+        command.arg(sources.join(source)).args(usual).args(options).arg("-o").arg(&output);
+        assert!(command.status().unwrap().success(), "{source} does not compile");
+
+        let read = |path: &Path| &*std::fs::read(path).unwrap().leak();
+        let mut files = BTreeMap::from([("/bin/program".to_string(), read(&output))]);
+        let needs = dependencies(files["/bin/program"]).unwrap();
+        let libraries = needs.needed.iter().map(|name| format!("/lib/x86_64-linux-gnu/{name}"));
+        files.extend(
+            libraries.chain(needs.interpreter).map(|path| (path.clone(), read(path.as_ref()))),
+        );
+        Program { directory, image: Image::new(files).unwrap() }
+    }
+
+    /// What it prints on this machine, in an empty directory.
+    pub fn run_for_real(&self, argument: &str) -> Vec<String> {
+        let empty = TempDir::new().unwrap();
+        let mut command = std::process::Command::new(self.directory.path().join("program"));
+        let output = command.arg(argument).current_dir(empty.path()).output().unwrap();
+        assert!(output.status.success(), "{argument} fails on real Linux: {output:?}");
+        String::from_utf8(output.stdout).unwrap().lines().map(String::from).collect()
+    }
+
+    /// Runs it for ten simulated seconds, or until it ends other than by a fault.
+    pub fn simulate(&self, argument: &str, luck: u64, faults: Value) -> Run {
+        let plan = json!({
+            "luck": luck.to_string(), "calm_at": "8s", "calm_for": "2s", "faults": faults,
+            "workload": {
+                "clients": 1, "mix": { "none": 1 }, "keys": 1, "key_skew": 1,
+                "value_bytes_min": 1, "value_bytes_max": 1, "rate": 0,
+            },
+        });
+        let command = Command {
+            program: "/bin/program".into(),
+            arguments: vec![argument.into()],
+            directory: "/data".into(),
+            ..Command::default()
+        };
+        // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
+        let simulate = || {
+            STARTS.set(Some((self.image.clone(), command)));
+            let outcome =
+                reprise_sim::run::<Lab>(&Plan::from_json(&plan.to_string()).unwrap(), &mut ());
+            let (mut lines, mut reports) = (Vec::new(), Vec::new());
+            for report in REPORTS.take() {
+                match report {
+                    Report::Line { text, .. } => lines.push(text),
+                    other => reports.push(other),
+                }
+            }
+            Run { outcome: outcome.unwrap(), lines, reports }
+        };
+        std::thread::scope(|scope| scope.spawn(simulate).join().unwrap())
+    }
+}
+
+struct Lab;
+
+impl System for Lab {
+    type Node = Process;
+
+    fn spec() -> Spec {
+        Spec {
+            name: "lab",
+            nodes: 1,
+            operations: &["none"],
+            properties: &[("ended", "")],
+            ..Spec::default()
+        }
+    }
+
+    fn machines() -> Machines {
+        let data = reprise_sim::InitialEntry { path: "/data".into(), contents: None };
+        Machines { initial_files: vec![vec![data]].leak(), ..Machines::default() }
+    }
+
+    fn new(_: &Setup<'_>) -> Result<Lab, PlanError> {
+        Ok(Lab)
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Process> + 'static {
+        let (image, command) = STARTS.take().unwrap();
+        move |node, host| Some(Process::boot(&image, node, &command, host))
+    }
+
+    fn drive(&mut self, _: &mut dyn Clients, _: ClientEvent<'_>) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    fn observe(&mut self, _: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        let Observation::Announced { fact, .. } = seen else { return Ok(()) };
+        let report = fact.downcast_ref::<Report>().unwrap();
+        REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
+        match report {
+            Report::Line { .. } => Ok(()),
+            _ => Err(Violation::new("ended", "ended", "The program ended.")),
+        }
+    }
+
+    fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
+        Ok(())
+    }
+}

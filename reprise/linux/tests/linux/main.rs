@@ -1,0 +1,5 @@
+//! Real programs, compiled here and run in the simulator.
+
+mod conformance;
+mod failures;
+mod lab;

@@ -1,0 +1,518 @@
+// Makes system calls and prints their results. It must print nothing that differs between two
+// runs on real Linux, such as addresses, ports, process IDs or times.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define SHOW(call) show(#call, (long)(call))
+#define TEXT(call) (memset(buffer, 0, sizeof buffer), SHOW(call), printf("  text: %s\n", buffer))
+#define PAGE 4096
+
+static char buffer[256], large[1 << 20];
+static struct stat status;
+
+static void show(const char *call, long result) {
+    printf("%s = %ld %s\n", call, result, result == -1 ? strerrorname_np(errno) : "");
+}
+
+static long size_of(const char *path) { return stat(path, &status) ? -1 : status.st_size; }
+static int failed(void *mapping) { return mapping == MAP_FAILED ? -1 : 0; }
+
+static long millis(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+static int events_within(int fd, int wanted, int timeout) {
+    struct pollfd entry = {fd, wanted};
+    poll(&entry, 1, timeout);
+    return entry.revents;
+}
+
+static int events(int fd) { return events_within(fd, POLLIN | POLLOUT | POLLRDHUP, 0); }
+static void await(int fd, int wanted) { events_within(fd, wanted, 5000); }
+
+static void files(void) {
+    SHOW(open("missing", O_RDONLY));
+    int fd = open("a", O_RDWR | O_CREAT | O_EXCL, 0640);
+    SHOW(open("a", O_RDWR | O_CREAT | O_EXCL, 0640));
+    SHOW(write(fd, "hello world", 11));
+    SHOW(lseek(fd, -5, SEEK_END));
+    TEXT(read(fd, buffer, 100));
+    TEXT(read(fd, buffer, 100));
+    SHOW(lseek(fd, -1, SEEK_SET));
+    SHOW(pwrite(fd, "x", 1, 20));
+    TEXT(pread(fd, buffer, 100, 0));
+    SHOW(lseek(fd, 0, SEEK_CUR));
+    struct iovec parts[] = {{"ab", 2}, {"", 0}, {"cde", 3}}, room[] = {{buffer, 12}, {buffer + 12, 9}};
+    SHOW(writev(fd, parts, 3));
+    TEXT(preadv(fd, room, 2, 0));
+    SHOW(ftruncate(fd, 4) + size_of("a"));
+    SHOW(posix_fallocate(fd, 0, 9000) + size_of("a"));
+    SHOW(fchmod(fd, 0604) + fstat(fd, &status) + status.st_mode);
+    SHOW(fsync(fd) + fdatasync(fd));
+    SHOW(write(fd, (void *)8, 5));
+    int appending = open("a", O_WRONLY | O_APPEND | O_TRUNC | O_DSYNC), reading = open("a", O_RDONLY);
+    SHOW(write(appending, "one", 3) + write(appending, "two", 3));
+    SHOW(read(appending, buffer, 1));
+    SHOW(write(reading, "x", 1));
+    SHOW(ftruncate(reading, 0));
+    int copy = dup(reading);
+    TEXT(read(reading, buffer, 2) + read(copy, buffer + 2, 2));
+    SHOW(dup2(copy, 77) + fcntl(copy, F_DUPFD_CLOEXEC, 77) + fcntl(78, F_GETFD));
+    SHOW(close(copy) + close(copy));
+    SHOW(link("a", "b") + unlink("a") + size_of("b"));
+    SHOW(unlink("b") + size_of("b"));
+    TEXT(pread(fd, buffer, 100, 0));
+    int other = open("c", O_RDWR | O_CREAT, 0600);
+    off_t from = 1;
+    SHOW(sendfile(other, fd, &from, 3) + from);
+    SHOW(copy_file_range(fd, &from, other, NULL, 100, 0));
+    TEXT(pread(other, buffer, 100, 0));
+    SHOW(isatty(other));
+    struct statx extended;
+    SHOW(statx(AT_FDCWD, "c", 0, STATX_ALL, &extended) + extended.stx_size + extended.stx_mode);
+}
+
+static void list(const char *path) {
+    struct dirent **entries;
+    int count = scandir(path, &entries, NULL, alphasort);
+    for (int i = 0; i < count; i++) printf("  entry: %s\n", entries[i]->d_name);
+}
+
+static void directories(void) {
+    SHOW(mkdir("d/e", 0700));
+    SHOW(mkdir("d", 0700) + mkdir("d/e", 0700));
+    SHOW(mkdir("d", 0700));
+    int directory = open("d", O_RDONLY | O_DIRECTORY);
+    close(openat(directory, "file", O_CREAT | O_WRONLY, 0600));
+    list("d/e/..");
+    SHOW(open("d/file", O_RDONLY | O_DIRECTORY));
+    SHOW(open("d/file/x", O_RDONLY));
+    SHOW(open("d", O_WRONLY));
+    SHOW(read(directory, buffer, 1));
+    SHOW(rmdir("d"));
+    SHOW(unlink("d/e"));
+    SHOW(rmdir("d/file"));
+    SHOW(rename("d", "d/e/inside"));
+    SHOW(rename("d/file", "d/e"));
+    SHOW(renameat2(directory, "e", directory, "file", RENAME_NOREPLACE));
+    SHOW(rename("d", "moved") + fstatat(directory, "file", &status, 0) + fsync(directory));
+    SHOW(readlink("moved", buffer, 10));
+    SHOW(chdir("moved/file"));
+    SHOW(chdir("moved/e") + access("../file", F_OK));
+    printf("%s\n", strrchr(getcwd(buffer, sizeof buffer), '/'));
+    SHOW(access("", F_OK));
+}
+
+static int lock(int fd, int command, int kind, int start, int length) {
+    struct flock request = {kind, SEEK_SET, start, length};
+    return fcntl(fd, command, &request) ? -1 : request.l_type;
+}
+
+static void locks(void) {
+    int a = open("lock", O_RDWR | O_CREAT, 0600), b = open("lock", O_RDWR);
+    SHOW(flock(a, LOCK_SH) + flock(b, LOCK_SH));
+    SHOW(flock(a, LOCK_EX | LOCK_NB));
+    SHOW(flock(b, LOCK_UN) + flock(a, LOCK_EX | LOCK_NB));
+    SHOW(flock(b, LOCK_SH | LOCK_NB));
+    SHOW(lock(a, F_SETLK, F_WRLCK, 0, 10) + lock(b, F_SETLK, F_WRLCK, 0, 10));
+    SHOW(lock(b, F_GETLK, F_WRLCK, 0, 0));
+    SHOW(lock(b, F_OFD_SETLK, F_RDLCK, 5, 1));
+    SHOW(lock(a, F_SETLK, F_UNLCK, 4, 3) + lock(b, F_OFD_SETLK, F_RDLCK, 5, 1));
+    SHOW(lock(b, F_OFD_GETLK, F_RDLCK, 7, 1));
+    SHOW(close(a) + lock(b, F_OFD_SETLK, F_WRLCK, 0, 0) + flock(b, LOCK_EX | LOCK_NB));
+}
+
+static char *anonymous(void *at, size_t length, int protection, int flags) {
+    return mmap(at, length, protection, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+}
+
+static void memory(void) {
+    char *pages = anonymous(NULL, 64 * PAGE, PROT_READ | PROT_WRITE, 0);
+    memset(pages, 7, 64 * PAGE);
+    SHOW(madvise(pages + PAGE, 40 * PAGE, MADV_DONTNEED) + pages[0] + pages[PAGE] + pages[41 * PAGE]);
+    SHOW(anonymous(pages, PAGE, PROT_READ, MAP_FIXED)[0]);
+    SHOW(failed(anonymous(pages, PAGE, PROT_READ, MAP_FIXED_NOREPLACE)));
+    SHOW(failed(anonymous(NULL, 0, PROT_READ, 0)));
+    SHOW(munmap(pages + 1, PAGE));
+    char *moved = mremap(pages + 50 * PAGE, PAGE, 900 * PAGE, MREMAP_MAYMOVE);
+    SHOW(moved[0] + moved[899 * PAGE]);
+    SHOW(munmap(moved, 900 * PAGE) + anonymous(NULL, 900 * PAGE, PROT_READ, 0)[0]);
+    char *reserved = anonymous(NULL, 3L << 30, PROT_NONE, MAP_NORESERVE);
+    SHOW(mprotect(reserved + (2L << 30), PAGE, PROT_READ | PROT_WRITE) + ++reserved[2L << 30]);
+    char *heap = sbrk(8 * PAGE);
+    heap[7 * PAGE] = 1;
+    sbrk(-8 * PAGE);
+    SHOW(((char *)sbrk(8 * PAGE))[7 * PAGE]);
+    // Code that is made at run time was never rewritten, so only the backstop sees this `getuid`.
+    char *code = anonymous(NULL, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, 0);
+    memcpy(code, "\xb8\x66\0\0\0\x0f\x05\xc3", 8);
+    SHOW(((long (*)(void))code)() == getuid());
+}
+
+static void mapped_files(void) {
+    int fd = open("mapped", O_RDWR | O_CREAT, 0600);
+    write(fd, "on disk", 7);
+    ftruncate(fd, 100 * PAGE);
+    char *shared = mmap(NULL, 200 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    char *viewer = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0);
+    char *private = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, 0);
+    strcpy(private, "private");
+    printf("%s\n", shared);
+    strcpy(shared, "in memory");
+    TEXT(pread(fd, buffer, 50, 0));
+    printf("%s, %s\n", viewer, private);
+    SHOW(pwrite(fd, "written", 8, 0));
+    printf("%s, %s\n", shared, viewer);
+    for (int page = 0; page < 100; page++) shared[page * PAGE + 100] = page;
+    SHOW(msync(shared, 100 * PAGE, MS_SYNC) + pread(fd, buffer, 1, 99 * PAGE + 100) + buffer[0]);
+    SHOW(pread(fd, shared + 50 * PAGE, 8, 0));
+    TEXT(pread(fd, buffer, 8, 50 * PAGE));
+    SHOW(pwrite(fd, "grown", 6, 150 * PAGE));
+    printf("%s\n", shared + 150 * PAGE);
+    shared = mremap(shared, 200 * PAGE, 900 * PAGE, MREMAP_MAYMOVE);
+    strcpy(shared + 150 * PAGE, "moved");
+    SHOW(munmap(shared, 900 * PAGE));
+    TEXT(pread(fd, buffer, 6, 150 * PAGE));
+    SHOW(ftruncate(fd, 2) + ftruncate(fd, PAGE) + strlen(viewer));
+    SHOW(failed(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, open("mapped", O_RDONLY), 0)));
+}
+
+static void *drain(void *fd) {
+    long total = 0, count;
+    char room[5000];
+    while ((count = read((long)fd, room, sizeof room)) > 0) total += count;
+    return (void *)total;
+}
+
+static long join(pthread_t thread) {
+    void *result;
+    pthread_join(thread, &result);
+    return (long)result;
+}
+
+static pthread_t start(void *(*body)(void *), long argument) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, body, (void *)argument);
+    return thread;
+}
+
+static void pipes(void) {
+    int ends[2], unread;
+    signal(SIGPIPE, SIG_IGN);
+    pipe2(ends, O_NONBLOCK);
+    SHOW(read(ends[0], buffer, 1));
+    SHOW(events(ends[0]) * 1000 + events(ends[1]));
+    SHOW(write(ends[1], large, sizeof large));
+    SHOW(write(ends[1], "x", 1));
+    SHOW(events(ends[0]) * 1000 + events(ends[1]));
+    SHOW(ioctl(ends[0], FIONREAD, &unread) + unread);
+    SHOW(lseek(ends[0], 0, SEEK_SET));
+    SHOW(close(ends[0]) + write(ends[1], "x", 1));
+    pipe(ends);
+    pthread_t reader = start(drain, ends[0]);
+    SHOW(write(ends[1], large, sizeof large));
+    SHOW(close(ends[1]) + join(reader));
+    SHOW(events(ends[0]));
+    eventfd_t value;
+    int counter = eventfd(2, EFD_NONBLOCK), semaphore = eventfd(2, EFD_SEMAPHORE);
+    SHOW(eventfd_write(counter, 3) + eventfd_read(counter, &value) + value);
+    SHOW(eventfd_read(counter, &value));
+    SHOW(eventfd_read(semaphore, &value) + value + events(semaphore));
+}
+
+static int watch(int epoll, int operation, int fd, int wanted) {
+    return epoll_ctl(epoll, operation, fd, &(struct epoll_event){wanted, {.u64 = 1L << 40 | fd}});
+}
+
+static long harvest(int epoll, int timeout) {
+    struct epoll_event ready[4];
+    int count = epoll_wait(epoll, ready, 4, timeout);
+    return count == 1 ? ready[0].events + (ready[0].data.u64 >> 40) * 1000 : count;
+}
+
+static void polling(void) {
+    int epoll = epoll_create1(0), outer = epoll_create1(0), counter = eventfd(1, 0);
+    SHOW(watch(epoll, EPOLL_CTL_MOD, counter, EPOLLIN));
+    SHOW(watch(epoll, EPOLL_CTL_ADD, counter, EPOLLIN) + watch(outer, EPOLL_CTL_ADD, epoll, EPOLLIN));
+    SHOW(watch(epoll, EPOLL_CTL_ADD, counter, EPOLLIN));
+    SHOW(harvest(epoll, 0) + harvest(epoll, 0) + harvest(outer, 0));
+    SHOW(watch(epoll, EPOLL_CTL_MOD, counter, EPOLLIN | EPOLLET) + harvest(epoll, 0));
+    SHOW(harvest(epoll, 0) + harvest(outer, 0));
+    SHOW(eventfd_write(counter, 1) + harvest(epoll, 0));
+    SHOW(watch(epoll, EPOLL_CTL_MOD, counter, EPOLLIN | EPOLLONESHOT) + harvest(epoll, 0));
+    SHOW(eventfd_write(counter, 1) + harvest(epoll, 0));
+    SHOW(watch(epoll, EPOLL_CTL_MOD, counter, EPOLLOUT) + close(counter) + harvest(epoll, 0));
+    long began = millis();
+    SHOW(harvest(epoll, 20) == 0 && millis() - began >= 20);
+    int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+    uint64_t expirations;
+    SHOW(read(timer, &expirations, 8));
+    timerfd_settime(timer, 0, &(struct itimerspec){{0, 5000000}, {0, 5000000}}, NULL);
+    SHOW(watch(epoll, EPOLL_CTL_ADD, timer, EPOLLIN) + harvest(epoll, -1));
+    SHOW(usleep(20000) + read(timer, &expirations, 8) + (expirations >= 4));
+    fd_set readable;
+    FD_ZERO(&readable);
+    FD_SET(timer, &readable);
+    SHOW(select(timer + 1, &readable, NULL, NULL, NULL) + FD_ISSET(timer, &readable));
+    SHOW(select(0, NULL, NULL, NULL, &(struct timeval){0, 1000}));
+    SHOW(events(99));
+}
+
+static struct sockaddr_in bind_to_loopback(int fd) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    bind(fd, &address, sizeof address);
+    getsockname(fd, &address, &(socklen_t){sizeof address});
+    return address;
+}
+
+static int option(int fd, int level, int name) {
+    int value;
+    return getsockopt(fd, level, name, &value, &(socklen_t){sizeof value}) ? -1 : value;
+}
+
+static void tcp(void) {
+    signal(SIGPIPE, SIG_IGN);
+    int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0);
+    struct sockaddr_in address = bind_to_loopback(listener), peer;
+    SHOW(connect(client, &address, sizeof address));
+    int eager = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+    SHOW(connect(eager, &address, sizeof address));
+    await(eager, POLLOUT);
+    SHOW(events(eager));
+    SHOW(option(eager, SOL_SOCKET, SO_ERROR) + option(eager, SOL_SOCKET, SO_ERROR));
+    SHOW(listen(listener, 5) + bind(socket(AF_INET, SOCK_STREAM, 0), &address, sizeof address));
+    SHOW(read(client, buffer, 1) == -1);
+    SHOW(connect(client, &address, sizeof address));
+    SHOW(connect(client, &address, sizeof address));
+    int server = accept(listener, &peer, &(socklen_t){sizeof peer});
+    SHOW(bind_to_loopback(client).sin_port == peer.sin_port);
+    printf("%s\n", inet_ntoa(peer.sin_addr));
+    SHOW(setsockopt(client, IPPROTO_TCP, TCP_NODELAY, &(int){1}, 4) + option(client, IPPROTO_TCP, TCP_NODELAY));
+    SHOW(recv(server, buffer, 1, MSG_DONTWAIT));
+    setsockopt(server, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 10000}, sizeof(struct timeval));
+    SHOW(read(server, buffer, 1));
+    setsockopt(server, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 0}, sizeof(struct timeval));
+    SHOW(write(client, "hel", 3) + write(client, "lo", 2));
+    TEXT(recv(server, buffer, 1, MSG_PEEK));
+    TEXT(recv(server, buffer, 5, MSG_WAITALL));
+    pthread_t reader = start(drain, server);
+    SHOW(write(client, large, sizeof large));
+    SHOW(shutdown(client, SHUT_WR) + join(reader));
+    SHOW(events(server));
+    SHOW(write(client, "x", 1));
+    SHOW(write(server, "unread", 6));
+    await(client, POLLIN);
+    close(client);
+    await(server, 0);
+    SHOW(write(server, "x", 1) == -1);
+    SHOW(write(server, "x", 1));
+    SHOW(accept(server, NULL, NULL));
+}
+
+static void other_sockets(void) {
+    int a = socket(AF_INET, SOCK_DGRAM, 0), b = socket(AF_INET, SOCK_DGRAM, 0), pair[2];
+    struct sockaddr_in address = bind_to_loopback(b), from;
+    SHOW(write(a, "x", 1));
+    SHOW(sendto(a, "first", 5, 0, &address, sizeof address) + sendto(a, "second", 6, 0, &address, sizeof address));
+    TEXT(recvfrom(b, buffer, 3, 0, &from, &(socklen_t){sizeof from}));
+    struct msghdr message = {.msg_iov = &(struct iovec){buffer, 4}, .msg_iovlen = 1};
+    TEXT(recvmsg(b, &message, 0) + message.msg_flags);
+    SHOW(sendto(b, "back", 4, 0, &from, sizeof from));
+    TEXT(read(a, buffer, 100));
+    SHOW(close(b) + connect(a, &address, sizeof address) + write(a, "x", 1));
+    SHOW(read(a, buffer, 1));
+    socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair);
+    TEXT(write(pair[0], "one", 3) + write(pair[0], "two", 3) + read(pair[1], buffer, 100));
+    struct sockaddr_un path = {AF_UNIX, "socket"};
+    int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
+    SHOW(connect(client, &path, sizeof path));
+    SHOW(bind(listener, &path, sizeof path) + listen(listener, 1) + connect(client, &path, sizeof path));
+    int server = accept(listener, NULL, NULL);
+    TEXT(write(client, "local", 5) + read(server, buffer, 100));
+    SHOW(shutdown(client, SHUT_WR) + events(server));
+    SHOW(close(client) + events(server));
+    SHOW(send(server, "x", 1, MSG_NOSIGNAL));
+    SHOW(close(listener) + bind(socket(AF_UNIX, SOCK_STREAM, 0), &path, sizeof path));
+}
+
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
+static pthread_barrier_t barrier;
+static pthread_spinlock_t spin_lock;
+static volatile int flag;
+static long locked_total, spun_total, atomic_total;
+static __thread long own;
+
+static void *count(void *amount) {
+    double half = 0;
+    pthread_barrier_wait(&barrier);
+    for (int i = 0; i < 3000; i++, own += (long)amount, half += 0.5) {
+        pthread_mutex_lock(&mutex), locked_total++, pthread_mutex_unlock(&mutex);
+        pthread_spin_lock(&spin_lock), spun_total++, pthread_spin_unlock(&spin_lock);
+        __atomic_fetch_add(&atomic_total, 1, __ATOMIC_SEQ_CST);
+    }
+    return (void *)(own + (long)half);
+}
+
+static void *raise_flag(void *unused) {
+    usleep(3000);
+    pthread_mutex_lock(&mutex);
+    flag++;
+    pthread_cond_broadcast(&condition);
+    pthread_mutex_unlock(&mutex);
+    return NULL;
+}
+
+static void threads(void) {
+    pthread_barrier_init(&barrier, NULL, 3);
+    pthread_spin_init(&spin_lock, 0);
+    pthread_t counters[] = {start(count, 1), start(count, 2), start(count, 3)};
+    for (int i = 0; i < 3; i++) SHOW(join(counters[i]));
+    SHOW(locked_total + spun_total + atomic_total);
+    start(raise_flag, 0);
+    pthread_mutex_lock(&mutex);
+    while (flag < 1) pthread_cond_wait(&condition, &mutex);
+    struct timespec soon;
+    clock_gettime(CLOCK_REALTIME, &soon);
+    SHOW(pthread_cond_timedwait(&condition, &mutex, &soon));
+    SHOW(pthread_mutex_trylock(&mutex) + pthread_mutex_unlock(&mutex));
+    // Three ways to wait without telling the kernel.
+    for (start(raise_flag, 0); flag < 2;) {}
+    for (start(raise_flag, 0); flag < 3;) sched_yield();
+    for (long began = millis(); millis() < began + 30;) {}
+    SHOW(flag);
+    TEXT(pthread_setname_np(pthread_self(), "named") + pthread_getname_np(pthread_self(), buffer, 16));
+    SHOW(gettid() == getpid());
+    SHOW(nanosleep(&(struct timespec){0, 1000000000}, NULL));
+}
+
+static volatile int handled;
+static int wakeup[2];
+static sigjmp_buf escape;
+
+static void note(int signal) { handled++; }
+static void wake(int signal) { write(wakeup[1], "!", 1); }
+static void jump(int signal, siginfo_t *info, void *context) {
+    char here;
+    siglongjmp(escape, (long)info->si_addr + (&here >= large && &here < large + sizeof large));
+}
+
+static void handle(int signal, void *handler, int flags) {
+    sigaction(signal, &(struct sigaction){.sa_handler = handler, .sa_flags = flags}, NULL);
+}
+
+static void alarm_every(int micros) { setitimer(ITIMER_REAL, &(struct itimerval){{0, micros}, {0, micros}}, NULL); }
+
+static void signals(void) {
+    sigset_t set, pending, none;
+    sigemptyset(&none), sigemptyset(&set), sigaddset(&set, SIGUSR1);
+    handle(SIGUSR1, note, 0);
+    SHOW(raise(SIGUSR1) + kill(getpid(), SIGUSR1));
+    SHOW(handled);
+    SHOW(sigprocmask(SIG_BLOCK, &set, NULL) + raise(SIGUSR1) + raise(SIGUSR1) + sigpending(&pending));
+    SHOW(handled * 10 + sigismember(&pending, SIGUSR1));
+    SHOW(sigsuspend(&none));
+    SHOW(handled);
+    SHOW(kill(getpid(), SIGUSR1) + sigwaitinfo(&set, NULL));
+    SHOW(sigtimedwait(&set, NULL, &(struct timespec){0, 1000}));
+    struct signalfd_siginfo record;
+    int fd = signalfd(-1, &set, 0);
+    SHOW(kill(getpid(), SIGUSR1) + events(fd) + read(fd, &record, sizeof record) + record.ssi_signo);
+    pipe(wakeup);
+    handle(SIGALRM, note, 0), alarm_every(5000);
+    SHOW(read(wakeup[0], buffer, 1));
+    struct timespec left;
+    SHOW(nanosleep(&(struct timespec){5, 0}, &left));
+    SHOW(left.tv_sec > 0);
+    handle(SIGALRM, wake, SA_RESTART);
+    TEXT(read(wakeup[0], buffer, 1));
+    SHOW(poll(NULL, 0, -1));
+    alarm_every(0);
+    sigaltstack(&(stack_t){large, 0, sizeof large}, NULL);
+    handle(SIGSEGV, jump, SA_SIGINFO | SA_ONSTACK);
+    int caught = sigsetjmp(escape, 1);
+    if (!caught) *(volatile int *)64 = 0;
+    SHOW(caught);
+    SHOW(sigaction(SIGKILL, &(struct sigaction){0}, NULL));
+}
+
+static long outcome(pid_t child) {
+    int code;
+    return waitpid(child, &code, 0) == child ? code : -1;
+}
+
+static void processes(void) {
+    int up[2], down[2], on_stack = 1, *on_heap = calloc(1, sizeof(int));
+    pid_t parent = getpid(), children[2];
+    pipe(up), pipe(down);
+    SHOW(wait(NULL));
+    join(start(raise_flag, 0));
+    for (int i = 0; i < 2; i++) {
+        if ((children[i] = fork()) == 0) {
+            on_stack = *on_heap = handled = 9;
+            memset(malloc(1 << 23), 1, 1 << 23);
+            write(up[1], "c", 1);
+            read(down[0], buffer, 1);
+            _exit(on_stack + *on_heap + handled + i + (getppid() == parent));
+        }
+        TEXT(read(up[0], buffer, 1));
+    }
+    SHOW(on_stack + *on_heap + handled);
+    SHOW(waitpid(children[0], NULL, WNOHANG));
+    SHOW(kill(children[0], SIGTERM) + outcome(children[0]));
+    SHOW(write(down[1], "p", 1) + outcome(children[1]));
+    SHOW(kill(children[1], 0));
+    if ((children[0] = fork()) == 0) *(volatile int *)8 = 0;
+    SHOW(outcome(children[0]) & 0x7f);
+    char *arguments[] = {"program", "child", NULL}, *environment[] = {"GREETING=spawned", NULL};
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, up[1], 1);
+    SHOW(posix_spawn(children, "/proc/self/exe", &actions, NULL, arguments, environment));
+    SHOW(outcome(children[0]));
+    TEXT(read(up[0], buffer, 100));
+}
+
+static void child(void) {
+    printf("%s", getenv("GREETING"));
+    exit(5);
+}
+
+int main(int count, char **arguments) {
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    umask(022);
+#define SUITE(name) if (!strcmp(arguments[1], #name)) name();
+    SUITE(files) SUITE(directories) SUITE(locks) SUITE(memory) SUITE(mapped_files) SUITE(pipes)
+    SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
+    SUITE(child)
+    return 0;
+}

@@ -1,0 +1,102 @@
+//! The faults that preempt and stall a program's threads.
+//!
+//! The program's own kernel counts preemption points. The simulator decides at which one a fault
+//! strikes, with luck that is keyed by the fault, the node and the time, like that of any other.
+
+use super::triggers::Boundary;
+use super::{Context, World};
+use crate::luck::{Draws, Purpose};
+use reprise_host::{Instant, NodeId, Scheduling, Span, WallTime};
+use reprise_plan::{Action, Chance, Effect};
+
+/// One machine's share of the state.
+#[derive(Default)]
+pub(crate) struct Threads {
+    /// The faults that are in force.
+    faults: Vec<usize>,
+    /// The fault that strikes next, with the bits that decide how long a stall lasts.
+    next: Option<(usize, u64)>,
+    choice_draws: Draws,
+    fault_draws: Draws,
+}
+
+impl World<'_> {
+    pub(super) fn begin_preempting(&mut self, fault: usize, node: NodeId) {
+        self.machine(node).threads.faults.push(fault);
+    }
+
+    pub(super) fn end_preempting(&mut self, fault: usize, node: NodeId) {
+        self.machine(node).threads.faults.retain(|&other| other != fault);
+    }
+}
+
+impl Scheduling for Context<'_, '_> {
+    fn clocks(&mut self) -> Option<(Instant, WallTime)> {
+        self.settle(Boundary::None).then(|| {
+            let machine = &self.world.machines[self.node.index()];
+            let now = machine.local_time;
+            (Instant(Span::micros(machine.monotonic.read(now))), machine.wall.read(now))
+        })
+    }
+
+    fn scheduling_luck(&mut self) -> u64 {
+        let key = self.world.key(Purpose::Scheduling, self.node.0.into());
+        let machine = self.world.machine(self.node);
+        machine.threads.choice_draws.next(key, machine.local_time)
+    }
+
+    fn points_until_preemption(&mut self) -> u64 {
+        let key = self.world.key(Purpose::Preemption, self.node.0.into());
+        let machine = &mut self.world.machines[self.node.index()];
+        let (now, threads) = (machine.local_time, &mut machine.threads);
+        // Drawn outside a fault's window too, so that narrowing the window changes no decision.
+        let bits = threads.fault_draws.next(key, now);
+        let strikes = threads.faults.iter().filter_map(|&fault| {
+            let state = &self.world.faults[fault];
+            let (Action::Preempt { per_million } | Action::ThreadStall { per_million, .. }) =
+                state.fault.action
+            else {
+                return None;
+            };
+            let within =
+                Chance::CERTAIN.0.checked_div(per_million.0).filter(|_| now < state.until)?;
+            let mut dice = state.dice_for(bits);
+            Some((dice.between(1, within.into()), dice.roll(), fault))
+        });
+        let first = strikes.min();
+        threads.next = first.map(|(_, bits, fault)| (fault, bits));
+        first.map_or(u64::MAX, |(points, ..)| points)
+    }
+
+    fn preempt(&mut self, another_is_runnable: bool, thread: &dyn Fn() -> String) -> Option<Span> {
+        let (fault, bits) = self.world.machine(self.node).threads.next.take()?;
+        let stall = match self.world.faults[fault].fault.action {
+            Action::ThreadStall { by, .. } => {
+                Span::micros(crate::Dice::new(bits).log_uniform(1, by.as_micros().max(1)))
+            }
+            _ if another_is_runnable => Span::ZERO,
+            _ => return None,
+        };
+        self.world.took_effect(fault, || match stall {
+            Span::ZERO => format!("{} was preempted", thread()),
+            _ => format!("{} stalled for {stall}", thread()),
+        });
+        Some(stall)
+    }
+
+    fn add_to_hash(&mut self, word: u64) {
+        if self.settle(Boundary::None) {
+            self.world.recorder.digest.add(word);
+        }
+    }
+
+    fn is_traced(&self) -> bool {
+        self.world.recorder.traced.is_some()
+    }
+
+    fn trace(&mut self, line: String) {
+        if self.settle(Boundary::None) {
+            self.world.recorder.note(|| Effect::Call(line));
+        }
+    }
+}
