@@ -52,7 +52,7 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// Shrinks a failure of `bug` on one core, and returns the driver's answer.
 pub fn shrink(driver: &Driver, zoo: &PinnedZoo, bug: &Bug, plan: &Path) -> Result<Value> {
-    let state = format!("--state={}", zoo.folder(bug).join("state").display());
+    let state = zoo.state_option(bug);
     let build = format!("--build={}", zoo.build(bug, Version::Buggy)?);
     driver.json(&["shrink", &plan.display().to_string(), &state, &build, "--jobs=1"])
 }
@@ -62,7 +62,7 @@ fn measure(driver: &Driver, zoo: &PinnedZoo, bug: &Bug, plan: &Path) -> Result<R
     let limit = 2 * written["faults"].as_array().context("no faults")?.len() as u64 + 2;
     let shrunk = shrink(driver, zoo, bug, plan)?;
     let path = shrunk["plan"].as_str().with_context(|| format!("{} passes", plan.display()))?;
-    let state = format!("--state={}", zoo.folder(bug).join("state").display());
+    let state = zoo.state_option(bug);
     let fixed = format!("--build={}", zoo.build(bug, Version::Fixed)?);
     let row = Row {
         bug: bug.clone(),

@@ -44,7 +44,7 @@ fn measure(driver: &Driver, zoo: &PinnedZoo, bug: &Bug) -> Result<Vec<String>> {
     let failure = zoo.failures(bug)?.into_iter().next().unwrap_or(bug.written_plan.clone());
     let shrunk = shrink(driver, zoo, bug, &failure)?;
     let plan = shrunk["plan"].as_str().with_context(|| format!("{} passes", failure.display()))?;
-    let state = format!("--state={}", zoo.folder(bug).join("state").display());
+    let state = zoo.state_option(bug);
     let before = format!("--before={}", zoo.build(bug, Version::Buggy)?);
     let verify = |&(edit, version): &(&str, Version)| {
         let after = format!("--build={}", zoo.build(bug, version)?);

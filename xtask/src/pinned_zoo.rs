@@ -174,8 +174,15 @@ fn list_bugs(suite: Suite, tree: &Path) -> Result<Vec<Bug>> {
 
 impl PinnedZoo {
     /// A directory of the bug's own.
-    pub fn folder(&self, bug: &Bug) -> PathBuf {
+    fn folder(&self, bug: &Bug) -> PathBuf {
         self.directory.join("bugs").join(&bug.name)
+    }
+
+    /// The `--state` option for the measured driver. Drivers cannot read each other's records, so
+    /// each run of a benchmark has its own.
+    pub fn state_option(&self, bug: &Bug) -> String {
+        let run = self.directory.join("runs").join(std::process::id().to_string());
+        format!("--state={}", run.join(&bug.name).display())
     }
 
     /// The path of a build's executable.

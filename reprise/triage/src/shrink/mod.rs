@@ -63,7 +63,8 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         trimmed = Some(search.plan().clone());
         make_cheap(&mut search)?;
         find_faults(&mut search)?;
-        was_cut_short = search.is_out_of_budget();
+        // The random search never exhausts a plan with many faults. It only gives up.
+        was_cut_short = search.is_out_of_budget() || search.plan().faults.len() > MANY_FAULTS;
         sturdy = Some(search.plan().clone());
         thin(&mut search)
     })();

@@ -79,6 +79,17 @@ fn a_failure_that_rests_on_long_history_is_retold_without_it() {
 }
 
 #[test]
+fn corruption_that_is_noticed_minutes_later_is_noticed_soon_after_it_in_the_shrunk_plan() {
+    let toy = Toy::with(&[Bug::Latent]);
+    let story = [fault(40, 1, Action::SyncFailure), fault(540, 1, Action::BreakConnections)];
+    let mut plans = (0..).map(|seed| plan(seed, story.clone()));
+    let original = plans.find(|plan| toy.failure(plan).is_some()).unwrap();
+    let shrunk = shrink(&toy, &original).unwrap().plan;
+    assert_eq!(kinds(&shrunk), ["break_connections", "sync_failure"]);
+    assert!(shrunk.calm_at < Span::secs(100), "{}", shrunk.to_json());
+}
+
+#[test]
 fn a_storm_is_shrunk_without_being_waited_out_and_still_breaks_the_real_limit() {
     let toy = Toy::with(&[Bug::Storm]);
     let everything = Pick { per_million: Chance::CERTAIN, to: None, kind: None };

@@ -41,6 +41,8 @@ pub enum Bug {
     Storm,
     /// A read is stale if a disk stalls for longer than the timeout.
     Impatient,
+    /// One failed sync in a thousand corrupts a value. Nobody notices until connections break.
+    Latent,
 }
 
 type Times<T> = Vec<(Span, T)>;
@@ -167,6 +169,11 @@ impl Toy {
                 Action::Duplicate(_) => {
                     failures.extend((fault.lasts >= room).then_some((at + room, Bug::Storm)));
                 }
+                Action::SyncFailure if self.draw(plan, at).is_multiple_of(1_000) => {
+                    let reveals = |it: &&Fault| it.action == Action::BreakConnections && it.at > at;
+                    failures
+                        .extend(plan.faults.iter().filter(reveals).map(|it| (it.at, Bug::Latent)));
+                }
                 Action::BitRot => failures.push((at, Bug::Panic)),
                 _ => {}
             }
@@ -227,7 +234,7 @@ impl Toy {
                 Bug::TwoFaced if self.draw(plan, at).is_multiple_of(2) => ("durability", "lost"),
                 Bug::TwoFaced => ("agreement", "logs differ"),
                 Bug::Stuck => ("liveness", "no writes"),
-                Bug::Fussy => ("durability", "lost"),
+                Bug::Fussy | Bug::Latent => ("durability", "lost"),
                 Bug::Storm => ("event_storm", "appends without end"),
                 Bug::Panic => ("panic", "bad page"),
             };
