@@ -236,6 +236,10 @@ fn conclusion(seen: &Verification) -> String {
                     " The runs do not show whether this is the same bug or another. Explain this \
                      failure, and compare it with the first."
                 }
+                (_, Source::Variation) if is_much_rarer(seen) => {
+                    " It fails far less often now, so either the fix is partial or another bug \
+                     has the same symptom."
+                }
                 (_, Source::Variation) => "",
                 (_, Source::Stretched) => {
                     " The variations pass, but longer faults or a pause bring it back."
@@ -263,6 +267,10 @@ fn conclusion(seen: &Verification) -> String {
             .into(),
     };
     format!("{}\n{}", verdict.bold(), show::paragraph(&reason))
+}
+
+fn is_much_rarer(seen: &Verification) -> bool {
+    seen.before.as_ref().is_some_and(|before| before.failed >= 10 + 4 * seen.after.failed)
 }
 
 fn describe_other(class: &Class, other: &OtherBug) -> String {

@@ -116,18 +116,19 @@ impl<'a> ExtendedSearch<'a> {
             }
         };
         let mut difference = self.lacked_feature(&new);
-        if difference.is_none() && source == Source::Seed && self.is_unaffected(&plan, &new.run)? {
+        let has_other_needs = source == Source::Seed && self.has_other_needs(&plan, &new.run)?;
+        if difference.is_none() && has_other_needs && self.is_unaffected(&plan, &new.run)? {
             difference = Some(Difference::Unaffected);
         }
         if difference.is_some() {
             self.add_other(plan, &new, difference);
             return Ok(());
         }
-        // A seed that shares no more than the symptom could be any bug.
+        // A seed that shares no more than the symptom, or has other needs, could be any bug.
         let is_probe = |feature: &Difference| matches!(feature, Difference::Probe(_));
         let shares_probes = self.required.iter().any(is_probe)
             && !self.required.iter().any(|feature| new.missing.contains(feature));
-        let is_same_bug = source == Source::Stretched || shares_probes;
+        let is_same_bug = source == Source::Stretched || (shares_probes && !has_other_needs);
         if is_same_bug || self.seen.counterexample.is_none() {
             let failure = new.run.failure.expect("only failures are judged");
             self.seen.counterexample = Some(Counterexample { plan, failure, source });
@@ -142,24 +143,29 @@ impl<'a> ExtendedSearch<'a> {
         new.missing.iter().find(|feature| can_tell && self.required.contains(feature)).cloned()
     }
 
-    /// Whether a failure needs a fault or a probe that no catch did, and the edit has left its run
-    /// exactly as it was, although the edit made every catch pass.
+    /// Whether a shrunk failure has a kind of fault that the original lacks, or its faults lead to
+    /// a probe that no catch hit.
+    fn has_other_needs(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
+        let Comparison { before, after, trials, .. } = self.comparison;
+        let Some(before) = before.filter(|_| self.is_proven) else { return Ok(false) };
+        let faultless = after.run(&Plan { faults: Vec::new(), ..plan.clone() })?;
+        self.seen.cpu += faultless.cpu;
+        let catches = self.comparison.old_failures().filter(|old| old.fails_like_original());
+        let mut known = probes(after.catalog(), &faultless);
+        known.extend(catches.flat_map(|catch| probes(before.catalog(), &catch.run)));
+        let kinds =
+            |plan: &Plan| BTreeSet::from_iter(plan.faults.iter().map(|it| it.action.kind()));
+        Ok(!probes(after.catalog(), run).is_subset(&known)
+            || !kinds(plan).is_subset(&kinds(&trials[0].plan)))
+    }
+
+    /// Whether the edit has left a failing run exactly as it was.
     fn is_unaffected(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
-        let Some(before) = self.comparison.before.filter(|_| self.is_proven) else {
-            return Ok(false);
-        };
+        let Some(before) = self.comparison.before else { return Ok(false) };
         let batch = run_all(before, std::slice::from_ref(plan))?;
         self.seen.cpu += batch.cpu;
         let ending = |run: &Run| (run.trace_hash, run.events, run.failure.is_some());
-        let Some(old) = batch.runs[0].as_ref().filter(|old| ending(old) == ending(run)) else {
-            return Ok(false);
-        };
-        let catches = self.comparison.old_failures().filter(|old| old.fails_like_original());
-        let known: BTreeSet<_> = catches.flat_map(|it| probes(before.catalog(), &it.run)).collect();
-        let kinds =
-            |plan: &Plan| BTreeSet::from_iter(plan.faults.iter().map(|it| it.action.kind()));
-        Ok(!probes(before.catalog(), old).is_subset(&known)
-            || !kinds(plan).is_subset(&kinds(&self.comparison.trials[0].plan)))
+        Ok(batch.runs[0].as_ref().is_some_and(|old| ending(old) == ending(run)))
     }
 
     fn observe(&self, run: Run) -> Observed {
