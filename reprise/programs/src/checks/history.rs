@@ -21,8 +21,8 @@ pub struct PrintedHistory {
     keys: BTreeMap<String, Key>,
     values: BTreeMap<String, Value>,
     calls: Vec<Call>,
-    /// A call's number for each line, in order: once for the call, and again for its end.
-    lines: Vec<usize>,
+    /// Each line's time and its call's number: once for the call, and again for its end.
+    lines: Vec<(Span, usize)>,
     /// The calls that each machine's present process has open, by the IDs that it gave them.
     open: BTreeMap<(NodeId, String), usize>,
     finished: BTreeSet<NodeId>,
@@ -118,7 +118,7 @@ impl PrintedHistory {
             let operation = self.parse_operation(verb, rest)?;
             // An ID that is used again gives up on the earlier call, whose outcome stays unknown.
             self.open.insert(id, self.calls.len());
-            self.lines.push(self.calls.len());
+            self.lines.push((at, self.calls.len()));
             self.calls.push(Call { machine, text, operation, at, end: None });
             return Ok(());
         }
@@ -130,7 +130,7 @@ impl PrintedHistory {
             return Err("`ok` takes one value for each key read or swapped, and none for a write");
         }
         call.end = Some(End { text, output, at, event: world.event_number() });
-        self.lines.push(number);
+        self.lines.push((at, number));
         Ok(())
     }
 
@@ -167,9 +167,13 @@ impl PrintedHistory {
             call.end.is_some() || call.operation.writes().iter().any(|write| seen.contains(write))
         };
 
+        // A process that is paused in the middle of an event runs ahead of the others.
+        let mut lines = self.lines.clone();
+        lines.sort_by_key(|&(at, _)| at);
+
         let mut history = History::new(Transactions);
         let (mut ids, mut checked) = (BTreeMap::new(), Vec::new());
-        for &number in self.lines.iter().filter(|&&number| matters(&self.calls[number])) {
+        for (_, number) in lines.into_iter().filter(|&(_, number)| matters(&self.calls[number])) {
             let call = &self.calls[number];
             match (ids.get(&number), call.output()) {
                 (Some(&id), Some(output)) => history.finish(id, output.clone()),

@@ -1,7 +1,10 @@
-use crate::lab::{Story, Toy, ms, one_fault, plan, tell};
+use crate::lab::{Lab, Story, Toy, ms, one_fault, plan, tell};
 use crate::say;
 use reprise_host::{ConnId, Event, Host, Node, NodeId, SocketError, SocketId, Span, TimerId};
+use reprise_plan::{Action, Seed};
+use reprise_sim::{Profile, expand};
 use serde_json::json;
+use std::collections::BTreeMap;
 
 /// Node 1 sends node 0 a number every 100 ms, and connects again whenever the connection closes.
 struct Counter {
@@ -135,8 +138,10 @@ impl Node for Upload {
         while self.node == NodeId(1) && self.count < UPLOAD_BYTES {
             let machine = host.machine().unwrap();
             let chunk = &buffer[..buffer.len().min(UPLOAD_BYTES - self.count)];
-            let Ok(sent) = machine.send(socket, chunk) else {
-                return say!(host, "sent {}", self.count);
+            let sent = match machine.send(socket, chunk) {
+                Ok(sent) => sent,
+                Err(SocketError::WouldBlock) => return say!(host, "sent {}", self.count),
+                Err(error) => return say!(host, "{error}"),
             };
             self.count += sent;
             if self.count == UPLOAD_BYTES {
@@ -170,10 +175,80 @@ fn a_sender_waits_for_its_reader_and_can_still_hear_after_ending_its_own_output(
 }
 
 #[test]
-fn only_keepalive_probes_tell_a_silent_end_that_its_peer_lost_power() {
+fn only_probes_for_keepalive_or_for_room_tell_a_silent_end_that_its_peer_lost_power() {
     let fault =
         json!({ "at": "1s", "lasts": "1500ms", "target": { "nodes": [0] }, "do": "power_loss" });
     let story = tell::<Upload>(&plan(json!([fault])));
     assert_eq!(story.count(2, "connection reset", 2500, 5000), 1);
-    assert!(story.said(1, "connection").is_empty());
+    assert_eq!(story.count(1, "connection reset", 2500, 5000), 1);
+
+    let fault =
+        json!({ "at": "1s", "lasts": "1s", "target": { "nodes": [1] }, "do": "power_loss" });
+    assert!(tell::<Counter>(&plan(json!([fault]))).said(0, "closed").is_empty());
+}
+
+/// Every node streams a pattern to the next, faster than that one reads it, and checks what it gets.
+#[derive(Default)]
+struct Ring {
+    next: u8,
+    ticks: u64,
+    /// The connection that it opened, and how much it has written there.
+    outgoing: Option<(ConnId, usize)>,
+    /// How much has arrived on each of the others.
+    incoming: BTreeMap<ConnId, usize>,
+}
+
+fn pattern(from: usize, length: usize) -> Vec<u8> {
+    (from..from + length).map(|place| (place % 251) as u8).collect()
+}
+
+impl Toy for Ring {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Ring> {
+        host.set_timer(TimerId(0), ms(1));
+        Some(Ring { next: (node.0 + 1) % 3, ..Ring::default() })
+    }
+}
+
+impl Node for Ring {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        match event {
+            Event::Timer(_) => {
+                let connect = || (host.connect(NodeId(self.next)).unwrap(), 0);
+                let (conn, written) = self.outgoing.get_or_insert_with(connect);
+                if host.unsent(*conn) == 0 {
+                    host.write(*conn, &pattern(*written, 40_000));
+                    *written += 40_000;
+                }
+                self.ticks += 1;
+                self.incoming.keys().for_each(|&conn| host.set_reading(conn, self.ticks % 16 < 4));
+                host.set_timer(TimerId(0), ms(50));
+            }
+            Event::Opened(conn) => assert!(self.incoming.insert(conn, 0).is_none()),
+            Event::Received { conn, bytes } => {
+                let count = self.incoming.get_mut(&conn).unwrap();
+                assert!(bytes == pattern(*count, bytes.len()));
+                *count += bytes.len();
+                say!(host, "received");
+            }
+            Event::Closed(conn) => {
+                let was_outgoing = self.outgoing.take_if(|(own, _)| *own == conn).is_some();
+                assert!(was_outgoing != self.incoming.remove(&conn).is_some());
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn under_a_storm_of_every_fault_streams_stay_intact_and_flow_again() {
+    let mut profile = String::from("duration = \"5s\"\ncalm = \"6s\"\nbursts.count = 0\n");
+    for kind in Action::KINDS.into_iter().filter(|&kind| kind != "buggify") {
+        profile += &format!("faults.{kind}.every = \"3s\"\n");
+    }
+    let profile = Profile::parse::<Lab<Ring>>(&profile).unwrap();
+    // In seed 159, a refusal is lost with the power of the machine that sent it.
+    for seed in (0..25).chain([159]).map(Seed) {
+        let story = tell::<Ring>(&expand::<Lab<Ring>>(&profile, seed));
+        assert!((0..3).all(|node| story.count(node, "received", 9500, 11_000) > 0), "seed {seed}");
+    }
 }

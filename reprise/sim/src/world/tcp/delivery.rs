@@ -131,8 +131,6 @@ impl World<'_> {
         let timeout = match (&first.payload, socket.keepalive) {
             (Payload::Connect, _) => CONNECT_TIMEOUT.min(socket.timeout),
             (Payload::Keepalive, Some(idle)) => (idle * KEEPALIVE_PROBES).min(socket.timeout),
-            // Nobody sends a reset twice.
-            (Payload::Reset, _) => 0,
             _ => socket.timeout,
         };
         if now - first.sent_at >= timeout {

@@ -28,6 +28,8 @@ pub(crate) const DEFAULT_BUFFER_BYTES: u64 = 256 << 10;
 /// Linux's defaults for giving up on a handshake, and on data.
 const CONNECT_TIMEOUT: u64 = 127_000_000;
 const DATA_TIMEOUT: u64 = 924_000_000;
+/// An end that waits for room, or for the answer to its handshake, asks again after this long.
+const ASK_AGAIN_AFTER: u64 = 1_000_000;
 const LOOPBACK: Latency = Latency { typical: 20, longest: 200 };
 
 #[derive(Default)]
@@ -238,9 +240,9 @@ impl World<'_> {
     /// has not arrived is lost.
     pub fn forget_sockets(&mut self, node: NodeId) {
         assert!(self.machine(node).power == Power::Off);
+        self.close_sockets(node);
         for id in self.sockets_on(node) {
             self.fail_socket(id, SocketError::Reset);
-            self.close_socket(id);
             self.release(id);
         }
     }
@@ -260,16 +262,22 @@ impl World<'_> {
 
     fn probe_later(&mut self, id: SocketId) {
         let socket = self.socket(id);
-        if let Some(idle) = socket.keepalive.filter(|_| socket.error.is_none() && !socket.closed) {
+        let is_waiting = socket.connecting || socket.window == 0;
+        let idle = if is_waiting { Some(ASK_AGAIN_AFTER) } else { socket.keepalive };
+        if let Some(idle) = idle.filter(|_| socket.error.is_none()) {
             self.schedule(self.now + idle, Due::Keepalive(id));
         }
     }
 
-    /// Sends a keepalive probe, to which a peer that has forgotten the connection answers a reset.
+    /// Sends a probe, to which a peer that has forgotten the connection answers a reset.
     pub fn probe(&mut self, id: SocketId) {
         let socket = self.socket(id);
-        if socket.error.is_none() && !socket.closed {
-            self.emit(id, Payload::Keepalive, 0);
+        match socket.error {
+            None if socket.connecting && socket.peer.take().is_some() => {
+                self.emit(id, Payload::Connect, 0)
+            }
+            None if !socket.connecting => self.emit(id, Payload::Keepalive, 0),
+            _ => {}
         }
     }
 
