@@ -62,6 +62,9 @@ pub trait View: Send + Sync {
     /// Roughly the size of the engine's file at that time.
     fn file_bytes(&self) -> u64;
 
+    /// The number of keys, or somewhat more: one that was changed lately may be counted twice.
+    fn keys_estimate(&self) -> u64;
+
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 

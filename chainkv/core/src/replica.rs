@@ -50,6 +50,17 @@ impl Replica {
         self.protocol.describe()
     }
 
+    /// Begins a planned stop: the node hands its place in the chain over, and answers its clients.
+    pub fn begin_stop(&mut self, host: &mut dyn Host) {
+        let Replica { gateway, protocol, outbox } = self;
+        gateway.begin_stop(&mut Io { host, me: protocol.me.node, outbox }, protocol);
+    }
+
+    /// Whether that is done, so that the process should end.
+    pub fn has_stopped(&self) -> bool {
+        self.gateway.has_stopped()
+    }
+
     /// Any storage error ends the process. After a failed write or sync, what memory believes about
     /// the disk cannot be trusted, and the chain is better off without this node until it recovers.
     pub fn stop(host: &mut dyn Host, error: &StorageError) {

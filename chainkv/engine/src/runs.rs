@@ -192,6 +192,11 @@ impl FrozenRuns {
         Ok(None)
     }
 
+    /// How many changes are waiting.
+    pub fn changes(&self) -> Result<u64, Error> {
+        self.tables.iter().map(|table| Ok(table.len()?)).sum()
+    }
+
     pub fn merge(&self, first: &[u8]) -> Result<Merge<'_>, Error> {
         Ok(Merge::new(&self.tables, first)?)
     }

@@ -5,7 +5,7 @@ use crate::pages::Pages;
 use crate::runs::{FrozenRuns, Runs};
 use bytes::Bytes;
 use chainkv_core::engine::{StorageError, View};
-use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, TableError};
+use redb::{ReadOnlyTable, ReadTransaction, ReadableTable, ReadableTableMetadata, TableError};
 use std::sync::Arc;
 
 /// The checkpoint that `transaction` shows.
@@ -19,7 +19,8 @@ pub fn of(
         values => values?,
     };
     let (runs, file_bytes) = (runs.freeze(&transaction)?, pages.virtual_size());
-    Ok(Arc::new(RedbView { values, runs, transaction, file_bytes, pages }))
+    let keys_estimate = values.len()? + runs.changes()?;
+    Ok(Arc::new(RedbView { values, runs, transaction, file_bytes, keys_estimate, pages }))
 }
 
 /// While a view lives, no page freed since its checkpoint is reused, and the file grows instead.
@@ -28,6 +29,7 @@ struct RedbView {
     runs: FrozenRuns,
     transaction: ReadTransaction,
     file_bytes: u64,
+    keys_estimate: u64,
     pages: Arc<Pages>,
 }
 
@@ -41,6 +43,10 @@ impl View for RedbView {
 
     fn file_bytes(&self) -> u64 {
         self.file_bytes
+    }
+
+    fn keys_estimate(&self) -> u64 {
+        self.keys_estimate
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
@@ -97,6 +103,10 @@ impl View for EmptyView {
     }
 
     fn file_bytes(&self) -> u64 {
+        0
+    }
+
+    fn keys_estimate(&self) -> u64 {
         0
     }
 

@@ -101,7 +101,7 @@ impl Supervised {
 }
 
 impl Drop for Supervised {
-    /// A node has no orderly way to stop. Being killed is the case that is tested.
+    /// All five end together, so none could hand over to another.
     fn drop(&mut self) {
         if let Some(child) = &mut self.child {
             let _ = child.kill().and_then(|()| child.wait());

@@ -64,6 +64,10 @@ impl Disk for Directory {
         }
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::fstatvfs(&self.handle).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
+    }
+
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
         self.open_file(name, false)
     }

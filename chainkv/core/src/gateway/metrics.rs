@@ -12,7 +12,7 @@ const BUCKETS_MICROS: [u64; 12] = [
 ];
 
 /// The fields of a node's status that are numbers.
-const GAUGES: [(&str, &str); 9] = [
+const GAUGES: [(&str, &str); 14] = [
     ("serving", "Whether the node is in a chain that is in order, or hears from one."),
     ("voter", "Whether this process has been in a chain."),
     ("blank", "Whether its disk is new or was found damaged."),
@@ -22,6 +22,11 @@ const GAUGES: [(&str, &str); 9] = [
     ("applied_index", "The last entry that it has applied."),
     ("checkpoint_index", "The last entry in its checkpoint."),
     ("log_base_index", "The entry before the first that it still has."),
+    ("quorum", "Whether it hears enough nodes to form a chain."),
+    ("keys_estimate", "Its keys. One that was changed lately may be counted more than once."),
+    ("state_bytes", "The size of the file that holds them."),
+    ("rebuild_bytes", "How much it has received of a peer's data, while it is rebuilt."),
+    ("rebuild_total_bytes", "Roughly how much that will be."),
 ];
 
 /// What became of a command that was meant for the chain.
@@ -85,7 +90,7 @@ impl Histogram {
 
 impl Metrics {
     /// `status` is the node's own description, in `name:value` lines.
-    pub(super) fn scrape(&mut self, status: &str) -> String {
+    pub(super) fn scrape(&mut self, status: &str, free_bytes: Option<u64>) -> String {
         let fields = || status.lines().filter_map(|line| line.split_once(':'));
         let field = |name| fields().find(|field| field.0 == name).expect("the status has it").1;
         let mut page = Page::default();
@@ -94,6 +99,12 @@ impl Metrics {
         page.sample(format_args!(r#"{{node="{node}",cluster="{cluster}",role="{role}"}}"#), 1);
         for (name, help) in GAUGES {
             page.family(name, "gauge", help).sample("", field(name));
+        }
+        let sync_micros = field("sync_ms").parse::<u64>().expect("it is a number") * 1_000;
+        page.family("sync_seconds", "gauge", "What a sync of its log has lately taken.")
+            .sample("", seconds(sync_micros));
+        if let Some(bytes) = free_bytes {
+            page.family("disk_free_bytes", "gauge", "The room on its disk.").sample("", bytes);
         }
         let members = if role == "outsider" { 0 } else { field("chain").split('>').count() };
         page.family("chain_members", "gauge", "The length of its chain, or 0 if it is in none.")
@@ -152,7 +163,6 @@ impl Page {
     }
 
     fn histogram(&mut self, kind: &str, histogram: &Histogram) {
-        let seconds = |micros: u64| format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000);
         let bounds = BUCKETS_MICROS.map(seconds).into_iter().chain(["+Inf".into()]);
         let mut total = 0;
         for (bound, count) in bounds.zip(histogram.counts) {
@@ -162,4 +172,8 @@ impl Page {
         self.sample(format_args!(r#"_sum{{kind="{kind}"}}"#), seconds(histogram.sum_micros));
         self.sample(format_args!(r#"_count{{kind="{kind}"}}"#), total);
     }
+}
+
+fn seconds(micros: u64) -> String {
+    format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000)
 }

@@ -14,6 +14,7 @@ mod request;
 mod resp;
 mod scans;
 mod scrape;
+mod stop;
 mod transaction;
 
 pub use access::Secrets;
@@ -35,6 +36,7 @@ use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
 use scans::Cursors;
+use stop::Stop;
 
 /// A logged request's pipelined reads stop once its replies are this long, and the rest is sent again.
 const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
@@ -69,6 +71,7 @@ pub(crate) struct Gateway {
     paths: [Lanes; Path::ALL.len()],
     pace: Pace,
     cursors: Cursors,
+    stop: Option<Stop>,
     route: Option<Route>,
     session: Option<u64>,
     /// Numbers requests, so that they rise on every lane.
@@ -88,6 +91,7 @@ impl Gateway {
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             pace: Pace::default(),
             cursors: Cursors::default(),
+            stop: None,
             route: None,
             session: None,
             requests: 0,
@@ -101,7 +105,7 @@ impl Gateway {
             self.metrics.evictions[Eviction::Full as usize] += 1;
             io.host.write(conn, alloc::format!("-{}\r\n", Eviction::Full).as_bytes());
             io.host.close(conn);
-        } else if buggify!(io.host, "client.refuse") {
+        } else if self.is_draining() || buggify!(io.host, "client.refuse") {
             io.host.close(conn);
         } else {
             self.connections.insert(conn, Connection::new(conn, &self.secrets));
@@ -145,13 +149,13 @@ impl Gateway {
         conn: ConnId,
         update: impl FnOnce(&mut Connection, &mut Vec<u8>),
     ) {
-        let is_pressed = self.is_pressed();
-        let Gateway { connections, settings, secrets, metrics, cursors, output, .. } = self;
+        let (is_pressed, is_draining) = (self.is_pressed(), self.is_draining());
+        let Gateway { connections, settings, secrets, metrics, cursors, stop, output, .. } = self;
         let Some(connection) = connections.get_mut(&conn) else { return };
         let held_before = connection.held_bytes();
         output.clear();
         update(connection, output);
-        let context = &mut Context { protocol, settings, secrets, metrics, cursors };
+        let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
         if connection.waiting.is_none()
             && !connection.check_clogged(io)
             && let Some(run) = connection.next_run(io, context, output)
@@ -166,7 +170,7 @@ impl Gateway {
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         connection.push_back(io, is_pressed);
-        if connection.finished {
+        if connection.finished || (is_draining && connection.waiting.is_none()) {
             self.forget(conn);
             io.host.close(conn);
         }
@@ -253,6 +257,7 @@ impl Gateway {
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         let now = io.host.now();
         self.tend_clients(io, protocol, now);
+        self.tick_stop(io, protocol, now);
         self.pace.tick();
         for path in Path::ALL {
             let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);

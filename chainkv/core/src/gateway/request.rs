@@ -48,6 +48,7 @@ pub(super) enum Local<'a> {
     ReadMode(ReadMode),
     Status,
     Recover(Vec<BootId>),
+    Restart,
     Quit,
     /// Something that clients send as they connect, and that only needs agreeing to.
     NoOp,
@@ -195,6 +196,7 @@ fn local_command<'a>(name: &[u8], arguments: &[&'a [u8]]) -> Result<Option<Local
         (b"READMODE", b"CLOCKFREE", [_]) => Local::ReadMode(ReadMode::ClockFree),
         (b"READMODE", ..) => return Err(BadRequest::Syntax("READMODE AUTO | LEASE | CLOCKFREE")),
         (b"INFO", ..) | (b"CHAINKV", b"STATUS", [_]) => Local::Status,
+        (b"CHAINKV", b"RESTART", [_]) => Local::Restart,
         (b"CHAINKV", b"RECOVER", [_, ids @ ..]) => {
             let boots = ids.iter().map(|id| boot_id(id)).collect::<Option<_>>();
             Local::Recover(boots.ok_or(BadRequest::Syntax("boot IDs in hexadecimal"))?)

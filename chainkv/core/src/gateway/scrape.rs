@@ -1,6 +1,7 @@
 //! `GET /metrics` over HTTP. It comes to the clients' port, and so shares their TLS and limits.
 
 use super::connection::Context;
+use crate::io::Io;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -13,7 +14,7 @@ pub(super) fn is_http(words: &[&[u8]]) -> bool {
 }
 
 /// The whole response, after which the connection ends, or `None` if the request is incomplete.
-pub(super) fn respond(input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>> {
+pub(super) fn respond(io: &mut Io<'_>, input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>> {
     let mut headers = [httparse::EMPTY_HEADER; 64];
     let mut request = httparse::Request::new(&mut headers);
     let (status, body): (_, String) = match request.parse(input) {
@@ -26,7 +27,7 @@ pub(super) fn respond(input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>
             context.metrics.denials += 1;
             ("401 Unauthorized\r\nWWW-Authenticate: Bearer", "Send the metrics token.\n".into())
         }
-        Ok(_) => ("200 OK", context.metrics.scrape(&context.protocol.describe())),
+        Ok(_) => ("200 OK", context.metrics.scrape(&context.protocol.describe(), io.host.disk().free_bytes())),
     };
     let response = format!(
         "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\n\

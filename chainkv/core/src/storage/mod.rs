@@ -133,6 +133,17 @@ impl Store {
         self.checkpoint
     }
 
+    /// The number of keys, in which one that was changed lately may be counted more than once.
+    pub(crate) fn keys_estimate(&self) -> u64 {
+        let (recent, frozen) = self.table.unsaved();
+        self.table.view().keys_estimate() + (recent.len() + frozen.map_or(0, |it| it.len())) as u64
+    }
+
+    /// Roughly the size of the engine's file.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.table.view().file_bytes()
+    }
+
     /// The chain named by the log's last START.
     pub(crate) fn last_chain(&self) -> Option<&Chain> {
         self.log.unapplied_chain().or(self.summary.chain.as_ref())

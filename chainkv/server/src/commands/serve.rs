@@ -5,11 +5,14 @@ use crate::config::NodeFile;
 use anyhow::{Result, ensure};
 use chainkv_core::Replica;
 use chainkv_core::engine::StorageError;
-use reprise_host::{Level, NodeId};
+use reprise_host::{Event, Host, Level, Node, NodeId};
 use reprise_real::{Log, Setup};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use signal_hook::consts::SIGTERM;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// How often the list of peers is read and looked up again.
@@ -17,8 +20,9 @@ const PEERS_GAP: Duration = Duration::from_secs(2);
 
 /// Run one node
 ///
-/// It logs to standard error. Stop it with any signal. Exit status 1 asks for a restart, and 2
-/// means that it cannot start. A new cluster waits for `chainkv recover`.
+/// It logs to standard error. On SIGTERM it hands over to the other nodes, and exits with status 0
+/// within ten seconds. Any other signal stops it at once, which is safe too. Exit status 1 asks for a
+/// restart, and 2 means that it cannot start. A new cluster waits for `chainkv recover`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Its configuration, in TOML
@@ -42,8 +46,11 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     }));
     let (file, shared) = (arguments.file.clone(), setup.clone());
     std::thread::spawn(move || follow_peers(&file, &shared));
+    let is_terminated = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register_conditional_default(SIGTERM, is_terminated.clone())?;
+    signal_hook::flag::register(SIGTERM, is_terminated.clone())?;
     let Err(error) = reprise_real::run(&setup, |host| match Replica::try_boot(host, config) {
-        Ok(replica) => Some(replica),
+        Ok(replica) => Some(Server { replica, is_terminated }),
         // A restart would not help, so the usual exit status would mislead.
         Err(StorageError::Foreign(why)) => {
             log.warn(format_args!("exiting: {why}"));
@@ -57,6 +64,27 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     });
     Log::flush();
     Err(error.into())
+}
+
+/// A replica that makes a planned stop on SIGTERM.
+struct Server {
+    replica: Replica,
+    is_terminated: Arc<AtomicBool>,
+}
+
+impl Node for Server {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        // Asked only at timers, by when the last replies have been handed to the kernel.
+        if matches!(event, Event::Timer(_)) && self.is_terminated.load(Ordering::Relaxed) {
+            if self.replica.has_stopped() {
+                host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
+                Log::flush();
+                std::process::exit(0);
+            }
+            self.replica.begin_stop(host);
+        }
+        self.replica.handle(host, event);
+    }
 }
 
 /// Notices a peer's new address, in the file or behind a name. A restart would do as well, but

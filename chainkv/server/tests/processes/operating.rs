@@ -1,8 +1,9 @@
 //! First boot, forced recovery, and mistakes.
 
 use crate::harness::{
-    Cluster, Process, chainkv, eventually, feed, field, free_ports, read, redis, text,
+    Cluster, Process, chainkv, eventually, feed, field, free_ports, is_gone, read, redis, signal, text,
 };
+use rustix::process::Signal;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use tempfile::TempDir;
@@ -124,6 +125,19 @@ fn two_lost_disks_are_rebuilt_unasked_but_four_wait_for_an_operator() {
     assert!(recovery.status.success() && text(&recovery).contains("CANNOT BE VERIFIED"));
     cluster.await_announcement();
     assert_eq!(read(cluster.port + 4, "GET precious"), "data");
+}
+
+#[test]
+fn sigterm_ends_a_node_only_after_a_chain_has_formed_without_it() {
+    let cluster = Cluster::serving();
+    for (node, pid) in cluster.pids().into_iter().enumerate() {
+        cluster.await_full_chain();
+        signal(pid, Signal::TERM);
+        eventually("the node has stopped", || is_gone(pid));
+        let log = std::fs::read_to_string(cluster.dir.path().join(format!("node{node}.log"))).unwrap();
+        assert!(log.contains("stopped by SIGTERM") && !log.contains("no chain has formed"), "{log}");
+        assert_eq!(redis(cluster.ports()[(node + 1) % 5], "INCR restarts"), (node + 1).to_string());
+    }
 }
 
 #[test]

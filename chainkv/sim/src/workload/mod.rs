@@ -32,6 +32,10 @@ pub const SWEEP: u64 = 0;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 const SCAN: u64 = 3;
+const RESTART: u64 = 4;
+
+/// A planned stop is over within ten seconds, so none is begun later than this before the calm.
+const RESTART_MARGIN: Span = Span::secs(12);
 
 const SWEEP_EVERY: Span = Span::secs(1);
 const POLL_EVERY: Span = Span::millis(250);
@@ -57,8 +61,9 @@ pub struct Workload {
     password: Option<&'static str>,
     pub prover: Prover,
     scanner: Option<Scanner>,
-    /// The time between two scans, or zero for none.
+    /// The time between two scans, and between two planned restarts. Zero stands for none.
     scan_every: Span,
+    restart_every: Span,
     calm_at: Span,
     /// Arrivals that wait for first boot.
     held: Vec<Arrival>,
@@ -86,6 +91,7 @@ impl Workload {
             password: manners.password,
             prover: Prover::new(),
             scanner: None,
+            restart_every: Span::millis(setup.settings["restart_every_ms"]),
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
             calm_at: setup.calm_at,
             held: Vec::new(),
@@ -115,8 +121,9 @@ impl Workload {
             ClientEvent::Start => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);
                 clients.set_timer(FIRST_BOOT, POLL_EVERY);
-                if self.scan_every > Span::ZERO {
-                    clients.set_timer(SCAN, self.scan_every);
+                let timers = [(SCAN, self.scan_every), (RESTART, self.restart_every)];
+                for (timer, every) in timers.into_iter().filter(|it| it.1 > Span::ZERO) {
+                    clients.set_timer(timer, every);
                 }
             }
             // The load stops with the faults, so that reading back sees its last effects.
@@ -159,6 +166,12 @@ impl Workload {
                 if clients.now() < self.calm_at {
                     clients.set_timer(SCAN, self.scan_every);
                     self.scanner = Scanner::begin(clients, record, &self.generator, self.password);
+                }
+            }
+            ClientEvent::Timer(RESTART) => {
+                if clients.now() + RESTART_MARGIN < self.calm_at {
+                    clients.set_timer(RESTART, self.restart_every);
+                    self.operator.restart_next(clients, self.password);
                 }
             }
             ClientEvent::Timer(FIRST_BOOT) if self.has_begun() => {}

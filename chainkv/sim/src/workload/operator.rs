@@ -26,6 +26,7 @@ const POLLS_PER_ATTEMPT: u32 = 16;
 pub struct Operator {
     nodes: [Watched; NODES],
     polls: u32,
+    restarts: usize,
     /// Whether this attempt has forced recovery.
     forced: bool,
     /// Whether all five nodes have reported one chain of five since faults stopped.
@@ -82,15 +83,16 @@ impl Operator {
         }
         self.polls += 1;
         for (node, watched) in (0..).map(NodeId).zip(&mut self.nodes) {
-            let conn = *watched.conn.get_or_insert_with(|| {
-                let conn = clients.connect(FIRST_OWN_CLIENT, node);
-                if password.is_some() {
-                    say(clients, conn, &format!("AUTH operator {OPERATOR_PASSWORD}"));
-                }
-                conn
-            });
+            let conn = *watched.conn.get_or_insert_with(|| log_in(clients, node, password));
             say(clients, conn, "CHAINKV STATUS");
         }
+    }
+
+    /// Asks the next node of a rolling restart to make a planned stop.
+    pub fn restart_next(&mut self, clients: &mut dyn Clients, password: Option<&str>) {
+        let conn = log_in(clients, NodeId((self.restarts % NODES) as u8), password);
+        say(clients, conn, "CHAINKV RESTART");
+        self.restarts += 1;
     }
 
     pub fn received(
@@ -171,4 +173,12 @@ impl Watched {
         self.unread.drain(..self.unread.len() - frames.0.len());
         Ok(())
     }
+}
+
+fn log_in(clients: &mut dyn Clients, node: NodeId, password: Option<&str>) -> ConnId {
+    let conn = clients.connect(FIRST_OWN_CLIENT, node);
+    if password.is_some() {
+        say(clients, conn, &format!("AUTH operator {OPERATOR_PASSWORD}"));
+    }
+    conn
 }

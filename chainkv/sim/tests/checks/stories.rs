@@ -46,6 +46,19 @@ fn a_tail_that_slept_through_its_lease_serves_nothing_stale() {
     play(story.wait("5s").reaches("lease.clocks_disagree"));
 }
 
+/// A crash would stop writes until the node's silence is noticed, which takes over a second.
+#[test]
+fn a_rolling_restart_holds_up_no_request() {
+    let profile = "settings.restart_every_ms = 8000\nworkload.rate = 200\n\
+        settings.network_latency_us = 200\nsettings.sync_latency_us = 1000";
+    let story = Story::new().wait("55s").reaches("stop.handed_over");
+    for outcome in Simulation::new().profile(profile).check_story(&story, 0..8) {
+        let stats = &outcome.stats;
+        assert!(stats["exits"] == 5 && stats["ops_refused"] == 0, "{stats:?}");
+        assert!(stats["longest_wait_ms"] < 1_000, "{stats:?}");
+    }
+}
+
 /// The last crash strikes only if the node is taken back before the calm, while the load is on.
 /// The disks are fast, since a node cannot catch up on one that the load nearly saturates.
 fn rejoins_under(load: &str) {

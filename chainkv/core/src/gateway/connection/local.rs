@@ -5,6 +5,7 @@ use crate::Reply;
 use crate::gateway::access::{Denied, Login, Rights};
 use crate::gateway::request::Local;
 use crate::gateway::resp::{Dialect, Writer};
+use crate::gateway::stop::Stop;
 use crate::gateway::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
 
@@ -35,7 +36,7 @@ impl Connection {
                 writer.reply(Reply::Ok);
             }
             Local::Status => writer.bulk(context.protocol.describe().as_bytes()),
-            Local::Recover(_) if self.rights < Rights::Operator => {
+            Local::Recover(_) | Local::Restart if self.rights < Rights::Operator => {
                 context.metrics.denials += 1;
                 writer.error(Denied::NotOperator)
             }
@@ -43,6 +44,10 @@ impl Connection {
                 Ok(()) => writer.reply(Reply::Ok),
                 Err(error) => writer.error(format_args!("ERR {error}")),
             },
+            Local::Restart => {
+                context.stop.get_or_insert_with(|| Stop::begin(io, context.protocol, true));
+                writer.reply(Reply::Ok);
+            }
             Local::Quit => {
                 self.finished = true;
                 writer.reply(Reply::Ok);

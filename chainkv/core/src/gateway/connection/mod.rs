@@ -10,6 +10,7 @@ use super::request::{BadRequest, Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
 use super::scans::{self, Cursors};
 use super::scrape;
+use super::stop::Stop;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
 use crate::protocol::Protocol;
@@ -35,6 +36,7 @@ pub(super) struct Context<'a> {
     pub(super) secrets: &'a Secrets,
     pub(super) metrics: &'a mut Metrics,
     pub(super) cursors: &'a mut Cursors,
+    pub(super) stop: &'a mut Option<Stop>,
 }
 
 pub(super) struct Connection {
@@ -190,7 +192,7 @@ impl Connection {
                 }
             };
             if self.commands_taken == 0 && scrape::is_http(&words) {
-                let response = scrape::respond(rest, context);
+                let response = scrape::respond(io, rest, context);
                 self.finished = response.map(|response| output.extend(response)).is_some();
                 break;
             }
