@@ -122,6 +122,8 @@ impl fmt::Display for Figures<'_> {
             let cells = counts.iter().map(|&count| format!("{:>5.0}", count as f64 / 1e3));
             writeln!(f, "{:>6} s{}", row * 20, cells.collect::<String>())?;
         }
+        // Unlike the table's rates, this leaves out what was still waiting when the run ended.
+        writeln!(f, "  mean   {}", seconds.iter().sum::<u64>() / seconds.len().max(1) as u64)?;
         write!(f, "\n{}", self.totals())?;
         let is_low = |&count: &u64| count as f64 * (length as f64 / 1e6) < 0.8 * offered as f64;
         for stretch in seconds.chunk_by(|a, b| is_low(a) == is_low(b)) {
