@@ -32,7 +32,7 @@ pub use command::{Command, Condition, Reply};
 pub use fact::Fact;
 pub use gateway::Secrets;
 pub use io::Timer;
-pub use message::{Delays, Message, ReadId, ReadMode, Refusal, Slowness, Status};
+pub use message::{Delays, Message, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION};
 pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};

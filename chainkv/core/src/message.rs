@@ -10,7 +10,8 @@ use core::fmt;
 use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_VERSION: u8 = 5;
+/// Nodes ignore messages of any other version.
+pub const WIRE_VERSION: u8 = 5;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -160,9 +161,12 @@ pub enum Slowness {
     /// A checkpoint has stopped, and its memory is full.
     #[error("checkpoint")]
     Checkpoint,
+    /// Nothing yet, but it is about to make a planned stop, and is to be left out in the same way.
+    #[error("stopping")]
+    Stopping,
 }
 
-layout!(enum Slowness { 0: Disk, 1: Link, 2: Checkpoint });
+layout!(enum Slowness { 0: Disk, 1: Link, 2: Checkpoint, 3: Stopping });
 
 /// Names one read request, across retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -111,6 +111,11 @@ impl Status {
         self.fields.get(name).map_or("", String::as_str)
     }
 
+    /// A numeric field, or 0 if the node's version lacks it.
+    pub fn number(&self, name: &str) -> u64 {
+        self.field(name).parse().unwrap_or(0)
+    }
+
     pub fn is(&self, flag: &str) -> bool {
         self.field(flag) == "1"
     }

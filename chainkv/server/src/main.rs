@@ -21,7 +21,7 @@ const EXIT_UNABLE: u8 = 2;
 
 /// A small chain-replicated store that speaks the Redis protocol.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = version())]
 enum Command {
     Cluster(cluster::Arguments),
     Init(init::Arguments),
@@ -33,6 +33,10 @@ enum Command {
     Backup(backup::Arguments),
     /// Fill a stopped node's empty directory from its backup, unless that is damaged
     Restore(backup::Arguments),
+}
+
+fn version() -> &'static str {
+    format!("{}, protocol {}", env!("CARGO_PKG_VERSION"), chainkv_core::WIRE_VERSION).leak()
 }
 
 fn main() -> ExitCode {

@@ -2,16 +2,19 @@
 
 use crate::admin::{Address, Status};
 use anyhow::Result;
+use chainkv_core::NODES;
+use std::collections::BTreeSet;
 
 /// Each column's heading, and its field in a status.
-const COLUMNS: [(&str, &str); 9] = [
+const COLUMNS: [(&str, &str); 10] = [
     ("NODE", "node"),
     ("SERVING", "serving"),
     ("ROLE", "role"),
     ("VOTER", "voter"),
     ("BLANK", "blank"),
-    ("RANK", "rank"),
+    ("LOG ENDS AT", "rank"),
     ("COMMITTED", "committed_index"),
+    ("SYNC MS", "sync_ms"),
     ("BOOT ID", "boot_id"),
     ("CHAIN", "chain"),
 ];
@@ -39,6 +42,54 @@ pub fn table(addresses: &[Address], statuses: &[Result<Status>]) -> String {
         row.iter().enumerate().map(pad).collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
+}
+
+/// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving.
+pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
+    let mut lines = Vec::new();
+    if members == 0 && answered.iter().any(|status| status.is("quorum")) {
+        lines.push("No chain is serving, but there is a quorum, so one should form soon.".into());
+    } else if members == 0 && !answered.is_empty() {
+        let voters = answered.iter().filter(|status| status.is("voter")).count();
+        lines.push(format!(
+            "NO QUORUM, so no node is serving. Nodes that answer: {}. Voters among them: {voters}.\n\
+             A chain needs three voters that hear each other, or all five nodes. Start any that are down.\n\
+             If the cluster is new, or nodes are lost for good, see `chainkv recover --help`.",
+            answered.len()
+        ));
+    } else if (1..NODES).contains(&members) {
+        lines.push(format!(
+            "Only {members} nodes are in the chain. Take no other down until all are."
+        ));
+    }
+    let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
+    for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
+        let own = answered.iter().find(|status| status.field("node") == node);
+        let part = own.map_or("disk or link", |status| status.field("slow"));
+        lines.push(format!(
+            "Node {node} has a SLOW {part}. The others keep it out of the chain if they can."
+        ));
+    }
+    let newest = answered.iter().map(|status| status.number("last_index")).max().unwrap_or(0);
+    for status in answered {
+        let node = status.field("node");
+        let [copied, total] = ["rebuild_bytes", "rebuild_total_bytes"].map(|it| status.number(it));
+        let behind = newest - status.number("last_index");
+        if status.is("damage_found") {
+            lines.push(format!("Node {node} found its data DAMAGED, and set it aside."));
+        }
+        if status.field("slow") == "stopping" {
+            lines.push(format!("Node {node} is handing over before a planned stop."));
+        } else if let Some(percent) = (100 * copied).checked_div(total) {
+            let (copied, total, percent) = (copied >> 20, total >> 20, percent.min(99));
+            lines.push(format!(
+                "Node {node} is being rebuilt: {copied} of about {total} MiB ({percent}%)."
+            ));
+        } else if members > 0 && status.field("chain") == "none" && behind > 0 {
+            lines.push(format!("Node {node} is catching up: {behind} log entries to go."));
+        }
+    }
+    lines
 }
 
 fn cell<'a>(status: &'a Status, field: &str) -> &'a str {

@@ -82,7 +82,10 @@ impl System for ChainKv {
                 // `patrol` does nothing, but old plans name it.
                 .chain(["password", "transactions", "backup", "patrol"].map(switch))
                 .chain([long_values, Setting { max: 100, ..switch("transfer_ids") }])
-                .chain(["scan_every_ms", "restart_every_ms"].map(|name| Setting { max: 600_000, ..switch(name) }))
+                .chain(
+                    ["scan_every_ms", "restart_every_ms"]
+                        .map(|name| Setting { max: 600_000, ..switch(name) }),
+                )
                 .collect(),
             reference_profile: include_str!("../reference.toml"),
         }

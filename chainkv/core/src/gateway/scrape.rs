@@ -27,7 +27,10 @@ pub(super) fn respond(io: &mut Io<'_>, input: &[u8], context: &mut Context<'_>) 
             context.metrics.denials += 1;
             ("401 Unauthorized\r\nWWW-Authenticate: Bearer", "Send the metrics token.\n".into())
         }
-        Ok(_) => ("200 OK", context.metrics.scrape(&context.protocol.describe(), io.host.disk().free_bytes())),
+        Ok(_) => (
+            "200 OK",
+            context.metrics.scrape(&context.protocol.describe(), io.host.disk().free_bytes()),
+        ),
     };
     let response = format!(
         "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\n\

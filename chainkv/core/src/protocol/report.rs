@@ -1,6 +1,7 @@
 //! How a node describes itself, to operators and to the simulator.
 
 use super::Protocol;
+use crate::{Slowness, WIRE_VERSION};
 use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
@@ -65,7 +66,10 @@ impl Protocol {
         let (rebuild_bytes, rebuild_total_bytes) = self.catch_up.snapshot.progress();
         let peers = self.health.peers.heard(now).map(|(node, peer)| (node, peer.slow));
         let slow = peers.chain([(self.me.node, self.health.slow())]);
-        let slow: Vec<_> = slow.filter_map(|(node, it)| it.map(|_| node.to_string())).collect();
+        let slow: Vec<_> = slow
+            .filter(|(_, it)| it.is_some_and(|it| it != Slowness::Stopping))
+            .map(|(node, _)| node.to_string())
+            .collect();
         let delays = self.health.delays(now);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
@@ -92,6 +96,10 @@ impl Protocol {
             ("round_trip_ms", delays.round_trip_ms.to_string()),
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
+            ("damage_found", flag(store.found_damage && log.is_blank())),
+            ("keys_estimate", store.keys_estimate().to_string()),
+            ("state_bytes", store.state_bytes().to_string()),
+            ("protocol", WIRE_VERSION.to_string()),
         ];
         lines.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect()
     }

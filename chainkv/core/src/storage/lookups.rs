@@ -23,7 +23,7 @@ const UNDER_WAY_MAX: usize = 32;
 /// One round of lookups serves as many entries as bring it to this many keys.
 const WRITE_KEYS: usize = 1_024;
 /// A round's keys are shared among up to this many IO tasks, which wait for the disk side by side.
-const WRITE_TASKS: usize = 16;
+const WRITE_TASKS: usize = 24;
 /// A task is not worth starting for fewer keys.
 const TASK_KEYS_MIN: usize = 16;
 
@@ -129,18 +129,18 @@ impl Store {
         if self.lookups.for_writes > 0 {
             return false;
         }
-        let applied = self.applied().index;
-        let mut ready = self.log.unapplied_after(applied).take((self.ready() - applied) as usize);
-        let next = ready.next().map_or(&[][..], Entry::commands);
+        // Entries that have yet to commit are looked up too, which hides the wait behind their syncs.
+        let mut entries = self.log.unapplied_after(self.applied().index);
+        let next = entries.next().map_or(&[][..], Entry::commands);
         if core::mem::take(&mut self.lookups.next_is_looked_up) || !self.lacks(next) {
             return true;
         }
         let mut keys = Vec::new();
         self.list_keys(next, usize::MAX, &mut keys);
-        while let Some(later) = ready.next().filter(|_| keys.len() < WRITE_KEYS) {
+        while let Some(later) = entries.next().filter(|_| keys.len() < WRITE_KEYS) {
             self.list_keys(later.commands(), usize::MAX, &mut keys);
         }
-        drop(ready);
+        drop(entries);
         let share = keys.len().div_ceil(WRITE_TASKS).max(TASK_KEYS_MIN);
         while !keys.is_empty() {
             sometimes!(host, self.lookups.for_writes > 0, "lookup.shared_out");

@@ -51,6 +51,8 @@ const BACKLOG_MAX: u64 = 256;
 pub(crate) struct Store {
     pub(crate) log: Log,
     pub(crate) config: Config,
+    /// Whether this process set damaged data aside as it booted.
+    pub(crate) found_damage: bool,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -88,7 +90,7 @@ impl Store {
                 announce!(host, Fact::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
                 directory::set_aside(&*disk, host)?;
-                Store::recover(disk, host, config, hash_key)
+                Ok(Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? })
             }
             recovered => recovered,
         }
@@ -107,6 +109,7 @@ impl Store {
         Ok(Store {
             log: Log::recover(disk, instruments, checkpoint)?,
             config: config.clone(),
+            found_damage: false,
             table,
             summary,
             committed: checkpoint.index,

@@ -56,19 +56,27 @@ fn check(present: &[Status]) -> Result<()> {
         present.len(),
         NODES / 2 + 1
     );
+    ensure!(
+        !(present.iter().all(is_empty) && present.iter().any(|node| node.is("damage_found"))),
+        "the only data was found damaged; restore another backup, or empty that node's directory to \
+         start with no data"
+    );
     let works = |node: &Status| node.is("serving") && admin::can_read(&node.address);
     ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");
     Ok(())
 }
 
+/// A disk stays blank until its node has been in a chain, whatever it has copied.
+fn is_empty(node: &Status) -> bool {
+    node.is("blank") && node.field("last_index") == "0"
+}
+
 fn warning(present: &[Status]) -> String {
-    // A disk stays blank until its node has been in a chain, whatever it has copied.
-    let is_empty = |node: &Status| node.is("blank") && node.field("last_index") == "0";
     let mut text = String::from(if present.iter().all(is_empty) {
         "All of these disks are blank, so the cluster will start with NO DATA. That is right for a\n\
          new cluster. Otherwise, check the nodes' directories first."
     } else {
-        "The cluster will go on from the highest rank above. Nothing is lost if one of these disks\n\
+        "The cluster will go on from the furthest log above. Nothing is lost if one of these disks\n\
          is intact and was in the last chain. That CANNOT BE VERIFIED: any later write is gone."
     });
     let is_absent = |number: &String| present.iter().all(|node| node.field("node") != number);
@@ -117,6 +125,6 @@ mod tests {
             Status { address: admin::Address::local(6379).remove(0), fields }
         };
         assert!(warning(&["0", "0", "0"].map(blank)).contains("NO DATA"));
-        assert!(warning(&["0", "942", "0"].map(blank)).contains("the highest rank"));
+        assert!(warning(&["0", "942", "0"].map(blank)).contains("the furthest log"));
     }
 }

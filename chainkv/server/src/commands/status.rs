@@ -40,14 +40,9 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         );
     } else {
         print!("{}", report::table(&addresses, &statuses));
-        if serving == 0 && !answered.is_empty() {
-            println!(
-                "\nNo node is serving. Start any that are down, and a chain forms by itself.\n\
-                 If the cluster is new, or nodes are lost for good, see `chainkv recover --help`."
-            );
-        } else if serving > 0 && members < NODES {
-            println!("\nOnly {members} nodes are in the chain. Take no other down until all are.");
-        }
+        report::findings(&answered, if serving > 0 { members } else { 0 })
+            .iter()
+            .for_each(|line| println!("\n{line}"));
     }
     Ok(ExitCode::from(u8::from(serving < addresses.len() || members < NODES)))
 }

@@ -1,7 +1,8 @@
 //! First boot, forced recovery, and mistakes.
 
 use crate::harness::{
-    Cluster, Process, chainkv, eventually, feed, field, free_ports, is_gone, read, redis, signal, text,
+    Cluster, Process, chainkv, eventually, feed, field, free_ports, is_gone, read, redis, signal,
+    text,
 };
 use rustix::process::Signal;
 use std::path::Path;
@@ -134,8 +135,12 @@ fn sigterm_ends_a_node_only_after_a_chain_has_formed_without_it() {
         cluster.await_full_chain();
         signal(pid, Signal::TERM);
         eventually("the node has stopped", || is_gone(pid));
-        let log = std::fs::read_to_string(cluster.dir.path().join(format!("node{node}.log"))).unwrap();
-        assert!(log.contains("stopped by SIGTERM") && !log.contains("no chain has formed"), "{log}");
+        let log =
+            std::fs::read_to_string(cluster.dir.path().join(format!("node{node}.log"))).unwrap();
+        assert!(
+            log.contains("stopped by SIGTERM") && !log.contains("no chain has formed"),
+            "{log}"
+        );
         assert_eq!(redis(cluster.ports()[(node + 1) % 5], "INCR restarts"), (node + 1).to_string());
     }
 }
@@ -180,6 +185,14 @@ fn a_directory_or_port_in_use_is_refused_and_its_user_is_unharmed() {
     let elsewhere = TempDir::new().unwrap();
     assert_unable(&rival(elsewhere.path(), cluster.port), "cannot listen on");
     assert_eq!(redis(cluster.port, "SET still here"), "OK");
+}
+
+#[test]
+fn every_setting_is_documented() {
+    let page = include_str!("../../../../docs/chainkv-operating.md");
+    for setting in chainkv_core::Settings::ALL {
+        assert!(page.contains(&format!("| `{}` |", setting.name)), "{}", setting.name);
+    }
 }
 
 #[test]

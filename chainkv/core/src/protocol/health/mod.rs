@@ -44,6 +44,8 @@ pub(super) enum Trouble {
     OneWayLink,
     #[error("has left the chain")]
     Left,
+    #[error("is about to stop")]
+    Stopping,
     #[error("has a slow {0}")]
     Slow(Slowness),
 }
@@ -138,6 +140,9 @@ impl Health {
     }
 
     fn judge_self(&mut self, now: Instant, elapsed: Span) {
+        if self.slow == Some(Slowness::Stopping) {
+            return;
+        }
         let stall = Span::millis(self.settings.stall_ms);
         let step_max = stall.max(self.usual(now, |it| it.checkpoint_ms) * TIMES_USUAL);
         let (cause, score) = match self.slow {
@@ -208,6 +213,11 @@ impl Health {
             round_trip_ms: ms(self.peers.round_trip(now)),
             checkpoint_ms: ms(self.checkpoints.longest_step()),
         }
+    }
+
+    /// Has this node left out of every chain from now on.
+    pub(super) fn begin_stop(&mut self) {
+        (self.slow, self.score) = (Some(Slowness::Stopping), self.probation);
     }
 
     /// Why no chain should have this node.
@@ -283,7 +293,11 @@ impl Health {
         let is_member = |node| chain.nodes().any(|member| member == node);
         Some(match slow {
             Some((node, cause)) if self.can_do_without(node, now) => {
-                Verdict::Evict(node, Trouble::Slow(cause))
+                let is_stopping = cause == Slowness::Stopping;
+                Verdict::Evict(
+                    node,
+                    if is_stopping { Trouble::Stopping } else { Trouble::Slow(cause) },
+                )
             }
             _ if self.is_congested(chain, now) => Verdict::Overloaded,
             _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {

@@ -127,6 +127,19 @@ impl Protocol {
         Ok(())
     }
 
+    /// Asks the others to form a chain without this node. It still takes part in their quorum, so
+    /// they need wait neither for a timeout nor for its lease.
+    pub(crate) fn begin_leaving(&mut self, io: &mut Io<'_>) {
+        self.health.begin_stop();
+        self.heartbeat(io);
+    }
+
+    /// Whether the newest chain that this node has promised is serving without it.
+    pub(crate) fn has_handed_over(&self, now: Instant) -> bool {
+        let is_newest = self.route.is_some_and(|route| route.epoch >= self.store.log.promised());
+        is_newest && self.membership.is_none() && self.knows_serving_chain(now)
+    }
+
     /// Whether this node, or one that it hears, is in a chain that it finds no fault with.
     pub(super) fn knows_serving_chain(&self, now: Instant) -> bool {
         let is_serving = |status: &Status| status.healthy && status.route.is_some();
