@@ -11,6 +11,8 @@ use reprise_host::ConnId;
 pub enum Fact {
     /// The process finished recovery under this ID.
     Booted(BootId),
+    /// It began a planned stop, as an operator asked.
+    Stopping,
     /// It found its disk damaged.
     DamageFound,
     /// `count` of a connection's commands were put in `request`, from its `offset`th command on.

@@ -69,6 +69,10 @@ pub fn message(bytes: &[u8]) -> String {
 /// A node's status, less what never changes and what its roles already say.
 pub fn node(replica: &Replica) -> String {
     const LEFT_OUT: &[&str] = &[
+        "keys_estimate",
+        "state_bytes",
+        "protocol",
+        "damage_found",
         "quorum",
         "slow_nodes",
         "sync_ms",

@@ -15,11 +15,15 @@ pub struct Chains {
     started: Vec<(Chain, Moment)>,
     machines: [Machine; NODES],
     upheaval_at: Span,
+    /// Whether an operator has ever stopped a node.
+    pub has_had_planned_stop: bool,
 }
 
 #[derive(Default)]
 struct Machine {
     running: Option<BootId>,
+    /// The last process that began a planned stop.
+    stopping: Option<BootId>,
     /// The processes that began after the disk's last damage, with none of it left.
     sound_boots: Vec<BootId>,
     /// Whether injected corruption may be in the files that it uses.
@@ -78,6 +82,11 @@ impl Chains {
         self.machines[member.node.index()].running == Some(member.boot)
     }
 
+    /// Whether the process runs, and has not been asked to stop.
+    pub fn is_staying(&self, member: Member) -> bool {
+        self.is_running(member) && self.machines[member.node.index()].stopping != Some(member.boot)
+    }
+
     /// The nodes with no running process in the current chain.
     pub fn outsiders(&self) -> impl Iterator<Item = NodeId> {
         let is_inside = |node| self.members().iter().any(|&m| m.node == node && self.is_running(m));
@@ -108,6 +117,10 @@ impl Chains {
             Fact::ChainStarted(chain) => {
                 let place = self.started.partition_point(|(old, _)| old.epoch <= chain.epoch);
                 self.started.insert(place, (chain.clone(), Moment::of(world)));
+            }
+            Fact::Stopping => {
+                machine.stopping = machine.running;
+                (self.upheaval_at, self.has_had_planned_stop) = (world.now(), true);
             }
             Fact::DamageFound => machine.found_damage = true,
             Fact::Booted(boot) => {

@@ -52,7 +52,7 @@ impl Churn {
         let steady =
             |since| steadily_untouched(world, since).filter(|_| chains.upheaval_at() < since);
         let are_among = |members: &[Member], nodes: [bool; _]| {
-            members.iter().all(|&member| nodes[member.node.index()] && chains.is_running(member))
+            members.iter().all(|&member| nodes[member.node.index()] && chains.is_staying(member))
         };
 
         let has_grown = new.members.iter().any(|member| !old.members.contains(member));
@@ -90,7 +90,7 @@ impl Churn {
 
 /// A chain has started after first boot.
 pub fn check_has_cause(View { world, chains, .. }: &View<'_>) -> Result<(), Violation> {
-    if !faults_since(*world, Span::ZERO).is_empty() {
+    if chains.has_had_planned_stop || !faults_since(*world, Span::ZERO).is_empty() {
         return Ok(());
     }
     let summary = format!("no fault has struck, yet {}", chains.describe());

@@ -177,9 +177,7 @@ impl Checks {
             single_fault: SingleFault::new(&config.settings),
             storms: Storms::default(),
             has_low_latency: has_low_latency(setup, &config.settings),
-            // A planned restart changes the chain, and is no fault that could excuse that.
-            fits_timeouts: excuses::fits_timeouts(setup, &config.settings)
-                && setup.settings["restart_every_ms"] == 0,
+            fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             has_served: false,
             backup: (setup.settings["backup"] == 1).then(|| config.clone()),
             deferred: None,

@@ -126,7 +126,7 @@ fn only_victim(view: &View<'_>, faults: &[Strike<'_>]) -> Option<(NodeId, Span)>
     };
     let chain = view.chains.at(began).filter(|chain| chain.members.len() == NODES)?;
     let mut others = chain.members.iter().filter(|member| member.node != node);
-    let is_single = faults.iter().all(is_covered) && others.all(|&it| view.chains.is_running(it));
+    let is_single = faults.iter().all(is_covered) && others.all(|&it| view.chains.is_staying(it));
     is_single.then_some((node, began))
 }
 
