@@ -92,6 +92,8 @@ pub(super) struct WaitingReads {
     next_round: Vec<Read>,
     /// Those that wait for their turn at the disk.
     cold: VecDeque<ColdRead>,
+    /// Those that asked for the lease alone before the chain's first round had ended.
+    for_first_lease: Vec<Read>,
 }
 
 impl WaitingReads {
@@ -210,7 +212,18 @@ impl Protocol {
             match self.try_lease_read(io, &read)? {
                 Ok(()) => return Ok(()),
                 Err(why) if mode == ReadMode::Lease => {
-                    io.send(read.from, Message::ReadRefused { read: read.id, why });
+                    // A chain change alone should fail no read, so one is refused only on its retry.
+                    let waiting =
+                        &mut self.serving_tail().expect("checked above").reads.for_first_lease;
+                    let has_room = waiting.len() < WAITING_MAX;
+                    if why == Refusal::NotYet
+                        && has_room
+                        && waiting.iter().all(|it| it.id != read.id)
+                    {
+                        waiting.push(read);
+                    } else {
+                        io.send(read.from, Message::ReadRefused { read: read.id, why });
+                    }
                     return Ok(());
                 }
                 Err(_) => sometimes!(io.host, "read.falls_back"),
@@ -343,8 +356,12 @@ impl Protocol {
             Some(_) => {}
         }
         let more_are_waiting = !tail.reads.next_round.is_empty();
+        let for_first_lease = mem::take(&mut tail.reads.for_first_lease);
         for read in mem::take(&mut tail.reads.this_round) {
             self.warm_up(io, read, Then::Answer(epoch))?;
+        }
+        for read in for_first_lease {
+            self.warm_up(io, read, Then::Begin(ReadMode::Lease))?;
         }
         if more_are_waiting {
             self.probe(io);

@@ -109,7 +109,6 @@ impl Store {
         Ok(Store {
             log: Log::recover(disk, instruments, checkpoint)?,
             config: config.clone(),
-            found_damage: false,
             table,
             summary,
             committed: checkpoint.index,
@@ -121,6 +120,7 @@ impl Store {
             found_incoming,
             viewers: 0,
             lookups: Lookups::default(),
+            found_damage: false,
         })
     }
 
