@@ -21,7 +21,7 @@ const EVIDENCE_LINES: usize = 8;
 /// A failure's class, how it was worded, and the probes and kinds of fault that came before it. It
 /// is blind to keys, node numbers, times and addresses.
 ///
-/// Many signatures share one class, so a store should keep `class` once and `marks` for each seed.
+/// The class decides its finding. The marks only rank it for [the sample](crate::varied_sample).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature {
     /// What went wrong.

@@ -9,7 +9,7 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
-    Campaign, CampaignId, Goal, GuidedTotals, Label, Mode, Report, State, Totals,
+    Campaign, CampaignId, Goal, GuidedTotals, IgnoredFinding, Label, Mode, Report, State, Totals,
 };
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -104,6 +104,9 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         text += &line("short runs", &format!("{} made; {failed} failed", grouped(guided.runs)));
         text += &line("corpus", &corpus_news(guided));
     }
+    for IgnoredFinding { id, class } in &campaign.goal.ignore {
+        text += &line("ignoring", &format!("{id}, {class}"));
+    }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
         cpu => format!(", of which {} shrinking", time(cpu)),
@@ -174,19 +177,24 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
     };
     let is_clean = totals.seeds_failed == 0 && findings.is_empty();
     let lingers = unlisted(report).any(|(label, _)| label == Label::Known);
+    let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
+        0 => String::new(),
+        count => format!(" {} ignored.", counted(count, "failure")),
+    };
     let verdict = if is_clean && lingers {
-        style(format!("No failure in {checked}, but a known plan still fails.")).yellow()
+        style(format!("No failure in {checked}, but a known plan still fails.{ignored}")).yellow()
+    } else if is_clean && !ignored.is_empty() {
+        style(format!("No new failure in {checked}.{ignored}")).yellow()
     } else if is_clean {
         let verdict = style(format!("No failure in {checked}."));
         if status == "finished" { verdict.green() } else { verdict }
     } else {
-        let (found, failed) =
-            (counted(findings.len() as u64, "finding"), grouped(totals.seeds_failed));
-        let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
-            0 => String::new(),
-            seeds => format!(" {} ignored.", counted(seeds, "failure")),
+        let failed = match campaign.goal.mode {
+            Mode::Mixed => format!("{} in", counted(totals.seeds_failed, "failure")),
+            Mode::Blind | Mode::Guided => format!("{} of", grouped(totals.seeds_failed)),
         };
-        let verdict = style(format!("{found} from {failed} of {checked}.{ignored}"));
+        let found = counted(findings.len() as u64, "finding");
+        let verdict = style(format!("{found} from {failed} {checked}.{ignored}"));
         if has_found(report) { verdict.red() } else { verdict.yellow() }
     };
     let rest = match (status, state.origin(campaign.id)) {
@@ -248,6 +256,7 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "first_seed": campaign.goal.seeds.numbers().start.to_string(),
         "seeds_checked": totals.seeds_checked,
         "seeds_failed": totals.seeds_failed,
+        "ignoring": campaign.goal.ignore.iter().map(|it| &it.id).collect::<Vec<_>>(),
         "seeds_ignored": seeds_ignored(report),
         "elapsed_seconds": totals.elapsed.as_secs_f64(),
         "cpu_seconds": totals.cpu.as_secs_f64(),
