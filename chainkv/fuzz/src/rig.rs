@@ -70,6 +70,7 @@ impl Rig {
         let statuses: String = rig.replicas.iter().map(Replica::status).collect();
         let ids: Vec<_> = statuses.lines().filter_map(|it| it.strip_prefix("boot_id:")).collect();
         let operator = rig.log_in();
+        assert_eq!(rig.ask(operator, &format!("AUTH operator {PASSWORD}\n")), "+OK\r\n");
         assert_eq!(rig.ask(operator, &format!("CHAINKV RECOVER {}\n", ids.join(" "))), "+OK\r\n");
         rig.wait(Span::secs(5));
         assert_eq!(rig.ask(operator, "SET founded 1\n"), "+OK\r\n");
