@@ -237,7 +237,7 @@ impl Durability {
 
     /// If the node is intact, checks that real recovery finds every acknowledged write.
     fn sample(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Option<Recovered>, Violation> {
-        if !scene.chains.intact().any(|intact| intact == node) {
+        if !scene.chains.intact().any(|intact| intact == node) || !scene.world.reports(PROPERTY.0) {
             return Ok(None);
         }
         let disk = self.recover(scene, node)?;

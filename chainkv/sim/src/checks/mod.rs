@@ -408,6 +408,10 @@ impl Checks {
         record: &Record,
         workload: &Workload,
     ) -> Result<(), Violation> {
+        let checked = [durability::PROPERTY, agreement::PROPERTY, money::PROPERTY, files::PROPERTY];
+        if !checked.iter().any(|(name, _)| world.reports(name)) {
+            return Ok(());
+        }
         let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
         let rest = workload.prover.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;

@@ -22,6 +22,11 @@ pub trait Inspector {
         checked
     }
 
+    /// Whether the plan reports this property. If not, a costly check of it need not be made.
+    fn reports(&self, _property: &str) -> bool {
+        true
+    }
+
     /// Reports how far the run is from breaking a rule, as [`margin!`](reprise_host::margin) does.
     fn margin(&self, _name: &'static str, _value: u64) {}
 

@@ -38,6 +38,11 @@ impl Inspector for World<'_> {
         checked.or_else(|violation| self.filter(violation).map_or(Ok(()), Err))
     }
 
+    fn reports(&self, property: &str) -> bool {
+        let properties = &self.plan.report.properties;
+        properties.is_empty() || properties.iter().any(|it| it == property)
+    }
+
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span {
         let [a, b] = [a, b].map(|node| &self.machines[node.index()].wall);
         Span::micros(a.least_distance(b, since.as_micros(), self.present()))
