@@ -39,12 +39,14 @@ pub(crate) struct Moment {
     /// The probe that it hit, if that is what happened.
     pub probe: Option<usize>,
     pub conditions: [Condition; NODES_MAX],
+    /// The latest node to answer a read without asking another, as the holder of a lease does.
+    pub local_reader: Option<NodeId>,
 }
 
 impl Moment {
     /// A moment at which nothing in particular is known to happen.
     pub fn plain(at: Span, node: NodeId) -> Moment {
-        Moment { at, node, probe: None, conditions: Default::default() }
+        Moment { at, node, probe: None, conditions: Default::default(), local_reader: None }
     }
 }
 

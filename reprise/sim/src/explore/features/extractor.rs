@@ -327,7 +327,10 @@ impl Watcher for Extractor<'_> {
     fn answered(&mut self, answer: Answer) {
         self.is_serving = true;
         if !answer.is_write {
-            return self.margins.answered_read(answer);
+            if self.margins.answered_read(answer) {
+                self.present.local_reader = Some(answer.node);
+            }
+            return;
         }
         self.present.node = answer.node;
         let copies = self.margins.synced_copies(answer) as u64;

@@ -32,11 +32,14 @@ impl Margins {
         self.0[node.index()].local_read = None;
     }
 
-    pub fn answered_read(&mut self, read: Answer) {
+    /// Says whether the node answered without hearing from another.
+    pub fn answered_read(&mut self, read: Answer) -> bool {
         let times = &mut self.0[read.node.index()];
-        if times.message < read.sent_at {
+        let is_local = times.message < read.sent_at;
+        if is_local {
             times.local_read = Some(read.sent_at);
         }
+        is_local
     }
 
     /// How many nodes may hold a write that has just been acknowledged.

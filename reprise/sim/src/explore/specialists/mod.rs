@@ -21,16 +21,16 @@ macro_rules! specialists {
 
 specialists! {
     random: 14,
-    extreme_settings: 12,
+    extreme_settings: 11,
     unreliable_cluster: 8,
-    rare_features: 16,
+    rare_features: 14,
     targeted_faults: 5,
     role_changes: 7,
     message_races: 8,
-    stale_reads: 6,
-    near_misses: 9,
+    stale_reads: 9,
+    near_misses: 7,
     crash_points: 8,
-    lost_writes: 7,
+    lost_writes: 9,
 }
 
 pub(crate) struct Specialist {

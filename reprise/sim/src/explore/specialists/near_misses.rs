@@ -3,7 +3,7 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator, is_event};
-use reprise_plan::{LuckChange, Plan, Seed, Span, Target};
+use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.features.near_miss(context.dice)?;
@@ -17,8 +17,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
 fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
     let earlier = moment.at.saturating_sub(mutator.reaction_times(5, 100));
-    match mutator.dice.below(8) {
+    match mutator.dice.below(10) {
         0..=2 => shift_a_late_fault(mutator),
+        8 | 9 => strike_node_later(mutator, moment),
         3 => {
             let names: Vec<_> = mutator.rules().settings.keys().collect();
             mutator.dice.pick(&names).into_iter().for_each(|name| mutator.vary_setting(name));
@@ -48,7 +49,7 @@ fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
 
 /// Moves the start or the end of one of the last few faults.
 fn shift_a_late_fault(mutator: &mut Mutator<'_>) {
-    let (back, shift) = (mutator.dice.log_uniform(0, 4) as usize, mutator.reaction_times(0, 10));
+    let (back, shift) = (mutator.dice.log_uniform(0, 4) as usize, mutator.reaction_times(1, 25));
     let (is_later, moves_start) = (mutator.dice.percent(50), mutator.dice.percent(60));
     let shifted = |time: Span| if is_later { time + shift } else { time.saturating_sub(shift) };
     let rules = mutator.rules();
@@ -60,5 +61,16 @@ fn shift_a_late_fault(mutator: &mut Mutator<'_>) {
         fault.at = shifted(fault.at);
     } else if let Some(rule) = rules.faults.get(fault.action.kind()) {
         fault.lasts = rule.lasts.clamp(shifted(fault.lasts));
+    }
+}
+
+/// Postpones the latest fault that singles out the node of the near miss.
+fn strike_node_later(mutator: &mut Mutator<'_>, moment: &Moment) {
+    let shift = mutator.reaction_times(2, 40);
+    let strikes_node = |it: &&mut Fault| {
+        is_event(it) && matches!(&it.target, Target::Nodes(nodes) if nodes.contains(&moment.node))
+    };
+    if let Some(fault) = mutator.plan.faults.iter_mut().rfind(strikes_node) {
+        fault.at = (fault.at + shift).min(moment.at);
     }
 }

@@ -3,17 +3,62 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{Chance, NodeId, Pick, Plan, Span, Target};
+use reprise_plan::{Chance, NodeId, Pick, Plan, Span, Target, Trigger};
+
+/// The share of plans in which the reader is cut off as a failover begins for some other reason.
+/// Its lease is then as fresh as it can be, where one that causes the failover has had time to expire.
+const DURING_FAILOVER_PERCENT: u32 = 50;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let (_, entry) = context.rare_feature()?;
-    let mut mutator = context.mutate(&entry);
-    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 50) };
-    let moment = Moment { at: entry.moment.at + Span::micros(1) + delay, ..entry.moment };
-    mutator.keep_until(moment.at);
-    mutator.hand_over(moment.at, moment.at, moment.at);
+    let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
+    let reader = moment.local_reader.filter(|_| mutator.dice.percent(85));
+    let reader = reader.unwrap_or_else(|| mutator.principal(&moment));
+    match mutator.dice.percent(DURING_FAILOVER_PERCENT) && !context.catalog.roles.is_empty() {
+        true => cut_off_during_failover(mutator, reader, &moment, &context.catalog.roles),
+        false => cut_off_at_once(mutator, reader, &moment),
+    }
+}
 
-    let reader = mutator.principal(&moment);
+fn cut_off_during_failover(
+    mut mutator: Mutator<'_>,
+    reader: NodeId,
+    moment: &Moment,
+    roles: &[String],
+) -> Option<Plan> {
+    mutator.cut_back(moment.at);
+    if mutator.dice.percent(60) {
+        mutator.add_a_few_faults(moment);
+    }
+    // Another node may be the reader by then, so the fault aims at the role that the reader alone has.
+    let holders =
+        |bit: usize| moment.conditions.iter().filter(|it| it.roles >> bit & 1 == 1).count();
+    let is_readers =
+        |&bit: &usize| moment.conditions[reader.index()].roles >> bit & 1 == 1 && holders(bit) == 1;
+    let bits = 0..roles.len().min(32);
+    let target = bits
+        .clone()
+        .find(is_readers)
+        .map_or(Target::Nodes(vec![reader]), |bit| Target::Role(roles[bit].clone()));
+    // A failover begins with the rarest role, such as candidate.
+    let rarest = bits
+        .filter(|bit| !is_readers(bit))
+        .min_by_key(|&bit| (holders(bit) > 1, mutator.dice.below(3) + holders(bit) as u64))?;
+
+    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 25) };
+    let on = Trigger { role: Some(roles[rarest].clone()), delay, ..Trigger::default() };
+    let (away, lasts) = (mutator.plain(&["partition"])?, mutator.reaction_times(40, 100));
+    mutator.add_on(moment.at.min(mutator.plan.calm_at), Some(on), lasts, target, away);
+    Some(mutator.close(moment.at + lasts / 2))
+}
+
+fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) -> Option<Plan> {
+    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 50) };
+    let moment = Moment { at: moment.at + Span::micros(1) + delay, ..*moment };
+    mutator.keep_until(moment.at);
+    if mutator.dice.percent(50) {
+        mutator.hand_over(moment.at, moment.at, moment.at);
+    }
     let mut side = vec![reader];
     while side.len() < mutator.nodes().count() / 2 && mutator.dice.percent(35) {
         let node = mutator.any_node();
