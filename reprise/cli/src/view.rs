@@ -138,23 +138,39 @@ impl View {
     pub fn debug(&self, cx: &Context, from: &BuildChoice, of: &Subject, run: &Run) -> Result<()> {
         let Some(event) = self.debug_at else { return Ok(()) };
         exists("--debug-at", event, run)?;
-        // Line tables know `handle` by its bare name. Full information knows it only by its path.
-        let (build, into_handle): (_, &[&str]) = match debuggable(cx, from, of, run) {
-            Ok(build) => (build, &["tbreak *node_handle", "continue", "next"]),
-            Err(why) => {
-                note(format_args!("note: gdb will show lines but no variables, since {why:#}"));
-                (of.build.clone(), &["tbreak handle", "continue"])
-            }
+        let copies = tempfile::tempdir()?;
+        let into_program = of.build.commands_to_enter_program(copies.path());
+        let (build, then) = match &into_program {
+            Some(commands) => (of.build.clone(), commands.iter().map(String::as_str).collect()),
+            None => into_handler(cx, from, of, run, event)?,
         };
-        let then = if calls_handle(of, run, event)? { into_handle } else { &[] };
         let mut plan = tempfile::NamedTempFile::with_suffix(".json")?;
         plan.write_all(of.plan.to_json().as_bytes())?;
         // Ctrl-C is for gdb, and must not end the driver beneath it.
         signal_hook::flag::register(signal_hook::consts::SIGINT, Arc::default())?;
-        let status = build.debugger(plan.path(), event, then).status();
+        let status = build.debugger(plan.path(), event, &then).status();
         status.context("--debug-at: cannot start gdb; is it installed?")?;
         Ok(())
     }
+}
+
+/// The build to debug, and the commands that take gdb from the start of an event into its handler.
+fn into_handler(
+    cx: &Context,
+    from: &BuildChoice,
+    of: &Subject,
+    run: &Run,
+    event: u64,
+) -> Result<(Build, Vec<&'static str>)> {
+    // Line tables know `handle` by its bare name. Full information knows it only by its path.
+    let (build, commands) = match debuggable(cx, from, of, run) {
+        Ok(build) => (build, vec!["tbreak *node_handle", "continue", "next"]),
+        Err(why) => {
+            note(format_args!("note: gdb will show lines but no variables, since {why:#}"));
+            (of.build.clone(), vec!["tbreak handle", "continue"])
+        }
+    };
+    Ok((build, if calls_handle(of, run, event)? { commands } else { Vec::new() }))
 }
 
 fn files_at(runner: &mut Runner, input: &Input, event: u64, bytes: bool) -> Result<Vec<FileState>> {

@@ -26,7 +26,7 @@ pub use machine::{
     node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
-pub use scheduling::Scheduling;
+pub use scheduling::{Interest, Scheduling};
 pub use site::{Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 

@@ -24,9 +24,25 @@ pub trait Scheduling {
     /// Adds something that the program did to the run's hash.
     fn add_to_hash(&mut self, word: u64);
 
-    /// Whether this event is being traced.
-    fn is_traced(&self) -> bool;
+    /// Who follows this event.
+    fn interest(&self) -> Interest;
 
     /// Adds a line to the trace.
     fn trace(&mut self, line: String);
+
+    /// Passes a line that the program printed to the trace and to the guided search.
+    fn printed(&mut self, line: &str);
+
+    /// Tells the guided search that the program made a rare system call. `site` is a hash of the
+    /// call and of the functions on the stack.
+    fn reached_call_site(&mut self, site: u64);
+}
+
+/// Who follows an event, so that nothing is worked out for nobody. It never changes the run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interest {
+    /// The event is being traced.
+    pub trace: bool,
+    /// A guided search collects features from the run.
+    pub features: bool,
 }

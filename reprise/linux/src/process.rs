@@ -46,7 +46,7 @@ impl Process {
 
     /// The stack of each thread.
     pub fn stacks(&self) -> Vec<Stack> {
-        self.0.threads.iter().map(|(thread, _)| self.0.stack(thread)).collect()
+        self.0.threads.iter().map(|(thread, _)| self.0.detailed_stack(thread)).collect()
     }
 }
 

@@ -12,6 +12,11 @@ pub enum Report {
         /// The line, without its line break.
         text: String,
     },
+    /// The line that it has just printed begins the message of a Rust panic. It may live on.
+    Panicked {
+        /// The thread that panicked.
+        stack: Stack,
+    },
     /// It exited. The node's supervisor will start it again.
     Exited {
         /// The exit status.
@@ -64,39 +69,35 @@ pub enum Stream {
 pub struct Stack {
     /// The thread's name and number, such as `flusher (3)`.
     pub thread: String,
-    /// Function names, innermost first. They hold no absolute addresses.
-    pub frames: Vec<String>,
+    /// Innermost first. They hold no absolute addresses.
+    pub frames: Vec<Frame>,
+}
+
+/// One call on a stack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// The function's name, or else its file and offset.
+    pub function: String,
+    /// Its `file:line`, if the program has debug information.
+    pub source: Option<String>,
+    /// Whether it is part of a standard library or a well-known runtime.
+    pub is_library: bool,
 }
 
 impl Stack {
-    /// The innermost function that is not part of a standard library, by which to group failures.
+    /// The innermost function that is the program's own, by which to group failures.
     pub fn culprit(&self) -> &str {
-        const LIBRARIES: [&str; 14] = [
-            "std::",
-            "core::",
-            "alloc::",
-            "_",
-            "runtime.",
-            "libc.so",
-            "pthread_",
-            "syscall",
-            "abort",
-            "raise",
-            "gsignal",
-            "rust_",
-            "parking_lot",
-            "lock_api::",
-        ];
-        let is_own = |frame: &&String| {
-            !LIBRARIES.iter().any(|prefix| frame.trim_start_matches('<').starts_with(prefix))
-        };
-        self.frames.iter().find(is_own).or(self.frames.first()).map_or("?", String::as_str)
+        let own = self.frames.iter().find(|frame| !frame.is_library);
+        own.or(self.frames.first()).map_or("?", |frame| &frame.function)
     }
 }
 
 impl fmt::Display for Stack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "thread {}", self.thread)?;
-        self.frames.iter().try_for_each(|frame| write!(f, "\n    {frame}"))
+        self.frames.iter().try_for_each(|frame| {
+            write!(f, "\n    {}", frame.function)?;
+            frame.source.iter().try_for_each(|source| write!(f, " at {source}"))
+        })
     }
 }

@@ -60,6 +60,13 @@ impl Node for ProgramNode {
         }
     }
 
+    fn terminate(&mut self, host: &mut dyn Host) {
+        if let Some(process) = &mut self.process {
+            process.terminate(host);
+            self.hit_probes(host);
+        }
+    }
+
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
         if let Some(process) = &mut self.process {
             process.socket_ready(host, socket);

@@ -2,7 +2,6 @@
 
 use crate::kernel::Running;
 use crate::{Report, Stream};
-use reprise_host::Level;
 
 /// A longer line is cut in pieces.
 const LINE_BYTES_MAX: usize = 1 << 20;
@@ -33,8 +32,14 @@ impl Running<'_> {
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
         if stream != Stream::Sdk {
-            self.host.log(Level::Info, format_args!("{text}"));
+            self.machine().printed(&text);
         }
+        let is_panic = stream == Stream::Stderr && text.contains(" panicked at ");
         self.host.announce(&Report::Line { stream, text });
+        if is_panic && self.threads.get(self.current).is_some() {
+            self.host.announce(&Report::Panicked {
+                stack: self.kernel.detailed_stack(self.kernel.current),
+            });
+        }
     }
 }

@@ -36,14 +36,15 @@ impl Kernel {
         memory.read::<u32>(futex).ok().filter(|&value| value == CONTENDED)?;
 
         let frames = self.stack(id).frames;
-        let is_in = |part: &str| frames.iter().take(4).any(|frame| frame.contains(part));
+        let is_in = |part: &str| frames.iter().take(4).any(|frame| frame.function.contains(part));
         if is_in("pthread_mutex_lock") {
             // glibc keeps the owner's ID in the mutex.
             let owner: u32 = memory.read(futex + 8).ok()?;
             threads.find(|(_, thread)| thread.tid == owner).map(|(id, _)| id)
         } else if is_in("Mutex::lock_contended") || is_in("Mutex>::lock_contended") {
             // Rust keeps no owner, so the rewritten code notes the stack pointer of each taker.
-            let taken_at = memory.last_taker(futex)?;
+            let taken_at =
+                self.frames(id).take(4).find_map(|(module, _)| memory.last_taker(module, futex))?;
             let distance = |rsp: u64| (taken_at.wrapping_sub(rsp as u32) as i32).unsigned_abs();
             let nearest = threads.min_by_key(|(_, thread)| distance(thread.registers.rsp))?;
             (distance(nearest.1.registers.rsp) < 256 << 10).then_some(nearest.0)
@@ -85,10 +86,10 @@ impl Running<'_> {
             let threads: Vec<_> = threads.collect();
             let waits_for_lock = |&id: &ThreadId| {
                 let frames = self.stack(id).frames;
-                let is_lock = |it: &String| {
+                let is_lock = |it: &crate::Frame| {
                     ["_contended", "lock_slow", "_lock", "rdlock", "wrlock"]
                         .iter()
-                        .any(|part| it.contains(part))
+                        .any(|part| it.function.contains(part))
                 };
                 frames.iter().take(4).any(is_lock)
             };
@@ -102,7 +103,7 @@ impl Running<'_> {
     }
 
     fn report_deadlock(&mut self, threads: Vec<ThreadId>) {
-        let stacks = threads.into_iter().map(|thread| self.stack(thread)).collect();
+        let stacks = threads.into_iter().map(|thread| self.detailed_stack(thread)).collect();
         self.halt(&Report::Deadlock { stacks });
     }
 }

@@ -31,7 +31,9 @@ impl Running<'_> {
             (None, Some(Sysno::futex)) => self.futex(arguments),
             (None, Some(call)) => {
                 self.write_back_mappings();
-                self.observe_call(call);
+                if self.thread().call.is_none() {
+                    self.observe_call(call);
+                }
                 let answer = self.dispatch(call, arguments);
                 self.read_clocks();
                 answer
@@ -56,7 +58,7 @@ impl Running<'_> {
                 } else {
                     format!("{} with {argument}", name())
                 };
-                self.halt_as_unsupported(call, self.stack(self.current));
+                self.halt_as_unsupported(call, self.detailed_stack(self.current));
                 return false;
             }
             Err(Stop::Refused(Errno(error))) => {

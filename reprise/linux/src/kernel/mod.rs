@@ -6,6 +6,7 @@
 
 mod cpuid;
 mod deadlock;
+mod debugger;
 mod dispatch;
 mod exec;
 mod futex;

@@ -3,12 +3,19 @@
 use super::Running;
 use syscalls::x86_64::Sysno;
 
+/// A call site is so many frames, which reaches past a standard library's wrappers.
+const SITE_FRAMES: usize = 10;
+
 impl Running<'_> {
-    /// Called before each try of a system call.
+    /// Called before the first try of a system call.
     #[inline]
     pub(super) fn observe_call(&mut self, call: Sysno) {
         use Sysno::*;
-        // These are rare, and each is a step of some protocol: of recovery, say, or of a checkpoint.
+        let interest = self.scheduler.interest;
+        if !interest.trace && !interest.features {
+            return;
+        }
+        // Each of these is a step of some protocol: of recovery, say, or of a checkpoint.
         let is_milestone = matches!(
             call,
             fsync
@@ -25,21 +32,33 @@ impl Running<'_> {
                 | mkdirat
                 | ftruncate
                 | connect
+                | shutdown
                 | clone
                 | fork
         );
-        if !self.scheduler.is_traced {
-            return;
+        let current = self.current;
+        if is_milestone && interest.features {
+            // Names, unlike addresses, mean the same in the next build.
+            let site = self
+                .frames(current)
+                .take(SITE_FRAMES)
+                .fold(call as u64, |hash, (module, address)| {
+                    module.executable.function_hash(address, hash)
+                });
+            self.machine().reached_call_site(site);
         }
         let is_visible = matches!(
             call,
             write | writev | pwrite64 | pwritev | sendto | sendmsg | openat | close | accept4
         );
-        let current = self.current;
-        let line = if is_milestone {
+        let line = if is_milestone && interest.trace {
             let stack = self.stack(current);
             format!("thread {} calls {} in {}", stack.thread, call.name(), stack.culprit())
-        } else if is_visible && self.scheduler.traced != Some(current) && self.threads_started > 1 {
+        } else if is_visible
+            && interest.trace
+            && self.scheduler.traced != Some(current)
+            && self.threads_started > 1
+        {
             format!("thread {} runs", self.thread_name(current))
         } else {
             return;

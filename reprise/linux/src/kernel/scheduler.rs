@@ -8,7 +8,7 @@
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
 use crate::sys::switch::Exit;
-use reprise_host::{Host, Span};
+use reprise_host::{Host, Interest, Span};
 
 /// Work is counted in preemption points, and a system call counts as several.
 const TIME_SLICE: u64 = 16_384;
@@ -28,7 +28,7 @@ pub(super) struct Scheduler {
     until_fault: u64,
     /// The thread that the trace last named during this event.
     pub traced: Option<ThreadId>,
-    pub is_traced: bool,
+    pub interest: Interest,
     /// Whether the latest system call was `sched_yield`.
     yielded: bool,
 }
@@ -80,7 +80,7 @@ impl Running<'_> {
     pub fn handle(kernel: &mut Kernel, host: &mut dyn Host, apply: impl FnOnce(&mut Running<'_>)) {
         let mut running = Running { kernel, host };
         if running.read_clocks() {
-            running.scheduler.is_traced = running.machine().is_traced();
+            running.scheduler.interest = running.machine().interest();
             apply(&mut running);
             running.run_threads();
         }
@@ -148,6 +148,9 @@ impl Running<'_> {
             if self.has_signal() && !self.deliver_signal() {
                 return false;
             }
+            if crate::sys::debugger::is_waiting() {
+                self.stop_in_debugger();
+            }
             let exit = self.run_guest();
             in_call = exit == Exit::Syscall;
             match exit {
@@ -164,7 +167,7 @@ impl Running<'_> {
                     }
                 }
                 Exit::Spinning => {
-                    self.halt(&Report::Hung { stack: self.stack(self.current) });
+                    self.halt(&Report::Hung { stack: self.detailed_stack(self.current) });
                     return false;
                 }
             }

@@ -142,7 +142,7 @@ impl Running<'_> {
             .origin
             .take()
             .filter(|it| it.0 == signal || signal == libc::SIGABRT);
-        let stack = origin.map_or_else(|| self.stack(self.current), |(_, stack)| stack);
+        let stack = origin.map_or_else(|| self.detailed_stack(self.current), |(_, stack)| stack);
         self.end_process(self.current_process, End::Killed(signal, stack));
     }
 
@@ -163,7 +163,7 @@ impl Running<'_> {
         if signal == libc::SIGSEGV && self.begin_watching(address..address.saturating_add(1)) {
             return true;
         }
-        let stack = self.stack(self.current);
+        let stack = self.detailed_stack(self.current);
         self.process_mut().signals.origin = Some((signal, stack));
         if self.thread().signals.mask & bit(signal) != 0 || self.process().signals.ignores(signal) {
             self.die_of(signal);

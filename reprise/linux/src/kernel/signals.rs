@@ -223,7 +223,8 @@ impl Running<'_> {
             0 => {}
             1..=64 => {
                 if signal == SIGABRT && self.process().signals.origin.is_none() {
-                    self.process_mut().signals.origin = Some((signal, self.stack(self.current)));
+                    self.process_mut().signals.origin =
+                        Some((signal, self.detailed_stack(self.current)));
                 }
                 self.signal_thread(target, signal);
             }

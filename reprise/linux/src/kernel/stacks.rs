@@ -2,10 +2,16 @@
 
 use super::{Kernel, ThreadId, Wait};
 use crate::Stack;
-use crate::loader::Frame;
+use crate::loader::{Frame, Lines};
 use crate::memory::Module;
+use std::collections::BTreeMap;
 
 const FRAMES_MAX: usize = 48;
+/// How the names of standard libraries' files start, and those of their functions.
+const SYSTEM_FILES: [&str; 6] =
+    ["libc.so", "libc.musl", "libpthread", "libstdc++", "libgcc", "ld-"];
+const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
+    pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
@@ -30,10 +36,46 @@ impl Kernel {
         format!("{} ({})", self.threads[id].name, self.threads[id].ordinal)
     }
 
+    /// A thread's stack, from symbols alone.
     pub fn stack(&self, id: ThreadId) -> Stack {
-        let frames =
-            self.frames(id).map(|(module, address)| module.executable.function_name(address));
-        Stack { thread: self.thread_name(id), frames: frames.collect() }
+        self.describe_stack(id, |_, _| Vec::new())
+    }
+
+    /// The same with source lines and inlined functions, which is too slow for all but failures.
+    pub fn detailed_stack(&self, id: ThreadId) -> Stack {
+        let mut lines = BTreeMap::new();
+        self.describe_stack(id, |module, address| {
+            let lines =
+                lines.entry(module.base).or_insert_with(|| Lines::read(module.executable.original));
+            lines.as_ref().map(|lines| lines.functions_at(address)).unwrap_or_default()
+        })
+    }
+
+    fn describe_stack(
+        &self,
+        id: ThreadId,
+        mut details: impl FnMut(&Module, u64) -> Vec<(Option<String>, Option<String>)>,
+    ) -> Stack {
+        let mut frames = Vec::new();
+        for (module, address) in self.frames(id) {
+            let (executable, mut functions) = (&module.executable, details(module, address));
+            // The outermost is not inlined, and its symbol has the fullest name.
+            let source = functions.pop().and_then(|(_, source)| source);
+            functions.push((Some(executable.function_name(address)), source));
+            let is_system = SYSTEM_FILES.iter().any(|start| executable.name.starts_with(start));
+            // A static program has its C library's wrappers inside it.
+            let is_wrapper = frames.is_empty()
+                && module
+                    .executable
+                    .is_after_system_call(self.threads[id].registers.rip - module.base);
+            frames.extend(functions.into_iter().filter_map(|(function, source)| {
+                let function = function?;
+                let is_library =
+                    is_system || is_wrapper || is_library(&function, source.as_deref());
+                Some(crate::Frame { function, source, is_library })
+            }));
+        }
+        Stack { thread: self.thread_name(id), frames }
     }
 
     pub fn describe(&self) -> String {
@@ -48,4 +90,10 @@ impl Kernel {
             self.processes.iter().map(|(_, it)| it.descriptors.iter().count()).sum::<usize>(),
         )
     }
+}
+
+fn is_library(function: &str, source: Option<&str>) -> bool {
+    let name = function.trim_start_matches(['<', '&']).trim_start_matches("dyn ");
+    LIBRARY_NAMES.split(' ').any(|start| name.starts_with(start))
+        || source.is_some_and(|it| it.starts_with("/rustc/") || it.starts_with("/usr/include/"))
 }

@@ -5,12 +5,15 @@
 
 mod elf;
 mod functions;
+mod lines;
+pub(crate) mod owners;
 mod rewrite;
 mod stubs;
 mod targets;
 mod unwind;
 
 pub use elf::{Dependencies, dependencies};
+pub(crate) use lines::Lines;
 pub(crate) use unwind::Frame;
 
 use crate::sys::pages::{self, Access};
@@ -72,6 +75,10 @@ pub(crate) struct Executable {
     /// The writable pages, and the bytes with which they start. The rest are zeros.
     pub writable: Range<u64>,
     pub data: Vec<u8>,
+    /// The file as it was given, for a debugger.
+    pub original: &'static [u8],
+    /// The address of its table of lock owners, if it has one.
+    pub owners: Option<u64>,
     functions: Functions,
     stubs: stubs::StubMap,
     unwinder: unwind::Unwinder,
@@ -107,11 +114,12 @@ impl Executable {
     }
 
     pub fn load(name: &str, bytes: &'static [u8]) -> Result<Executable, LoadError> {
-        let elf = Elf::parse(bytes)?;
+        let mut elf = Elf::parse(bytes)?;
         let mut memory = elf.lay_out()?;
         let unwinder = unwind::Unwinder::new(&elf);
         let functions = Functions::find(&elf, unwinder.ranges());
-        let (code, stubs) = rewrite::rewrite(&elf, &functions, &mut memory);
+        let owners = owners::add_table(&mut elf, &functions);
+        let (code, stubs) = rewrite::rewrite(&elf, &functions, owners, &mut memory);
 
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
@@ -134,6 +142,8 @@ impl Executable {
             contents,
             data,
             writable: elf.writable.clone(),
+            original: bytes,
+            owners,
             functions,
             stubs,
             unwinder,
@@ -150,6 +160,11 @@ impl Executable {
         self.stubs.original_address(address)
     }
 
+    /// Whether a system call returns to this address.
+    pub fn is_after_system_call(&self, address: u64) -> bool {
+        self.stubs.call_returns.binary_search(&address).is_ok()
+    }
+
     /// The name of the function at an original address, or else its place in this file.
     pub fn function_name(&self, address: u64) -> String {
         match self.functions.at(address) {
@@ -157,6 +172,16 @@ impl Executable {
             Some(function) => format!("{}+{:#x}", self.name, function.range.start),
             None => format!("{}+{address:#x}", self.name),
         }
+    }
+
+    /// Adds the function at an original address to a hash, by its name if it has one.
+    pub fn function_hash(&self, address: u64, hash: u64) -> u64 {
+        let function = self.functions.at(address);
+        let start = function.map_or(address, |function| function.range.start).to_le_bytes();
+        let name = function.and_then(|function| function.name);
+        // A Rust symbol ends with a hash of its own, which changes from build to build.
+        let name = name.map(|name| name.rsplit_once("17h").map_or(name, |(path, _)| path));
+        xxhash_rust::xxh3::xxh3_64_with_seed(name.map_or(&start, str::as_bytes), hash)
     }
 
     /// The caller of a frame whose code is at this original address.

@@ -3,7 +3,8 @@
 
 use super::elf::{Elf, Layout};
 use super::functions::Functions;
-use super::stubs::{Site, StubMap, Stubs};
+use super::owners;
+use super::stubs::{Site, StubMap, Stubs, Surroundings};
 use super::targets::Targets;
 use iced_x86::{
     Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
@@ -16,16 +17,30 @@ const JUMP_BYTES: u64 = 5;
 const WAITING_LOOP_MAX: usize = 8;
 
 /// Rewrites `memory`, and returns the stubs' code, which belongs just after the file's last page.
-pub(super) fn rewrite(elf: &Elf, functions: &Functions, memory: &mut Layout) -> (Vec<u8>, StubMap) {
+pub(super) fn rewrite(
+    elf: &Elf,
+    functions: &Functions,
+    owners: Option<u64>,
+    memory: &mut Layout,
+) -> (Vec<u8>, StubMap) {
     let pieces = pieces_of_code(elf, functions, memory);
     let targets = Targets::find(memory, &pieces);
-    let (mut stubs, mut code) = (Stubs::new(elf.span.end), Vec::new());
+    let (mut stubs, mut code) = (Stubs::new(elf.span.end, owners), Vec::new());
     for piece in &pieces {
         code.clear();
         code.extend(decode(memory, piece));
+        stubs.surroundings = Surroundings {
+            may_preempt: !code.iter().any(uses_wide_registers),
+            takes_locks_by_exchange: functions.at(piece.start).is_some_and(owners::is_slow_path),
+        };
         rewrite_piece(&mut code, &targets, &mut stubs, memory);
     }
     stubs.finish()
+}
+
+/// A switch keeps only the SSE registers, so code that uses wider ones is never preempted.
+fn uses_wide_registers(instruction: &Instruction) -> bool {
+    (0..2).map(|operand| instruction.op_register(operand)).any(|it| it.is_ymm() || it.is_zmm())
 }
 
 fn decode<'a>(memory: &'a Layout, range: &Range<u64>) -> Decoder<'a> {
@@ -71,13 +86,7 @@ fn rewrite_piece(
     stubs: &mut Stubs,
     memory: &mut Layout,
 ) {
-    // A switch keeps only the SSE registers, so code that uses wider ones is never preempted.
-    let is_wide =
-        |it: &Instruction| (0..2).map(|n| it.op_register(n)).any(|r| r.is_ymm() || r.is_zmm());
-    let may_preempt = !code.iter().any(is_wide);
-    let site_at =
-        |index| site(code, index).filter(|site| may_preempt || !site.is_preemption_point());
-    let sites: Vec<Option<Site>> = (0..code.len()).map(site_at).collect();
+    let sites: Vec<Option<Site>> = (0..code.len()).map(|index| site(code, index)).collect();
 
     // There is one real thread, so a lock only costs time. This prefix has no effect.
     for instruction in code.iter_mut().filter(|it| it.has_lock_prefix()) {
@@ -90,8 +99,10 @@ fn rewrite_piece(
     for (index, site) in sites.iter().enumerate() {
         let Some(site) = site.filter(|_| index >= done) else { continue };
         let window = window(code, index, done, targets);
-        // A trap costs microseconds, which is too much for every lock.
-        if window.is_none() && matches!(site, Site::Atomic | Site::Exchange) {
+        // A trap costs microseconds, which is too much for a mere preemption point.
+        let is_optional =
+            matches!(site, Site::Atomic | Site::Exchange) && !stubs.notes_owner(&code[index]);
+        if window.is_none() && is_optional {
             continue;
         }
         let moved = window.clone().unwrap_or(index..index + 1);

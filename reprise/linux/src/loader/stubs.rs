@@ -1,7 +1,7 @@
 //! Assembles the stubs. A stub runs the instructions that its jump displaced, with each site among
 //! them replaced, and jumps back. It keeps the flags and never touches the stack.
 
-use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SYSCALL_GATE};
+use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE};
 use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
 use std::collections::BTreeMap;
 
@@ -22,11 +22,12 @@ pub(super) enum Site {
     WaitingLoop,
 }
 
-impl Site {
-    /// Whether the site is there only so that another thread can run before it.
-    pub fn is_preemption_point(self) -> bool {
-        matches!(self, Site::Pause | Site::Atomic | Site::Exchange | Site::WaitingLoop)
-    }
+/// What is known of the function that is being rewritten.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Surroundings {
+    pub may_preempt: bool,
+    /// Elsewhere `xchg` gives a Rust mutex up, and only `cmpxchg` takes one.
+    pub takes_locks_by_exchange: bool,
 }
 
 /// How the stubs relate to the original code.
@@ -34,6 +35,8 @@ impl Site {
 pub(super) struct StubMap {
     /// Addresses in stubs, in order, with those of the instructions for which they stand.
     origins: Vec<(u32, u32)>,
+    /// The addresses to which system calls return, in order.
+    pub call_returns: Vec<u64>,
     /// Sites that had no room for a jump and now trap, with their stubs.
     pub traps: BTreeMap<u64, u64>,
 }
@@ -49,11 +52,20 @@ pub(super) struct Stubs {
     start: u64,
     code: Vec<u8>,
     map: StubMap,
+    /// The address of the table of lock owners, if the file has one.
+    owners: Option<u64>,
+    pub surroundings: Surroundings,
 }
 
 impl Stubs {
-    pub fn new(start: u64) -> Stubs {
-        Stubs { start, code: Vec::new(), map: StubMap::default() }
+    pub fn new(start: u64, owners: Option<u64>) -> Stubs {
+        Stubs {
+            start,
+            code: Vec::new(),
+            map: StubMap::default(),
+            owners,
+            surroundings: Surroundings::default(),
+        }
     }
 
     pub fn finish(self) -> (Vec<u8>, StubMap) {
@@ -71,11 +83,15 @@ impl Stubs {
             self.stands_for(instruction.ip());
             match site {
                 None => self.encode(instruction)?,
-                Some(Site::Syscall) => self.jump_through(SYSCALL_GATE, None),
+                Some(Site::Syscall) => {
+                    self.jump_through(SYSCALL_GATE, None);
+                    self.map.call_returns.push(self.here());
+                }
                 Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
                 Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
                 Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),
                 Some(Site::Pause) => self.count_down_keeping_flags(),
+                Some(Site::Atomic) if !self.surroundings.may_preempt => self.encode(instruction)?,
                 Some(Site::Atomic) => {
                     self.with_address(&[0x48, 0xff, 0x0c, 0x25], COUNTDOWN); // dec qword [COUNTDOWN]
                     self.code.extend([0x0f, 0x84, 0, 0, 0, 0]); // jz, to be filled in
@@ -91,6 +107,9 @@ impl Stubs {
                     self.encode(instruction)?;
                 }
             }
+            if site.is_some() && self.notes_owner(instruction) {
+                self.note_owner(instruction)?;
+            }
         }
         let next = moved.last()?.next_ip();
         self.stands_for(next);
@@ -103,6 +122,44 @@ impl Stubs {
             self.leave(Reason::Countdown, Some(resume));
         }
         Some(stub)
+    }
+
+    /// Whether this site may take a Rust mutex.
+    pub fn notes_owner(&self, site: &Instruction) -> bool {
+        let takes = match site.code() {
+            Code::Cmpxchg_rm32_r32 => true,
+            Code::Xchg_rm32_r32 => self.surroundings.takes_locks_by_exchange,
+            _ => false,
+        };
+        takes && self.owners.is_some() && !site.has_segment_prefix()
+    }
+
+    /// Follows such a site, and fills in the word's entry in the table of owners if it succeeded.
+    fn note_owner(&mut self, site: &Instruction) -> Option<()> {
+        if site.code() == Code::Xchg_rm32_r32 {
+            let old = site.op1_register();
+            self.encode(&Instruction::with2(Code::Test_rm32_r32, old, old).ok()?)?;
+        }
+        self.code.extend([0x75, 0]); // jne, to be filled in
+        let (start, mut address) = (self.code.len(), *site);
+        address.set_code(Code::Lea_r64_m);
+        address.set_op0_kind(OpKind::Register);
+        address.set_op0_register(Register::RDX);
+        address.set_op1_kind(OpKind::Memory);
+        self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
+        self.with_address(&[0x48, 0x89, 0x14, 0x25], SPARE); // mov [SPARE], rdx
+        self.encode(&address)?; // lea rdx, [word]
+        self.with_address(&[0x89, 0x14, 0x25], SPARE + 8); // mov [SPARE + 8], edx
+        self.code.extend([0x0f, 0xb7, 0xca]); // movzx ecx, dx
+        let distance = self.owners?.wrapping_sub(self.here() + 7);
+        self.with_address(&[0x48, 0x8d, 0x15], distance); // lea rdx, [table]
+        self.code.extend([0x48, 0x8d, 0x0c, 0x4a, 0x89, 0x21]); // lea rcx, [rdx + 2 * rcx]; mov [rcx], esp
+        self.with_address(&[0x8b, 0x14, 0x25], SPARE + 8); // mov edx, [SPARE + 8]
+        self.code.extend([0x89, 0x51, 0x04]); // mov [rcx + 4], edx
+        self.with_address(&[0x48, 0x8b, 0x14, 0x25], SPARE); // mov rdx, [SPARE]
+        self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
+        self.code[start - 1] = (self.code.len() - start) as u8;
+        Some(())
     }
 
     fn here(&self) -> u64 {
@@ -150,6 +207,9 @@ impl Stubs {
     fn count_down_keeping_flags(&mut self) {
         const LEAVE_BYTES: u8 = 22;
         const RESTORE_BYTES: u8 = 8;
+        if !self.surroundings.may_preempt {
+            return;
+        }
         self.with_address(&[0x48, 0x89, 0x0c, 0x25], SAVED); // mov [SAVED], rcx
         self.with_address(&[0x48, 0x8b, 0x0c, 0x25], COUNTDOWN); // mov rcx, [COUNTDOWN]
         self.code.extend([0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]

@@ -7,7 +7,7 @@ pub(crate) use arena::Arena;
 pub(crate) use mappings::Purpose;
 
 use crate::errno::{EFAULT, ENAMETOOLONG, ENOMEM, Result};
-use crate::loader::Executable;
+use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use arena::{ANONYMOUS, SLOT_BYTES, SpaceId};
@@ -172,8 +172,10 @@ impl AddressSpace {
     }
 
     /// The low half of the stack pointer of the thread that last locked the mutex at this address.
-    pub fn last_taker(&self, _mutex: u64) -> Option<u32> {
-        None
+    pub fn last_taker(&self, module: &Module, mutex: u64) -> Option<u32> {
+        let entry = owners::entry(module.base + module.executable.owners?, mutex);
+        let [stack_pointer, address]: [u32; 2] = self.read(entry).ok()?;
+        (address == mutex as u32).then_some(stack_pointer)
     }
 
     /// Copies whole pages onto a new mapping.

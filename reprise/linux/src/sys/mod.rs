@@ -10,6 +10,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod debugger;
 pub mod pages;
 pub mod switch;
 pub mod traps;

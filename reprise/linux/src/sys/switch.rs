@@ -30,6 +30,9 @@ const CLOCKS: u64 = CONTROL + 96;
 /// The signal, its code and its address.
 pub(super) const FAULT: u64 = CONTROL + 128;
 
+/// Two more words for a stub's own use.
+pub const SPARE: u64 = CONTROL + 152;
+
 const ARCH_SET_FS: u64 = 0x1002;
 const ARCH_GET_FS: u64 = 0x1003;
 

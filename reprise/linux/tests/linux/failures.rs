@@ -1,1 +1,114 @@
-//! x
+//! What is reported when a program goes wrong, and what the faults that concern threads do.
+
+use crate::lab::{Program, Run};
+use reprise_linux::{Report, Stack};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+static RUST: LazyLock<Program> = LazyLock::new(|| Program::compile("bugs.rs", &["-g"]));
+static C: LazyLock<Program> = LazyLock::new(|| Program::compile("bugs.c", &[]));
+
+const SUCCESS: Report = Report::Exited { code: 0, terminated: false };
+
+fn fault(at: &str, lasts: &str, action: Value) -> Value {
+    json!([{ "at": at, "lasts": lasts, "target": "all", "do": action }])
+}
+
+fn preemption() -> Value {
+    fault("0s", "8s", json!({ "preempt": { "per_million": 50_000 } }))
+}
+
+fn plainly(program: &Program, argument: &str) -> Run {
+    program.simulate(argument, 1, json!([]))
+}
+
+fn deadlocked(run: &Run) -> Option<Vec<(&str, &str)>> {
+    let [Report::Deadlock { stacks }] = &run.reports[..] else { return None };
+    Some(stacks.iter().map(|stack: &Stack| (&*stack.thread, stack.culprit())).collect())
+}
+
+#[test]
+fn a_lost_update_shows_only_when_threads_are_preempted_or_stalled() {
+    let totals = |faults: Value| -> BTreeSet<String> {
+        (0..10).flat_map(|luck| RUST.simulate("race", luck, faults.clone()).lines).collect()
+    };
+    assert_eq!(totals(json!([])), ["200".to_string()].into());
+    assert!(totals(preemption()).len() > 3);
+    let stall = json!({ "thread_stall": { "per_million": 50_000, "by": "1ms" } });
+    assert!(totals(fault("0s", "8s", stall)).len() > 3);
+}
+
+#[test]
+fn a_lock_inversion_is_a_deadlock_of_the_two_threads_although_a_third_runs_on() {
+    assert_eq!(plainly(&RUST, "inversion").reports, [SUCCESS]);
+    let runs: Vec<Run> =
+        (0..10).map(|luck| RUST.simulate("inversion", luck, preemption())).collect();
+    let cycles: Vec<_> = runs.iter().filter_map(deadlocked).collect();
+    assert!(cycles.len() >= 3, "only {} of 10 runs deadlocked", cycles.len());
+    assert_eq!(cycles[0], [("forward (1)", "bugs::transfer"), ("backward (2)", "bugs::transfer")]);
+
+    let cycle = [("program (1)", "take_both"), ("program (2)", "take_both")];
+    assert_eq!(deadlocked(&plainly(&C, "inversion")).unwrap(), cycle);
+}
+
+#[test]
+fn idle_workers_that_wait_for_the_lock_on_their_queue_are_not_a_deadlock() {
+    for luck in 0..30 {
+        assert_eq!(RUST.simulate("pools", luck, preemption()).reports, [SUCCESS]);
+    }
+}
+
+#[test]
+fn a_crash_names_its_signal_thread_and_function() {
+    let crash = |run: Run| match &run.reports[..] {
+        [Report::Killed { signal, stack, .. }] => {
+            format!("{signal}, {}, {}", stack.thread, stack.culprit())
+        }
+        other => panic!("no crash: {other:?}"),
+    };
+    assert_eq!(crash(plainly(&C, "wild")), "SIGSEGV, program (0), scribble");
+    let overflow = plainly(&RUST, "overflow");
+    assert!(overflow.lines.iter().any(|line| line.contains("has overflowed its stack")));
+    assert_eq!(crash(overflow), "SIGABRT, deep (1), bugs::recurse");
+}
+
+#[test]
+fn a_panic_comes_with_its_threads_stack() {
+    let run = plainly(&RUST, "panic");
+    let [Report::Panicked { stack }] = &run.reports[..] else { panic!("{:?}", run.reports) };
+    assert_eq!(stack.thread, "doomed (1)");
+    assert!(stack.culprit().starts_with("bugs::main"), "{stack}");
+    assert!(stack.to_string().contains("bugs.rs:"), "{stack}");
+}
+
+#[test]
+fn a_call_that_is_not_emulated_is_named_with_its_caller() {
+    let unsupported = |run: Run| match &run.reports[..] {
+        [Report::Unsupported { call, stack }] => format!("{call} in {}", stack.culprit()),
+        other => panic!("not unsupported: {other:?}"),
+    };
+    assert_eq!(unsupported(plainly(&RUST, "unsupported")), "symlink in bugs::make_link");
+    // This one is only refused, but a program that then fails has not shown a bug of its own.
+    assert_eq!(unsupported(plainly(&C, "io_uring")), "io_uring_setup in main");
+}
+
+#[test]
+fn sigterm_runs_the_programs_handler_or_else_ends_it() {
+    let terminate = fault("1500ms", "0s", json!("terminate"));
+    let graceful = C.simulate("graceful", 1, terminate.clone());
+    assert_eq!(graceful.lines, ["woken with 3 seconds left"]);
+    assert_eq!(graceful.reports, [Report::Exited { code: 0, terminated: true }]);
+    let abrupt = RUST.simulate("sleep", 1, terminate).reports;
+    assert!(matches!(abrupt[..], [Report::Killed { signal: "SIGTERM", terminated: true, .. }]));
+}
+
+#[test]
+fn a_store_to_a_shared_mapping_survives_a_crash_but_not_always_a_power_loss() {
+    let second_boots = |action: &str| -> BTreeSet<String> {
+        let run = |luck| C.simulate("mapped", luck, fault("1s", "1s", json!(action)));
+        (0..20).map(|luck| run(luck).lines[1].clone()).collect()
+    };
+    assert_eq!(second_boots("crash"), ["2".to_string()].into());
+    assert!(second_boots("power_loss").contains("1"));
+}

@@ -22,6 +22,8 @@ pub struct Exits {
     machines: Vec<Watched>,
     /// A panic whose further lines may still be on their way.
     panic: Option<Violation>,
+    /// The stack of the thread that began that panic.
+    panic_stack: Option<String>,
 }
 
 #[derive(Clone, Default)]
@@ -62,7 +64,12 @@ fn panic_symptom(line: &str) -> Option<String> {
 
 impl Exits {
     pub fn new(setup: &Setup<'_>, machines: usize) -> Exits {
-        Exits { calm_at: setup.calm_at, machines: vec![Watched::default(); machines], panic: None }
+        Exits {
+            calm_at: setup.calm_at,
+            machines: vec![Watched::default(); machines],
+            panic: None,
+            panic_stack: None,
+        }
     }
 
     pub fn booting(&mut self, world: &dyn Inspector, node: NodeId) {
@@ -96,7 +103,11 @@ impl Exits {
         let is_over = |panic: &mut Violation| {
             now.is_none_or(|now| panic.at.is_some_and(|at| at + Span::millis(1) < now))
         };
-        self.panic.take_if(is_over).map_or(Ok(()), Err)
+        let Some(mut panic) = self.panic.take_if(is_over) else { return Ok(()) };
+        panic
+            .evidence
+            .extend(self.panic_stack.take().unwrap_or_default().lines().map(String::from));
+        Err(panic)
     }
 
     pub fn judge(
@@ -105,6 +116,11 @@ impl Exits {
         node: NodeId,
         report: &Report,
     ) -> Result<(), Violation> {
+        if let Report::Panicked { stack } = report {
+            self.panic_stack.get_or_insert_with(|| stack.to_string());
+            self.panic_stack.take_if(|_| self.panic.is_none());
+            return Ok(());
+        }
         self.report_panic(None)?;
         let (violation, stacks) = match report {
             Report::Exited { code: code @ 1.., terminated: false } => {
@@ -145,7 +161,10 @@ impl Exits {
                 );
                 (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
             }
-            Report::Line { .. } | Report::Exited { .. } | Report::Killed { .. } => return Ok(()),
+            Report::Line { .. }
+            | Report::Panicked { .. }
+            | Report::Exited { .. }
+            | Report::Killed { .. } => return Ok(()),
         };
         let stacks: Vec<String> = stacks.iter().map(Stack::to_string).collect();
         let frames = stacks.iter().flat_map(|stack| stack.lines().map(String::from));

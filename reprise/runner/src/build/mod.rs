@@ -112,18 +112,43 @@ impl Build {
         frames.into_iter().skip_while(is_tester).take_while(|frame| !is_tester(frame)).collect()
     }
 
+    /// For a build of unmodified executables, the commands that take gdb from the start of an event
+    /// into the program. gdb copies the program's files into `directory`.
+    pub fn commands_to_enter_program(&self, directory: &Path) -> Option<Vec<String>> {
+        const STOP: &str = "reprise_linux_stop";
+        let file = std::fs::read(&self.path).ok()?;
+        let directory = directory.display();
+        file.windows(STOP.len()).any(|window| window == STOP.as_bytes()).then(|| {
+            vec![
+                "set confirm off".into(),
+                "set language c".into(),
+                "set *(char *)&REPRISE_LINUX_STOP_WANTED = 1".into(),
+                format!("set $directory = \"{directory}\""),
+                format!("tbreak *{STOP}"),
+                "continue".into(),
+                format!("dump binary memory {directory}/commands $rdi $rdi+$rsi"),
+                format!("source {directory}/commands"),
+                "set language auto".into(),
+                "continue".into(),
+            ]
+        })
+    }
+
     /// A gdb session that stops just before an event. Run it from inside the workspace, so that
     /// the sources are found. It then carries out the gdb commands in `then`.
     pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
         let mut gdb = Command::new("gdb");
         // That signal is how some of a system's reaches for the real world are answered.
         gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
+        // These two are how some instructions of an unmodified executable are answered.
+        gdb.args(["-ex", "handle SIGILL SIGSEGV nostop noprint pass"]);
         // The thread's name makes a stop's line long enough to be wrapped.
         gdb.args(["-ex", "set width unlimited", "-ex", "break reprise_stop", "-ex", "run"]);
         let here = std::env::current_dir().unwrap_or_default();
         if let Some(root) = here.ancestors().find(|folder| folder.join("Cargo.lock").exists()) {
             gdb.arg("--directory").arg(root);
         }
+        gdb.args(["-ex", "handle SIGSEGV stop print"]);
         gdb.args(then.iter().flat_map(|command| ["-ex", command]));
         gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
         gdb

@@ -48,6 +48,12 @@ pub trait Watcher {
         false
     }
 
+    /// Called when an executable makes a rare system call, with a hash of the call and its callers.
+    /// The answer is as for a probe.
+    fn called(&mut self, _node: NodeId, _site: u64) -> bool {
+        false
+    }
+
     /// Called between handlers: after each fault and boot, and otherwise now and then.
     fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
 

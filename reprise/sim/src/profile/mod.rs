@@ -153,6 +153,8 @@ pub(crate) enum Signal {
     Acknowledgements,
     /// A run came within some distance of breaking a rule.
     Margins,
+    /// An executable synced, renamed, connected or the like from some stack. That is a marker.
+    CallSites,
 }
 
 impl Rules {

@@ -6,7 +6,7 @@
 use super::triggers::Boundary;
 use super::{Context, World};
 use crate::luck::{Draws, Purpose};
-use reprise_host::{Instant, NodeId, Scheduling, Span, WallTime};
+use reprise_host::{Instant, Interest, NodeId, Scheduling, Span, WallTime};
 use reprise_plan::{Action, Chance, Effect};
 
 /// One machine's share of the state.
@@ -90,8 +90,24 @@ impl Scheduling for Context<'_, '_> {
         }
     }
 
-    fn is_traced(&self) -> bool {
-        self.world.recorder.traced.is_some()
+    fn interest(&self) -> Interest {
+        Interest { trace: self.world.recorder.traced.is_some(), features: self.world.is_surveyed() }
+    }
+
+    fn printed(&mut self, line: &str) {
+        if self.settle(Boundary::None) {
+            let (node, world) = (self.node, &mut *self.world);
+            if world.is_surveyed() && world.recorder.watcher.logged(node, format_args!("{line}")) {
+                world.survey_soon();
+            }
+            world.recorder.note(|| Effect::Log(line.into()));
+        }
+    }
+
+    fn reached_call_site(&mut self, site: u64) {
+        if self.settle(Boundary::None) && self.world.recorder.watcher.called(self.node, site) {
+            self.world.survey_soon();
+        }
     }
 
     fn trace(&mut self, line: String) {

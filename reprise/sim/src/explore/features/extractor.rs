@@ -304,6 +304,10 @@ impl Watcher for Extractor<'_> {
         LOG_MARKERS_PERCENT > 0 && self.mark(line_shape(line))
     }
 
+    fn called(&mut self, node: NodeId, site: u64) -> bool {
+        node.index() < self.nodes.len() && self.counts(Signal::CallSites) && self.mark(site)
+    }
+
     fn reached(&mut self, node: NodeId, point: DiskPoint) {
         if point.is_sync {
             self.margins.synced(node, point.at);

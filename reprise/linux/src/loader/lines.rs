@@ -1,0 +1,34 @@
+//! Source lines and inlined functions, from a file's uncompressed debug information.
+
+use super::functions::demangle;
+use gimli::{Dwarf, EndianSlice, LittleEndian};
+use object::{CompressionFormat, Object, ObjectSection};
+
+type Reader = EndianSlice<'static, LittleEndian>;
+
+/// Reading this takes up to tenths of a second, so it is done only for a failure.
+pub(crate) struct Lines(addr2line::Context<Reader>);
+
+impl Lines {
+    pub fn read(file: &'static [u8]) -> Option<Lines> {
+        let file = object::read::elf::ElfFile64::<object::LittleEndian>::parse(file).ok()?;
+        let section = |id: gimli::SectionId| {
+            let data = file.section_by_name(id.name()).and_then(|it| it.compressed_data().ok());
+            let plain = data.filter(|data| data.format == CompressionFormat::None);
+            Ok::<_, gimli::Error>(Reader::new(plain.map_or(&[], |it| it.data), LittleEndian))
+        };
+        addr2line::Context::from_dwarf(Dwarf::load(section).ok()?).ok().map(Lines)
+    }
+
+    /// The functions at an address, innermost first, each with its `file:line` if that is known.
+    pub fn functions_at(&self, address: u64) -> Vec<(Option<String>, Option<String>)> {
+        let (mut found, mut frames) =
+            (Vec::new(), self.0.find_frames(address).skip_all_loads().ok());
+        while let Some(frame) = frames.as_mut().and_then(|frames| frames.next().ok().flatten()) {
+            let name = frame.function.and_then(|it| Some(demangle(&it.raw_name().ok()?)));
+            let place = frame.location.and_then(|it| Some(format!("{}:{}", it.file?, it.line?)));
+            found.push((name, place));
+        }
+        found
+    }
+}

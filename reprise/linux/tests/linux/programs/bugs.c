@@ -1,0 +1,44 @@
+// Failures that need C: a wild pointer, a deadlock on glibc's mutexes, and the handling of SIGTERM.
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static pthread_mutex_t locks[2];
+
+__attribute__((noinline)) void *take_both(void *first) {
+    pthread_mutex_lock(&locks[(long)first]);
+    usleep(1000);
+    pthread_mutex_lock(&locks[1 - (long)first]);
+    return NULL;
+}
+
+__attribute__((noinline)) void scribble(volatile int *where) { *where = 1; }
+
+static void note(int signal) {}
+
+int main(int count, char **arguments) {
+    pthread_t thread;
+    if (!strcmp(arguments[1], "wild")) scribble((int *)16);
+    if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;
+    if (!strcmp(arguments[1], "inversion")) {
+        for (long first = 0; first < 2; first++) pthread_create(&thread, NULL, take_both, (void *)first);
+        sleep(9);
+    }
+    if (!strcmp(arguments[1], "graceful")) {
+        signal(SIGTERM, note);
+        printf("woken with %u seconds left\n", sleep(5));
+    }
+    if (!strcmp(arguments[1], "mapped")) {
+        int fd = open("count", O_RDWR | O_CREAT, 0600);
+        ftruncate(fd, 4096), fsync(fd), fsync(open(".", O_RDONLY));
+        int *boots = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+        printf("%d\n", ++*boots);
+        pause();
+    }
+    return 0;
+}
