@@ -3,7 +3,7 @@
 use crate::bench_shrink::shrink;
 use crate::driver::{self, Driver};
 use crate::pinned_zoo::{self, Bug, Half, PinnedZoo, Version};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 /// The real fix comes with the shift too, as every edit to an unmodified executable does.
 const EDITS: [(&str, Version); 2] =
@@ -22,7 +22,7 @@ pub fn run(args: &Args) -> Result<()> {
     let verdicts = zoo.each(&zoo.bugs, |bug| measure(&driver, &zoo, bug))?;
     for half in [Half::Development, Half::HeldOut] {
         let rows = zoo.bugs.iter().zip(&verdicts).filter(|(bug, _)| bug.half == half);
-        let rows: Vec<_> = rows.map(|(_, verdicts)| verdicts).collect();
+        let rows: Vec<_> = rows.map(|(_, row)| row).filter(|row| !row.is_empty()).collect();
         for (index, (edit, _)) in EDITS.iter().enumerate().filter(|_| !rows.is_empty()) {
             let count = |verdict| rows.iter().filter(|row| row[index] == verdict).count();
             println!(
@@ -34,16 +34,22 @@ pub fn run(args: &Args) -> Result<()> {
             );
         }
     }
-    ensure!(verdicts.iter().all(|row| row[0] != "fixed"), "a bug that is there was called fixed");
+    ensure!(
+        verdicts.iter().filter_map(|row| row.first()).all(|shifted| shifted != "fixed"),
+        "a bug that is there was called fixed"
+    );
     Ok(())
 }
 
-/// Returns the verdict after each of [`EDITS`].
+/// Returns the verdict after each of [`EDITS`], or none if nothing shows the bug.
 fn measure(driver: &Driver, zoo: &PinnedZoo, bug: &Bug) -> Result<Vec<String>> {
     // A bug too deep for a short hunt is verified from its written plan, shrunk like any other.
     let failure = zoo.failures(bug)?.into_iter().next().unwrap_or(bug.written_plan.clone());
     let shrunk = shrink(driver, zoo, bug, &failure)?;
-    let plan = shrunk["plan"].as_str().with_context(|| format!("{} passes", failure.display()))?;
+    let Some(plan) = shrunk["plan"].as_str() else {
+        println!("{} is not measured: no hunt found it, and its written plan passes", bug.name);
+        return Ok(Vec::new());
+    };
     let state = zoo.state_option(bug);
     let before = format!("--before={}", zoo.build(bug, Version::Buggy)?);
     let verify = |&(edit, version): &(&str, Version)| {

@@ -29,7 +29,7 @@ const TURNS_MAX: u64 = 1_024;
 /// Makes one numbered candidate from the best plan, if the draw gives one.
 type Generator = fn(&Search<'_>, u64) -> Option<Plan>;
 
-const GENERATORS: [Generator; 3] = [suffix, without_middle, without_some];
+const GENERATORS: [Generator; 4] = [suffix, without_middle, without_some, near_miss];
 
 /// Tries candidates with fewer faults until one fails, or until they have cost this many whole
 /// runs. Says whether one failed. Each generator gets an equal share of the work.
@@ -132,6 +132,25 @@ fn without_some(search: &Search<'_>, number: u64) -> Option<Plan> {
         0 => plan = retry(&plan, draws.below(BATCH * BATCH)),
         1 => change_luck(&mut plan, first_gone, draws),
         _ => plan = varied(search, &plan, number),
+    }
+    Some(plan)
+}
+
+/// A small change to a plan that had fewer faults and broke the same property in another way.
+///
+/// One bug often has several symptoms, and small plans may seldom give the one that must be kept.
+/// Which symptom shows depends on details, such as what was in flight when a fault struck.
+fn near_miss(search: &Search<'_>, number: u64) -> Option<Plan> {
+    let draws = &mut Draws::new(search.plan().luck, number.rotate_left(32));
+    let choice = draws.below(search.near_misses().len() as u64) as usize;
+    // A near miss may have been a trial run with its calm cut short.
+    let calm_for = search.plan().calm_for;
+    let mut plan = Plan { calm_for, ..search.near_misses().nth(choice)?.clone() };
+    let fault = plan.faults.get(draws.below(plan.faults.len() as u64) as usize)?;
+    let shortly_before = fault.at.saturating_sub(draws.span(Span::millis(100)));
+    change_luck(&mut plan, shortly_before, draws);
+    if draws.one_in(4) {
+        add_bursts(&mut plan, draws);
     }
     Some(plan)
 }

@@ -24,6 +24,7 @@ const OVERHEAD_SHARE: u64 = 100;
 /// How much later than the best plan's a candidate's failure may come, and still be noticed.
 const CALM_MARGIN: Span = Span::secs(3);
 const RETRIES_MAX: u64 = 16;
+const NEAR_MISSES_MAX: usize = 32;
 
 /// Whether a candidate that passes is tried again with other luck.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub(super) struct Search<'a> {
     unproven: Vec<(Plan, Run)>,
     /// Whether each rejected plan failed in some other way.
     rejected: HashMap<u64, bool>,
+    /// The cheapest rejected plans that broke the same property, each with its run's events.
+    near_misses: Vec<(u64, Plan)>,
     /// The events in a whole run of the original plan, which is the unit of work.
     whole_run: u64,
     work: u64,
@@ -66,6 +69,7 @@ impl<'a> Search<'a> {
             limits: if is_runaway(&incident.class()) { Limits::Tight } else { Limits::Real },
             unproven: Vec::new(),
             rejected: HashMap::new(),
+            near_misses: Vec::new(),
             whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
             work: 0,
             runs: 1,
@@ -240,8 +244,20 @@ impl<'a> Search<'a> {
                 return Ok(Some((index, run)));
             }
             self.rejected.insert(fingerprint(&plans[index]), run.failure.is_some());
+            if run.failure.is_some_and(|it| it.property == self.incident().failure.property) {
+                self.near_misses.push((run.events, plans[index].clone()));
+                let faults = self.plan.faults.len();
+                self.near_misses.retain(|(_, plan)| plan.faults.len() < faults);
+                self.near_misses.sort_by_key(|&(events, _)| events);
+                self.near_misses.truncate(NEAR_MISSES_MAX);
+            }
         }
         Ok(None)
+    }
+
+    /// Rejected plans with fewer faults that broke the same property, as with another symptom.
+    pub fn near_misses(&self) -> impl ExactSizeIterator<Item = &Plan> {
+        self.near_misses.iter().map(|(_, plan)| plan)
     }
 
     /// Whether a plan was rejected although it failed, because it failed differently.
