@@ -181,8 +181,11 @@ impl PinnedZoo {
     /// The `--state` option for the measured driver. Drivers cannot read each other's records, so
     /// each run of a benchmark has its own.
     pub fn state_option(&self, bug: &Bug) -> String {
-        let run = self.directory.join("runs").join(std::process::id().to_string());
-        format!("--state={}", run.join(&bug.name).display())
+        format!("--state={}", self.own_states().join(&bug.name).display())
+    }
+
+    fn own_states(&self) -> PathBuf {
+        self.directory.join("runs").join(std::process::id().to_string())
     }
 
     /// The path of a build's executable.
@@ -278,6 +281,13 @@ impl PinnedZoo {
         let mut done = done.into_inner().expect("no thread panics");
         done.sort_by_key(|(index, _)| *index);
         done.into_iter().map(|(_, result)| result).collect()
+    }
+}
+
+impl Drop for PinnedZoo {
+    /// Each state directory has copies of the builds, which come to gigabytes.
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(self.own_states());
     }
 }
 
