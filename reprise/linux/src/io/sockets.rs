@@ -156,9 +156,7 @@ impl Kernel {
             _ if socket.local.is_some() || address.ip().is_some() == (socket.family == AF_UNIX) => {
                 return fail(EINVAL);
             }
-            Address::Unix(_) if socket.style == SOCK_DGRAM => {
-                return unsupported("a Unix datagram socket");
-            }
+            Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
             Address::Ip(address) if self.machine_at(address.ip()) != Some(self.node) => {
                 return fail(EADDRNOTAVAIL);
             }
@@ -193,6 +191,10 @@ impl Kernel {
         let name = self.absolute_name(name);
         if name.starts_with('/') && self.io.tree.stat(&name).is_err() {
             return fail(ENOENT);
+        }
+        let address = Some(Address::Unix(name.clone()));
+        if self.bound_sockets().any(|(_, it)| it.style == SOCK_DGRAM && it.local == address) {
+            return unsupported("a Unix datagram socket");
         }
         let listener = self.unix_listener(&name).ok_or(ECONNREFUSED)?;
         let socket = Socket {
@@ -309,10 +311,14 @@ impl Running<'_> {
         pointer: u64,
         length: u64,
     ) -> Answer {
-        self.socket_of(descriptor)?;
+        let id = self.socket_of(descriptor)?;
         let to = (pointer != 0 && length as u32 != 0)
             .then(|| self.read_address(pointer, length))
             .transpose()?;
+        // Programs send to the system's logger this way, and carry on when it is not there.
+        if let (Some(Address::Unix(name)), SOCK_DGRAM) = (&to, self.socket_at(id).style) {
+            self.connect_unix(id, name)?;
+        }
         self.write(descriptor, buffers, Transfer { flags, to, ..Transfer::default() })
     }
 
