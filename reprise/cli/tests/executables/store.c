@@ -1,0 +1,62 @@
+// A one-key store that is its own client. The variable BUG chooses a mistake for it to make.
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#ifndef FORMAT
+#define FORMAT '1'
+#endif
+
+static int has_bug(const char *name) { return !strcmp(getenv("BUG") ?: "", name); }
+
+static void assert_always(const char *message, int holds) {
+    FILE *sdk = fopen(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), "a");
+    fprintf(sdk,
+            "{\"antithesis_assert\":{\"hit\":true,\"must_hit\":true,\"assert_type\":\"always\","
+            "\"message\":\"%s\",\"condition\":%s}}\n",
+            message, holds ? "true" : "false");
+    fclose(sdk);
+}
+
+// The file holds the format's number and the value.
+static void recover(void) {
+    char saved[18] = "?nil";
+    int file = open("value", O_RDONLY), is_restart = file >= 0;
+    if (is_restart && read(file, saved, 17) != 17) strcpy(saved, "?torn");
+    fsync(open(".", O_RDONLY));
+    printf("history: 1 read key\nhistory: 1 ok %s\n", saved[0] ? saved + 1 : "torn");
+    assert_always("the store starts empty", !(is_restart && has_bug("assertion")));
+    if (!is_restart) return;
+    if (has_bug("segfault")) *(volatile int *)8 = 1;
+    if (has_bug("panic")) fprintf(stderr, "thread 'main' panicked at src/store.rs:7:1:\noops\n");
+    if (has_bug("unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
+    if (has_bug("format") && saved[0] != FORMAT) {
+        fprintf(stderr, "the file has an unknown format\n");
+        exit(1);
+    }
+}
+
+int main(int count, char **arguments) {
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    if (count != 2 || access(arguments[1], R_OK)) {
+        fprintf(stderr, "usage: store CONFIGURATION\n");
+        return 2;
+    }
+    for (recover();; usleep(100000)) {
+        unsigned long bits;
+        char value[18];
+        if (getrandom(&bits, sizeof bits, 0) < 0) abort();
+        snprintf(value, sizeof value, "%c%016lx", FORMAT, bits);
+        printf("history: 1 write key %s\n", value + 1);
+        int file = open("next", O_WRONLY | O_CREAT | O_TRUNC, 0600), directory = open(".", O_RDONLY);
+        if (write(file, value, 17) != 17 || fsync(file) || rename("next", "value")) abort();
+        if (!has_bug("unsynced_rename")) fsync(directory);
+        printf("history: 1 ok\n");
+        close(file);
+        close(directory);
+    }
+}
