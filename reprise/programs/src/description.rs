@@ -20,6 +20,7 @@ pub struct Description {
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
     pub finish_upgrades: bool,
+    pub warm_up: reprise_host::Span,
     /// The reference profile, as TOML.
     pub profile: String,
     /// The SDK assertions that the trial run declared as probes, each with its file and line.

@@ -62,6 +62,7 @@ impl System for Programs {
             initial_files: &loaded.initial_files,
             upgrades: upgrades.max().unwrap_or_default() as u8,
             finish_upgrades: description.finish_upgrades,
+            warm_up: description.warm_up,
             probes: &loaded.probes,
         }
     }
@@ -104,7 +105,13 @@ impl System for Programs {
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.check_at_end(world).map_err(|mut violation| {
-            if violation.property == history::LIVENESS.0 {
+            if violation.property != history::LIVENESS.0 {
+                return self.with_disk_model(world, violation);
+            }
+            // The calm may have been too short for a process that cannot start to fail often enough.
+            if let Some(cause) = self.exits.last_failed_start() {
+                violation = cause;
+            } else {
                 violation.evidence.extend(self.exits.quote_all());
             }
             self.with_disk_model(world, violation)

@@ -24,6 +24,7 @@ pub struct Exits {
     panic: Option<Violation>,
     /// The stack of the thread that began that panic.
     panic_stack: Option<String>,
+    failed_start: Option<Violation>,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +70,7 @@ impl Exits {
             machines: vec![Watched::default(); machines],
             panic: None,
             panic_stack: None,
+            failed_start: None,
         }
     }
 
@@ -76,6 +78,7 @@ impl Exits {
         let machine = &mut self.machines[node.index()];
         machine.booted_at = world.now();
         machine.last_lines.clear();
+        self.failed_start.take_if(|failure| failure.nodes == [node]);
     }
 
     pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
@@ -179,21 +182,24 @@ impl Exits {
         how: String,
     ) -> Result<(), Violation> {
         let machine = &mut self.machines[node.index()];
-        machine.failed_starts += u32::from(machine.booted_at >= self.calm_at);
         // Refusing to start on a damaged disk is right, and it takes an operator to replace one.
-        if machine.failed_starts < FAILED_STARTS_MAX || is_damaged(world, node) {
+        if machine.booted_at < self.calm_at || is_damaged(world, node) {
             return Ok(());
         }
+        machine.failed_starts += 1;
+        let is_persistent = machine.failed_starts >= FAILED_STARTS_MAX;
         let last_words = machine.last_lines.back().map(|line| shape(line));
         let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
-        let summary =
-            format!("{node} {how} at each of {FAILED_STARTS_MAX} starts with no fault in force.");
+        let summary = format!("{node} {how} each time that it was started with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
-        Err(violation_on(
-            world,
-            node,
-            Violation { evidence: self.quote(node).collect(), ..violation },
-        ))
+        let evidence = self.quote(node).collect();
+        self.failed_start = Some(violation_on(world, node, Violation { evidence, ..violation }));
+        self.failed_start.take_if(|_| is_persistent).map_or(Ok(()), Err)
+    }
+
+    /// The latest exit with an error since the faults stopped, unless that machine has started since.
+    pub fn last_failed_start(&mut self) -> Option<Violation> {
+        self.failed_start.take()
     }
 
     /// The last few lines of every machine, for a failure that is not known to be any one's fault.

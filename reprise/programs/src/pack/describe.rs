@@ -56,6 +56,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         profile: profile(&file, versions > 1),
         redis: file.redis,
         damaged_disks: file.damaged_disks,
+        warm_up: file.warm_up,
         finish_upgrades: file.finish_upgrades,
         probes: BTreeMap::new(),
     };

@@ -26,6 +26,8 @@ pub struct SystemFile {
     #[serde(default)]
     pub finish_upgrades: bool,
     #[serde(default)]
+    pub warm_up: reprise_host::Span,
+    #[serde(default)]
     pub profile: toml::Table,
 }
 

@@ -1,6 +1,6 @@
 //! How the machines are set up, for a system whose nodes use sockets and nested directories.
 
-use reprise_host::Site;
+use reprise_host::{Site, Span};
 
 /// A system's answer to [`System::machines`](crate::System::machines). The default suits ordinary
 /// handler nodes.
@@ -19,6 +19,8 @@ pub struct Machines {
     /// When faults stop, restart every node on the latest version that any has, as an operator
     /// would. Otherwise the system must recover with its versions mixed.
     pub finish_upgrades: bool,
+    /// Faults that are due this soon after the start are left out, so that a system can be set up.
+    pub warm_up: Span,
     /// Probes that no macro marks, since they are only known once the program runs.
     pub probes: &'static [Site],
 }

@@ -87,7 +87,7 @@ pub(super) fn kills_in_place(action: &Action) -> bool {
 impl World<'_> {
     pub(super) fn schedule_faults(&mut self) {
         for (index, fault) in self.plan.faults.iter().enumerate() {
-            if fault.at >= self.plan.calm_at {
+            if !self.is_in_time(fault) {
                 continue;
             }
             if let Action::Rollback { by } = fault.action {
@@ -105,6 +105,11 @@ impl World<'_> {
         self.foretell_kills();
     }
 
+    fn is_in_time(&self, fault: &Fault) -> bool {
+        (self.plan.starts_at + self.vocabulary.machines.warm_up..self.plan.calm_at)
+            .contains(&fault.at)
+    }
+
     /// Works out when each node is next certain to be killed.
     fn foretell_kills(&mut self) {
         for node in self.nodes() {
@@ -113,7 +118,7 @@ impl World<'_> {
                     && state.fault.on.is_none()
                     && state.fault.crash_point.as_ref().is_none_or(|it| it.before.is_none())
                     && state.effect.struck.is_none()
-                    && state.fault.at < self.plan.calm_at
+                    && self.is_in_time(state.fault)
                     && self.fixed_targets(state.fault, None).contains(node)
             });
             let killed_at = certain.map(|state| state.fault.at.as_micros()).min();
