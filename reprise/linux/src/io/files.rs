@@ -197,6 +197,16 @@ impl Running<'_> {
         handle.map_or(Ok(0), |handle| self.sync_and_answer(&handle, 0))
     }
 
+    /// Only dropping the cache makes a difference: after a failed sync, it shows what the device
+    /// really holds. It is dropped for the whole file, whatever the range.
+    pub fn fadvise(&mut self, descriptor: i32, advice: i32) -> Answer {
+        let id = self.object_of(descriptor)?;
+        if let (Kind::File(file), libc::POSIX_FADV_DONTNEED) = (self.io.kind(id), advice) {
+            file.handle.drop_cache().map_err(errno)?;
+        }
+        Ok(0)
+    }
+
     /// Makes the calling thread wait for a sync while the others run on.
     pub(super) fn sync_and_answer(&mut self, file: &Arc<dyn File>, answer: u64) -> Answer {
         let token = self.thread().ordinal.into();

@@ -196,6 +196,7 @@ impl Running<'_> {
             fsync | fdatasync => self.fsync(i),
             sync | syncfs => self.sync_everything(),
             ftruncate => self.ftruncate(i, b),
+            fadvise64 => self.fadvise(i, d as i32),
             fallocate => self.fallocate(i, j, c, d),
             flock => self.flock(i, j),
             getdents64 => self.getdents(i, b, c as u32),
@@ -203,7 +204,7 @@ impl Running<'_> {
             fchmod => self.chmod(i, 0, b as u32),
             fchdir => self.chdir(i, 0),
             // `sync_file_range` flushes neither metadata nor the device's cache, so it promises nothing.
-            sync_file_range | fadvise64 | readahead | fchown => {
+            sync_file_range | readahead | fchown => {
                 self.object_of(i).map(|_| 0).map_err(Stop::Error)
             }
 
