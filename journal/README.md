@@ -86,6 +86,8 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Several keys to a page](sorted-runs.md): sorted runs inside redb, and simulated reads that take time
 - [Keeping the event loop off the disk](off-the-loop.md)
 - [A snapshot that follows the checkpoints](moving-snapshots.md)
+- [Transfers that can be retried](transfer-ids.md), and scans, backups and planned stops
+- [One sync and one round trip for a pipeline](mixed-pipelines.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)
 - [Auditing the store from outside](outside-audit.md)
 - [Auditing every promise](auditing-every-promise.md), the tester's above all
