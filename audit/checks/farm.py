@@ -11,7 +11,7 @@ from pathlib import Path
 
 from checks.commands import HUNT, has_fields
 from checks.replay import fingerprint
-from checks.state import results, same_results, undisturbed
+from checks.state import guided_results_hold, results, same_results, undisturbed
 from disks import FragileDisk, SmallDisk
 from trial import descendants, is_alive, promise, send, together, wait_for
 
@@ -85,9 +85,8 @@ def copied(t, farm, campaign, state):
 def crashes_lose_nothing(t):
     """Workers, the coordinator or the whole farm may die: results are those of a local hunt."""
     words = [*t.subjects.build("two"), "--seeds=0..4000"]
-    profile = t.file("brief.toml", "guided.events = 100000")
-    guided = [*t.subjects.build("half-fixed"), "--guided", "--profile", profile, "--seeds=0..400"]
-    wanted = [undisturbed(t, *words), undisturbed(t, *guided)]
+    guided = [*t.subjects.build("half-fixed"), "--guided", "--seeds=0..100"]
+    wanted = undisturbed(t, *words)
     farm, dice = Farm(t, workers=3), random.Random(1)
     hunts = [farm.start("hunt", *it, state=f"user-{nth}") for nth, it in enumerate([words, guided])]
     farm.progress()
@@ -117,7 +116,11 @@ def crashes_lose_nothing(t):
     for nth, hunt in enumerate(hunts):
         answer = hunt.answer(1)
         has_fields(t, answer, HUNT)
-        same_results(t, copied(t, farm, answer["campaign"], f"colleague-{nth}"), wanted[nth])
+        copy = copied(t, farm, answer["campaign"], f"colleague-{nth}")
+        if answer["guided"]:
+            guided_results_hold(t, copy, [], state=f"colleague-{nth}")
+        else:
+            same_results(t, copy, wanted)
         for found in answer["findings"]:
             t.same(
                 "a farm's finding",

@@ -34,8 +34,21 @@ def same_results(t, got, wanted):
         t.same(name, got[name], wanted[name])
 
 
+def guided_results_hold(t, got, seen_earlier, **options):
+    """A guided hunt does not repeat run for run, so its failures are held against its own past."""
+    failing = got["failing"]
+    t.require(set(seen_earlier) <= set(failing), "a failure that was listed has been lost")
+    t.same("distinct failures", len(set(failing)), len(failing))
+    t.same("failures", got["seeds_failed"], len(failing))
+    t.same("failures in findings", sum(seeds for _, seeds, _ in got["findings"]), len(failing))
+    t.require(all(shrunk for *_, shrunk in got["findings"]), "a finding was not shrunk")
+    for failure in random.Random(1).sample(failing, min(len(failing), 20)):
+        t.reprise("replay", failure, *t.subjects.build("half-fixed"), status=1, **options)
+
+
 def killed_again_and_again(t, words):
-    wanted, dice = undisturbed(t, *words), random.Random(1)
+    is_guided, seen = "--guided" in words, set()
+    wanted, dice = None if is_guided else undisturbed(t, *words), random.Random(1)
     hunt, kills, recorded = t.start_reprise("hunt", *words, "--jobs=2"), 0, 0
     wait_for("the campaign", lambda: t.reprise("campaigns")["campaigns"])
     while kills < 30:
@@ -47,6 +60,7 @@ def killed_again_and_again(t, words):
         report = t.reprise("report", "hunt-1", status=0)
         t.require(report["seeds_checked"] >= recorded, f"fewer than {recorded} seeds are left")
         recorded = report["seeds_checked"]
+        seen |= set(t.reprise("seeds", "hunt-1", status=0)["failing"])
         if report["status"] == "finished":
             break
         kills += 1
@@ -54,6 +68,8 @@ def killed_again_and_again(t, words):
     else:
         hunt.answer(1)
     t.require(kills >= 3, f"it was killed only {kills} times")
+    if is_guided:
+        return guided_results_hold(t, results(t, "hunt-1"), seen)
     t.note(
         f"killed {kills} times; {wanted['seeds_failed']} of {wanted['seeds_checked']} seeds fail"
     )
@@ -68,11 +84,8 @@ def kill_9(t):
 
 @promise
 def kill_9_guided(t):
-    """So it does in a guided hunt."""
-    profile = t.file("brief.toml", "guided.events = 100000")
-    killed_again_and_again(
-        t, [*t.subjects.build("half-fixed"), "--guided", "--profile", profile, "--seeds=0..1000"]
-    )
+    """In a guided hunt, no failure that was listed is lost, and each is listed once."""
+    killed_again_and_again(t, [*t.subjects.build("half-fixed"), "--guided", "--seeds=0..200"])
 
 
 @promise

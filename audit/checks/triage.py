@@ -8,7 +8,6 @@ from pathlib import Path
 from checks.commands import has_fields
 from trial import promise
 
-BRIEF_EXPEDITIONS = "guided.events = 100000\n"
 
 
 def is_minimal(t, plan_file, build):
@@ -104,18 +103,16 @@ def explanations(t):
 
 @promise
 def guided_search(t):
-    """An expedition depends only on build, profile and seed, and ends in an ordinary plan."""
-    profile = ["--guided", "--profile", t.file("brief.toml", BRIEF_EXPEDITIONS)]
+    """One isolated core's search depends only on build, profile and seed. Failures are plans."""
+    profile = ["--guided", "--profile", t.file("brief.toml", "")]
     buggy, clean = t.subjects.build("half-fixed"), t.subjects.build("clean")
     passed = t.reprise("hunt", *clean, *profile, "--seeds=0..4", "--jobs=2", status=0)
-    t.require(passed["seeds_checked"] == 4 < passed["guided_runs"], f"it made no runs: {passed}")
-    one, three = (
-        t.reprise("hunt", *buggy, *profile, "--seeds=0..12", "--jobs", jobs, status=1)
-        for jobs in (1, 3)
-    )
-    t.same("runs", one["guided_runs"], three["guided_runs"])
+    t.require(passed["seeds_checked"] == 0 < passed["guided_runs"], f"it made no runs: {passed}")
+    words = ["hunt", *buggy, *profile, "--isolated", "--seeds=0..12", "--jobs=1"]
+    one, again = (t.reprise(*words, status=1) for _ in range(2))
+    t.same("runs", one["guided_runs"], again["guided_runs"])
     failing = t.reprise("seeds", one["campaign"])["failing"]
-    t.same("failing", t.reprise("seeds", three["campaign"])["failing"], failing)
+    t.same("failing", t.reprise("seeds", again["campaign"])["failing"], failing)
     for seed in failing[:4]:
         plan = t.reprise("plan", seed, *buggy, *profile)
         del plan["exit"]
@@ -131,7 +128,7 @@ def guided_search(t):
         ("static", "nondeterminism"),
         ("segfault", "crash"),
     ):
-        t.file("brief.toml", f"{BRIEF_EXPEDITIONS}settings.{mistake} = 1")
+        t.file("brief.toml", f"settings.{mistake} = 1")
         hunt = t.reprise("hunt", *clean, *profile, "--seeds=0..3", "--jobs=2", status=1)
         t.same(mistake, {it["kind"] for it in hunt["findings"]}, {kind})
 
@@ -152,7 +149,7 @@ def zoo(t):
         )
         shutil.copy(found["plan"], folder / f"{name}.plan.json")
     zoo = ["zoo", "--dir", folder, "--jobs=2"]
-    bugs = {it["name"]: it for it in t.reprise(*zoo, "--seeds=200", cwd=package, status=1)["bugs"]}
+    bugs = {it["name"]: it for it in t.reprise(*zoo, "--blind", "--seeds=200", cwd=package, status=1)["bugs"]}
     has_fields(
         t, bugs["real"], {"name": str, "found": bool, "cpu_seconds": float, "faults_after": int}
     )

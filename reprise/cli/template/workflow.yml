@@ -33,11 +33,18 @@ jobs:
       - uses: Swatinem/rust-cache@v2
       - run: cargo clippy --all-targets -- -D warnings
       - run: cargo test
+      # Each night's hunt starts from what the earlier ones learnt.
+      - uses: actions/cache@v4
+        if: github.event_name == 'schedule'
+        with:
+          path: ~/reprise-corpus
+          key: reprise-corpus-${{ github.run_id }}
+          restore-keys: reprise-corpus-
       - name: Hunt
         if: github.event_name == 'schedule'
         run: |
           cargo install --locked --path "$CHECKOUT/reprise/cli"
-          reprise hunt --seconds 1200
+          reprise hunt --seconds 1200 --corpus ~/reprise-corpus
       # Unpack this as .reprise, and a finding replays there on the very same build.
       - uses: actions/upload-artifact@v4
         if: failure()
