@@ -56,6 +56,14 @@ pub enum Change {
 }
 
 impl Entry {
+    /// Where its run on `build` is known to diverge from its run on the build before.
+    pub(super) fn divergence_on(&self, build: &BuildId) -> Option<RunPoint> {
+        match self.change {
+            Change::Diverged(point) if self.build == *build => Some(point),
+            _ => None,
+        }
+    }
+
     /// Its name.
     pub fn id(&self) -> EntryId {
         xxhash_rust::xxh3::xxh3_64(self.plan.get().as_bytes())
@@ -275,8 +283,7 @@ impl Corpus {
     /// A plan whose run this build has changed, picked by a random number, and where it changed.
     pub(super) fn sample_diverged(&self, random: usize) -> Option<(Arc<Entry>, RunPoint)> {
         let entry = &self.entries[self.diverged.get(random.checked_rem(self.diverged.len())?)?];
-        let Change::Diverged(point) = entry.change else { return None };
-        Some((entry.clone(), point))
+        Some((entry.clone(), entry.divergence_on(&self.build)?))
     }
 
     /// How many plans' runs this build has changed, and how many were compared.

@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_64;
 
 const EXTENSION: &str = "corpus";
@@ -19,52 +20,67 @@ const FILES_MAX: usize = 16;
 
 /// The file that holds one corpus.
 #[derive(Clone, Debug)]
-pub struct CorpusFile(PathBuf);
+pub struct CorpusFile {
+    path: PathBuf,
+    /// The file as it was when this last read or wrote it.
+    known: Option<Version>,
+}
+
+/// Tells one saved file from the next.
+type Version = (u64, SystemTime);
 
 impl CorpusFile {
     /// The file in `directory` for the corpus of this [name](crate::Goal::corpus_name).
     pub fn new(directory: &Path, name: &str) -> CorpusFile {
-        CorpusFile(directory.join(format!("{name}.{EXTENSION}")))
+        CorpusFile { path: directory.join(format!("{name}.{EXTENSION}")), known: None }
     }
 
     /// Where it is.
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     /// What can be read of it, the most valuable entries first. A missing file is an empty corpus.
     pub fn read(&self) -> (Shares, Vec<Entry>) {
-        let bytes = fs::read(&self.0).unwrap_or_default();
+        let bytes = fs::read(&self.path).unwrap_or_default();
         let mut lines = bytes.split(|&byte| byte == b'\n');
         let shares = lines.next().and_then(decode).unwrap_or_default();
         (shares, lines.filter_map(decode).collect())
     }
 
     /// Adds what can be read of it to `corpus`.
-    pub fn load(&self, corpus: &mut Corpus) {
+    pub fn load(&mut self, corpus: &mut Corpus) {
+        self.known = self.version();
         let (shares, entries) = self.read();
         corpus.shares.extend(shares);
         corpus.merge(entries);
     }
 
-    /// Replaces the file. `merge` is given the entries that it holds now, which another hunt may
-    /// have saved, and returns what it is to hold. Hunts that share a directory take turns at this.
+    /// Replaces the file. `merge` is given any entries that another hunt has saved there
+    /// meanwhile, and returns what it is to hold. Hunts that share a directory take turns at this.
     pub fn update(
-        &self,
+        &mut self,
         merge: impl FnOnce(Vec<Entry>) -> (Shares, Vec<Arc<Entry>>),
     ) -> io::Result<()> {
-        let directory = self.0.parent().expect("the file is in a directory");
+        let directory = self.path.parent().expect("the file is in a directory");
         fs::create_dir_all(directory)?;
         let lock = File::create(directory.join("lock"))?;
         lock.lock()?;
-        let (shares, entries) = merge(self.read().1);
+        let (shares, entries) =
+            merge(if self.version() == self.known { Vec::new() } else { self.read().1 });
         let draft = directory.join("draft");
         let mut file = BufWriter::new(File::create(&draft)?);
         encode(&mut file, &shares)?;
         entries.iter().try_for_each(|entry| encode(&mut file, &**entry))?;
         file.into_inner()?.sync_all()?;
-        fs::rename(&draft, &self.0)?;
+        fs::rename(&draft, &self.path)?;
+        self.known = self.version();
         delete_oldest(directory)
+    }
+
+    fn version(&self) -> Option<Version> {
+        let metadata = self.path.metadata().ok()?;
+        Some((metadata.len(), metadata.modified().ok()?))
     }
 }
 

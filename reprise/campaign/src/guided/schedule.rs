@@ -13,6 +13,8 @@ use std::sync::Arc;
 const FIRST_REPLAY_PERCENT: usize = 70;
 /// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
 const DIVERGED_PERCENT: usize = 60;
+/// So many of those mutate at the divergence itself. The rest go to the build's specialists.
+const AT_DIVERGENCE_PERCENT: usize = 40;
 /// That share halves once each changed plan has had this many mutations.
 const MUTATIONS_PER_DIVERGED: usize = 200;
 /// A new process replays many of the corpus's plans, to learn what earlier processes knew.
@@ -31,6 +33,8 @@ const SEEN_MAX: usize = 100_000;
 pub(super) enum Source {
     /// The build's process makes the plan.
     Propose,
+    /// The same, from runs that the edit has changed.
+    ProposeAfterDivergence,
     /// A plan of the corpus, as it is.
     Replay(Arc<Entry>),
     /// A mutation of a plan of the corpus, around this point or else around any of its faults.
@@ -53,11 +57,12 @@ impl Schedule {
         Schedule { seen: HashSet::new(), warm_up: WARM_UP_REPLAYS, runs: 0, diverged_mutations: 0 }
     }
 
-    pub fn note_seen(&mut self, id: EntryId) {
+    /// Says whether that is news.
+    pub fn note_seen(&mut self, id: EntryId) -> bool {
         if self.seen.len() >= SEEN_MAX {
             self.seen.clear();
         }
-        self.seen.insert(id);
+        self.seen.insert(id)
     }
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
@@ -66,7 +71,11 @@ impl Schedule {
             && let Some((entry, point)) = corpus.sample_diverged(rng.usize(..))
         {
             self.diverged_mutations += 1;
-            return Source::Mutate(entry, Some(point));
+            if rng.usize(..100) < AT_DIVERGENCE_PERCENT {
+                return Source::Mutate(entry, Some(point));
+            }
+            let is_new = self.note_seen(entry.id());
+            return if is_new { Source::Replay(entry) } else { Source::ProposeAfterDivergence };
         }
         let roll = rng.usize(..100);
         // A corpus that has grown no faster than this process has run has nothing to warm up from.

@@ -26,11 +26,11 @@ impl HuntCorpus {
     /// `failed` are the campaign's failures so far, which must not be recorded again.
     pub fn load(campaign: &Campaign, resources: Resources<'_>, failed: &[Seed]) -> HuntCorpus {
         let name = campaign.goal.corpus_name(&campaign.catalog.system);
-        let file = name.map(|name| CorpusFile::new(resources.corpus, &name));
-        let new = || {
+        let mut file = name.map(|name| CorpusFile::new(resources.corpus, &name));
+        let mut new = || {
             let mut shared = Shared::new(&campaign.build_id, RECORDED_PER_CLASS);
             shared.recorded.extend(failed);
-            file.iter().for_each(|file| file.load(&mut shared.corpus));
+            file.iter_mut().for_each(|file| file.load(&mut shared.corpus));
             Arc::new(Mutex::new(shared))
         };
         let shared = match campaign.goal.isolated {
@@ -51,7 +51,7 @@ impl HuntCorpus {
 
     /// A corpus can be recomputed, so trouble in saving it is told once and stops nothing.
     pub fn save(&mut self) -> Option<News> {
-        let (file, start) = (self.file.as_ref()?, Instant::now());
+        let (file, start) = (self.file.as_mut()?, Instant::now());
         let saved = file.update(|others| {
             let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
             corpus.merge(others);

@@ -8,8 +8,9 @@ use reprise_plan::{Failure, FailureKind, GuidedRun, SearchStep, Seed, Shares};
 use std::borrow::Cow;
 use std::time::Duration;
 
-/// A search process that has grown beyond this is replaced. The corpus restores what it knew.
-const RESIDENT_BYTES_MAX: u64 = 400 << 20;
+/// A search process that has grown by this much since its first check is replaced, and learns
+/// again from the corpus. What the system itself needs for a run is there by the first check.
+const GROWTH_BYTES_MAX: u64 = 400 << 20;
 const STEPS_PER_MEMORY_CHECK: u64 = 256;
 
 /// The process in which a guided search runs. Dropping it ends the process.
@@ -21,6 +22,7 @@ pub struct SearchProcess {
     /// Sent with the first step.
     shares: Shares,
     steps: u64,
+    first_peak_memory: Option<u64>,
 }
 
 /// What came of one step.
@@ -57,7 +59,14 @@ impl Runner {
     ) -> Result<SearchProcess, RunError> {
         // A place of its own gives it surroundings unlike those of any second run.
         let process = self.start(FRESH + 1)?;
-        Ok(SearchProcess { process, seed, profile: profile.map(String::from), shares, steps: 0 })
+        Ok(SearchProcess {
+            process,
+            seed,
+            profile: profile.map(String::from),
+            shares,
+            steps: 0,
+            first_peak_memory: None,
+        })
     }
 
     /// Makes one short run. A step that the build refuses is a [`RunError::Invalid`].
@@ -66,7 +75,7 @@ impl Runner {
         search: &mut SearchProcess,
         step: SearchStep,
     ) -> Result<StepResult, RunError> {
-        let SearchProcess { process, seed, profile, shares, steps } = search;
+        let SearchProcess { process, seed, profile, shares, steps, first_peak_memory } = search;
         let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
         let request = Request::Search { seed: *seed, profile, shares, step, limits: self.limits };
         let mut plan = Vec::new();
@@ -88,7 +97,8 @@ impl Runner {
         };
         *steps += 1;
         if steps.is_multiple_of(STEPS_PER_MEMORY_CHECK) {
-            process.spent |= process.peak_memory() > RESIDENT_BYTES_MAX;
+            let peak = process.peak_memory();
+            process.spent |= peak > *first_peak_memory.get_or_insert(peak) + GROWTH_BYTES_MAX;
         }
         let cpu = cpu_micros.map_or(Duration::ZERO, |micros| process.charge(micros));
         Ok(StepResult { plan, end, cpu })

@@ -1,0 +1,424 @@
+//! The guided search on one core: short runs, their second runs, and what they add to the corpus.
+
+use super::corpus::{Change, Corpus, Entry, EntryId};
+use super::schedule::{Schedule, Source};
+use crate::{Batch, Goal, Mode, Profile};
+use fastrand::Rng;
+use reprise_plan::{
+    Catalog, Failure, GuidedRun, NodeId, Plan, RunPoint, SearchStep, Seed, TraceHash,
+};
+use reprise_runner::{
+    BuildId, Input, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
+};
+use reprise_triage::Class;
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+/// In a mixed hunt, short runs get this many times the CPU time of reference seeds. It is under 3,
+/// so that reference seeds keep a quarter of the whole although the driver takes a little too.
+const GUIDED_PER_REFERENCE: f64 = 2.75;
+/// In a hunt with no reference seeds, a seed stands for this many short runs.
+const STEPS_PER_SEED: u32 = 200;
+/// One step in so many may be the second run of a candidate for the corpus.
+const STEPS_PER_CONFIRMATION: u64 = 8;
+/// One in so many of the short runs that neither fail nor enter the corpus is run twice.
+const PASSES_PER_SAMPLE: u64 = 100;
+/// A searcher remembers this many entries for a farm to share. A local hunt never asks for them.
+const NEWS_MAX: usize = 512;
+/// So many processes in a row may end before they begin a run.
+const FALSE_STARTS_MAX: u32 = 8;
+
+/// What the searchers of one hunt have in common.
+#[derive(Debug)]
+pub struct Shared {
+    /// The corpus.
+    pub corpus: Corpus,
+    /// The short runs that are on record as failing, by their [IDs](failure_id).
+    pub recorded: HashSet<Seed>,
+    failures: BTreeMap<Class, u64>,
+    recorded_per_class: u64,
+}
+
+impl Shared {
+    /// An empty corpus for a hunt on `build`, and no failures.
+    ///
+    /// A common bug can fail short runs by the million. Beyond `recorded_per_class` failures of one
+    /// class, the `n`th is recorded with a chance of that number over `n`, and the rest are counted.
+    pub fn new(build: &BuildId, recorded_per_class: u64) -> Shared {
+        let (recorded, failures) = Default::default();
+        Shared { corpus: Corpus::new(build), recorded, failures, recorded_per_class }
+    }
+}
+
+/// The number under which a failing short run is recorded beside failing seeds. It is the plan's
+/// hash, with the top bit set to keep it apart from the seeds that a hunt picks by itself.
+pub fn failure_id(plan: &Plan) -> Seed {
+    let json = serde_json::to_vec(plan).expect("a plan is plain data");
+    Seed(xxhash_rust::xxh3::xxh3_64(&json) | 1 << 63)
+}
+
+/// Drives one search process at a time, and replaces it when it dies.
+#[derive(Debug)]
+pub struct Searcher {
+    shared: Arc<Mutex<Shared>>,
+    catalog: Catalog,
+    profile: Option<Profile>,
+    /// Any plan under that profile, for its calm and for what it reports.
+    reference_plan: Option<Plan>,
+    mode: Mode,
+    rng: Rng,
+    process: Option<(SearchProcess, Schedule)>,
+    /// What is left of the search's turn: seconds of CPU time if mixed, and otherwise steps.
+    credit: f64,
+    steps: u64,
+    false_starts: u32,
+    /// The entries that this searcher has confirmed or run on a new build, for a farm to share.
+    news: VecDeque<Arc<Entry>>,
+}
+
+impl Searcher {
+    /// A searcher whose choices follow from `seed` and the corpus.
+    pub fn new(shared: Arc<Mutex<Shared>>, catalog: Catalog, goal: &Goal, seed: Seed) -> Searcher {
+        Searcher {
+            shared,
+            catalog,
+            profile: goal.profile.clone(),
+            reference_plan: None,
+            mode: goal.mode,
+            rng: Rng::with_seed(seed.0),
+            process: None,
+            credit: 0.0,
+            steps: 0,
+            false_starts: 0,
+            news: VecDeque::new(),
+        }
+    }
+
+    /// Gives the search its turn after a seed, whose reference runs took `cpu` if it had any.
+    pub fn begin_turn(&mut self, cpu: Duration) {
+        self.credit = match self.mode {
+            Mode::Blind => 0.0,
+            Mode::Guided => STEPS_PER_SEED.into(),
+            Mode::Mixed => self.credit.min(0.0) + cpu.as_secs_f64() * GUIDED_PER_REFERENCE,
+        };
+    }
+
+    /// Whether the turn has steps left.
+    pub fn has_turn(&self) -> bool {
+        self.credit > 0.0
+    }
+
+    /// The entries that other machines should hear of, up to `count`: first those whose run this
+    /// build has changed, and then the most valuable. The rest wait for the next call.
+    pub fn take_news(&mut self, count: usize) -> Vec<Entry> {
+        let mut news = Vec::from(std::mem::take(&mut self.news));
+        let shared = self.shared();
+        let is_diverged = |entry: &Entry| matches!(entry.change, Change::Diverged(_));
+        news.sort_by_cached_key(|entry| (is_diverged(entry), shared.corpus.value(entry)));
+        drop(shared);
+        let best = news.split_off(news.len().saturating_sub(count));
+        self.news = news.into();
+        best.iter().rev().map(|entry| Entry::clone(entry)).collect()
+    }
+
+    /// Makes one short run, with any second runs that it needs.
+    pub fn step(&mut self, runner: &mut Runner) -> Result<Batch, RunError> {
+        let mut results = Batch::default();
+        self.steps += 1;
+        let may_confirm = self.steps.is_multiple_of(STEPS_PER_CONFIRMATION);
+        match may_confirm.then(|| self.shared().corpus.next_to_confirm()).flatten() {
+            Some(entry) => self.confirm(runner, &entry, &mut results)?,
+            None => self.explore(runner, &mut results)?,
+        }
+        self.news.drain(..self.news.len().saturating_sub(NEWS_MAX));
+        let totals = &mut results.tally.totals;
+        totals.guided.cpu = totals.cpu;
+        self.credit -= if self.mode == Mode::Mixed { totals.cpu.as_secs_f64() } else { 1.0 };
+        Ok(results)
+    }
+
+    /// What it has in common with the hunt's other searchers.
+    pub fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().expect("no searcher panics while it holds the corpus")
+    }
+
+    fn reference_plan(&mut self, runner: &mut Runner) -> Result<&Plan, RunError> {
+        Ok(match &mut self.reference_plan {
+            Some(plan) => plan,
+            none => none.insert(runner.expand(Seed(0), Profile::text(&self.profile))?),
+        })
+    }
+
+    fn explore(&mut self, runner: &mut Runner, batch: &mut Batch) -> Result<(), RunError> {
+        let (mut process, mut schedule) = match self.process.take() {
+            Some(running) if !running.0.is_spent() => running,
+            _ => {
+                let (seed, shares) = (Seed(self.rng.u64(..)), self.shared().corpus.shares.clone());
+                (runner.start_search(seed, Profile::text(&self.profile), shares)?, Schedule::new())
+            }
+        };
+        let source = {
+            let mut shared = self.shared.lock().expect("see `shared`");
+            schedule.next(&mut shared.corpus, &mut self.rng)
+        };
+        let result = self
+            .request(&source, runner.build().id())
+            .map(|step| runner.search_step(&mut process, step));
+        self.process = Some((process, schedule));
+        match (result, source) {
+            (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),
+            (
+                None | Some(Err(RunError::Invalid(_))),
+                Source::Replay(it) | Source::Mutate(it, _),
+            ) => {
+                self.shared().corpus.remove(it.id());
+                batch.tally.totals.guided.plans_dropped += 1;
+                Ok(())
+            }
+            (Some(Err(error)), _) => Err(error),
+            (None, _) => unreachable!("a proposal has no plan to parse"),
+        }
+    }
+
+    /// `None` if this driver cannot read the source's plan.
+    fn request(&mut self, source: &Source, build: &BuildId) -> Option<SearchStep> {
+        Some(match source {
+            Source::Propose => SearchStep::Propose,
+            Source::Replay(entry) => SearchStep::Replay(
+                plan_of(entry)?,
+                entry.fingerprint.clone(),
+                entry.divergence_on(build),
+            ),
+            Source::ProposeAfterDivergence => SearchStep::ProposeAfterDivergence,
+            Source::Mutate(entry, Some(point)) => SearchStep::Mutate(plan_of(entry)?, *point),
+            Source::Mutate(entry, None) => {
+                let plan = plan_of(entry)?;
+                let at = self.rng.choice(&plan.faults).map_or(plan.calm_at, |fault| fault.at);
+                SearchStep::Mutate(plan, RunPoint { at, node: NodeId(self.rng.u8(..)) })
+            }
+        })
+    }
+
+    fn take_result(
+        &mut self,
+        runner: &mut Runner,
+        StepResult { plan, end, cpu }: StepResult,
+        source: &Source,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        batch.tally.totals.cpu += cpu;
+        if plan.is_empty() {
+            return self.false_start(end);
+        }
+        self.false_starts = 0;
+        batch.tally.totals.guided.runs += 1;
+        let mut run = match end {
+            StepEnd::Finished(run) => run,
+            StepEnd::Died(failure) => {
+                let plan = self.with_whole_calm(runner, parse(&plan)?, batch)?;
+                return self.check_failure(runner, plan, *failure, batch);
+            }
+            // Only a failure that other processes repeat is the system's fault.
+            StepEnd::Vanished | StepEnd::Unsupported => {
+                return self.check(runner, parse(&plan)?, None, batch);
+            }
+        };
+        batch.tally.add_guided_coverage(&run);
+        batch.tally.totals.guided.failures_ignored += u64::from(run.ignored);
+        if let Some(shares) = run.shares.take() {
+            self.shared().corpus.shares = shares;
+        }
+        if let Some(violation) = run.violation.take() {
+            return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
+        }
+        match source {
+            Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch),
+            _ if self.offer(runner, &plan, &run) => Ok(()),
+            _ if run.trace_hash.0.is_multiple_of(PASSES_PER_SAMPLE) => {
+                self.repeat(runner, parse(&plan)?, run.trace_hash, batch).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn false_start(&mut self, end: StepEnd) -> Result<(), RunError> {
+        self.false_starts += 1;
+        let why = match end {
+            StepEnd::Unsupported if self.mode == Mode::Mixed => {
+                (self.mode, self.credit) = (Mode::Blind, 0.0);
+                return Ok(());
+            }
+            StepEnd::Unsupported => "this build is too old for --guided; leave that out".into(),
+            _ if self.false_starts < FALSE_STARTS_MAX => return Ok(()),
+            StepEnd::Died(failure) => {
+                format!("the build cannot prepare a run. {}", failure.summary)
+            }
+            _ => "the build's processes keep being killed; is the machine out of memory?".into(),
+        };
+        Err(RunError::Process(why))
+    }
+
+    /// Makes a run's plan a candidate for the corpus, if it showed a feature that the corpus lacks.
+    fn offer(&mut self, runner: &Runner, plan: &[u8], run: &GuidedRun) -> bool {
+        let is_new = self.shared().corpus.has_any_new(&run.features);
+        let entry = is_new.then(|| Entry::of(plan, run, runner.build().id())).flatten();
+        let id = entry.and_then(|entry| self.shared().corpus.offer(entry));
+        if let (Some(id), Some((_, schedule))) = (id, &mut self.process) {
+            schedule.note_seen(id);
+        }
+        id.is_some()
+    }
+
+    fn take_replay(
+        &mut self,
+        runner: &mut Runner,
+        entry: &Entry,
+        plan: &[u8],
+        run: &GuidedRun,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        let (id, totals) = (entry.id(), &mut batch.tally.totals.guided);
+        if run.repaired {
+            totals.plans_repaired += 1;
+            self.shared().corpus.remove(id);
+            let features = [&run.features[..], &entry.features].concat();
+            self.offer(runner, plan, &GuidedRun { features, ..run.clone() });
+        } else if entry.build != *runner.build().id() {
+            let refreshed = self.shared().corpus.refresh(id, run);
+            totals.plans_compared += u64::from(refreshed.is_some());
+            totals.plans_diverged += u64::from(refreshed.is_some() && run.diverged.is_some());
+            self.news.extend(refreshed.filter(|it| it.confirmed));
+        } else if run.trace_hash == entry.trace_hash {
+            self.note_confirmed(id, batch);
+        } else {
+            // What is reported can change the length of a run, so the old hash proves nothing.
+            self.repeat(runner, parse(plan)?, run.trace_hash, batch)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a candidate for the corpus its second run.
+    fn confirm(
+        &mut self,
+        runner: &mut Runner,
+        entry: &Entry,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        // An earlier hunt may have made the plan, and asked for other properties than this one.
+        let reports = self.reference_plan(runner)?.report.clone();
+        let agrees = match plan_of(entry) {
+            Some(plan) if plan.report != reports => return Ok(()),
+            Some(plan) => match self.repeat(runner, *plan, entry.trace_hash, batch) {
+                Err(RunError::Invalid(_)) => false,
+                agrees => agrees?,
+            },
+            None => false,
+        };
+        match agrees {
+            true => self.note_confirmed(entry.id(), batch),
+            false => self.shared().corpus.remove(entry.id()),
+        }
+        Ok(())
+    }
+
+    fn note_confirmed(&mut self, id: EntryId, batch: &mut Batch) {
+        let confirmed = self.shared().corpus.confirm(id);
+        batch.tally.totals.guided.plans_added += u64::from(confirmed.is_some());
+        self.news.extend(confirmed);
+    }
+
+    /// Runs a plan again in another process, and says whether it had the same trace. If it did not,
+    /// that is a failure.
+    fn repeat(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        expected: TraceHash,
+        batch: &mut Batch,
+    ) -> Result<bool, RunError> {
+        let run = runner.run(&Input::Plan(&plan))?;
+        batch.tally.totals.cpu += run.cpu;
+        batch.tally.totals.guided.second_runs += 1;
+        let agrees = run.failure.is_none() && run.trace_hash == expected;
+        if !agrees {
+            self.check(runner, plan, Some(unrepeated_in_search(None)), batch)?;
+        }
+        Ok(agrees)
+    }
+
+    /// A plan that killed its process may have a shortened calm, in which variations of it could
+    /// not recover. It gets the whole calm back, if it still fails then.
+    fn with_whole_calm(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        batch: &mut Batch,
+    ) -> Result<Plan, RunError> {
+        let calm_for = self.reference_plan(runner)?.calm_for;
+        let whole = Plan { calm_for, ..plan.clone() };
+        let run = runner.run_impatiently(&Input::Plan(&whole))?;
+        batch.tally.totals.cpu += run.cpu;
+        Ok(if run.failure.is_some() { whole } else { plan })
+    }
+
+    /// Confirms a failure that the search's process saw, and records it unless its class is common.
+    fn check_failure(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        seen: Failure,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        if self.shared().recorded.contains(&failure_id(&plan)) {
+            return Ok(());
+        }
+        let class = Class::of(&seen);
+        let earlier = self.shared().failures.get(&class).copied().unwrap_or(0);
+        let recorded_per_class = self.shared().recorded_per_class;
+        if self.rng.u64(0..=earlier) >= recorded_per_class {
+            let run = runner.run(&Input::Plan(&plan))?;
+            batch.tally.totals.cpu += run.cpu;
+            batch.tally.totals.guided.second_runs += 1;
+            if run.failure.is_some_and(|failure| Class::of(&failure) == class) {
+                *self.shared().failures.entry(class).or_default() += 1;
+                batch.tally.totals.guided.failures_unrecorded += 1;
+                return Ok(());
+            }
+        }
+        self.check(runner, plan, Some(unrepeated_in_search(Some(&seen))), batch)
+    }
+
+    /// Checks a plan as a reference seed is checked, and records its failure. If it passes, the
+    /// failure is `otherwise`.
+    fn check(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        otherwise: Option<Failure>,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        let mut run = runner.check(&Input::Plan(&plan))?;
+        batch.tally.totals.cpu += run.cpu;
+        batch.tally.totals.guided.second_runs += 1;
+        if run.failure.is_none() {
+            (run.failure, run.outcome, run.replayed) = (otherwise, None, false);
+        }
+        let Some(failure) = &run.failure else { return Ok(()) };
+        let (id, mut shared) = (failure_id(&plan), self.shared());
+        if shared.recorded.insert(id) {
+            *shared.failures.entry(Class::of(failure)).or_default() += 1;
+            batch.add_guided_failure(&self.catalog, id, plan, run);
+        }
+        Ok(())
+    }
+}
+
+fn plan_of(entry: &Entry) -> Option<Box<Plan>> {
+    serde_json::from_str(entry.plan.get()).ok()
+}
+
+fn parse(plan: &[u8]) -> Result<Plan, RunError> {
+    serde_json::from_slice(plan)
+        .map_err(|error| RunError::Process(format!("cannot understand the build's plan: {error}")))
+}
