@@ -30,7 +30,7 @@ pub struct Corpora {
 
 struct Copy {
     corpus: Corpus,
-    /// The entries in the order in which they are handed out, as of the last [`Corpora::step`].
+    /// The entries in the arbitrary order in which they are handed out, as of the last [`Corpora::step`].
     order: Vec<Arc<Entry>>,
     /// How many entries each campaign has been sent.
     sent: BTreeMap<FarmId, usize>,
@@ -48,8 +48,8 @@ impl Corpora {
         Corpora { record, copies: Mutex::default() }
     }
 
-    /// Gives a lease its part of the corpus. A campaign's leases go through the corpus in turn, the
-    /// most valuable plans first, so its workers replay different plans and soon have replayed all.
+    /// Gives a lease its part of the corpus. A campaign's leases go through the corpus in turn, so
+    /// its workers replay different plans and soon have replayed all.
     pub fn supply(&self, assignment: &mut Assignment) {
         let Some(part) = &mut assignment.corpus else { return };
         self.with(&part.name, |Copy { corpus, order, sent, .. }| {
@@ -80,7 +80,7 @@ impl Corpora {
         self.attend(&name)
     }
 
-    /// A whole corpus, the most valuable plans first.
+    /// A whole corpus.
     pub fn download(&self, name: &str) -> Result<CorpusPart, Error> {
         self.with(name, |_| ());
         self.attend(name)?;
@@ -109,6 +109,7 @@ impl Corpora {
         }
         if std::mem::take(&mut copy.is_unsorted) {
             copy.order = copy.corpus.best();
+            copy.order.sort_by_cached_key(|entry| entry.id());
         }
         copy.merged = due.map(|_| Instant::now()).or(copy.merged);
         if due.is_none() || !std::mem::take(&mut copy.is_unsaved) {

@@ -14,11 +14,8 @@ pub type Shares = BTreeMap<String, u32>;
 pub enum SearchStep {
     /// The build makes a plan from what its process has learnt.
     Propose,
-    /// The same, but only from the parts of runs that follow a divergence.
-    ProposeAfterDivergence,
-    /// Run a plan from the corpus, and compare the run with the fingerprint of an earlier one. The
-    /// point is where the run is already known to diverge from its run on an earlier build.
-    Replay(Box<Plan>, Fingerprint, Option<RunPoint>),
+    /// Run a plan from the corpus, and compare the run with the fingerprint of an earlier one.
+    Replay(Box<Plan>, Fingerprint),
     /// Mutate a plan from the corpus around a point of its run.
     Mutate(Box<Plan>, RunPoint),
 }
@@ -54,7 +51,7 @@ pub struct GuidedRun {
     pub fingerprint: Fingerprint,
     /// Whether a replayed plan had to be altered to fit this build and profile.
     pub repaired: bool,
-    /// Where the run first differs from what the build before would have done, if that is known.
+    /// Where a replayed run first differed from its earlier fingerprint.
     pub diverged: Option<RunPoint>,
     /// The hits of each probe, in the catalog's order.
     pub probe_hits: Vec<u32>,

@@ -1,6 +1,7 @@
 //! The corpus: a bounded set of short plans, each kept because it was the first to show some
 //! features. It lives in the driver, so it outlasts a build's process and is shared between cores.
 
+use fastrand::Rng;
 use reprise_plan::{Fingerprint, GuidedRun, RunPoint, Shares, TraceHash};
 use reprise_runner::BuildId;
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::sync::Arc;
 
-/// The most plans that a corpus keeps. Replaying them all takes chainkv about 30 core-seconds.
+/// The most plans that a corpus keeps. Replaying them all takes chainkv about a core-minute.
 pub const PLANS_MAX: usize = 4_096;
 /// Evicting sorts the whole corpus, so it waits until there are this many plans too many.
 const SURPLUS_MAX: usize = PLANS_MAX / 8;
@@ -29,6 +30,9 @@ pub struct Entry {
     pub plan: Box<RawValue>,
     /// The features for whose sake it is kept.
     pub features: Vec<u64>,
+    /// How many runs the corpus had seen without those features, which tells how rare they are.
+    #[serde(default)]
+    pub found_after: u64,
     /// The build on which it last ran.
     pub build: BuildId,
     /// That run's events.
@@ -56,14 +60,6 @@ pub enum Change {
 }
 
 impl Entry {
-    /// Where its run on `build` is known to diverge from its run on the build before.
-    pub(super) fn divergence_on(&self, build: &BuildId) -> Option<RunPoint> {
-        match self.change {
-            Change::Diverged(point) if self.build == *build => Some(point),
-            _ => None,
-        }
-    }
-
     /// Its name.
     pub fn id(&self) -> EntryId {
         xxhash_rust::xxh3::xxh3_64(self.plan.get().as_bytes())
@@ -74,6 +70,7 @@ impl Entry {
         Some(Entry {
             plan: serde_json::from_slice(plan).ok()?,
             features: run.features.clone(),
+            found_after: 0,
             build: build.clone(),
             events: run.events,
             trace_hash: run.trace_hash,
@@ -92,8 +89,10 @@ pub struct Corpus {
     /// Every feature that an entry has had, and how many of those are of each kind.
     known: HashSet<u64>,
     of_kind: Vec<u32>,
-    /// The entries that have not run on this build yet, the most valuable first.
-    to_replay: BinaryHeap<(u64, EntryId)>,
+    /// The short runs that all hunts together have made with this corpus, roughly.
+    runs: u64,
+    /// The entries that have not run on this build yet.
+    to_replay: Vec<EntryId>,
     /// The entries that wait for their second run, the most valuable first.
     to_confirm: BinaryHeap<(u64, EntryId)>,
     /// The entries whose run this build has changed, and the number that were compared.
@@ -113,7 +112,8 @@ impl Corpus {
             entries: BTreeMap::new(),
             known: HashSet::new(),
             of_kind: vec![0; 256],
-            to_replay: BinaryHeap::new(),
+            runs: 0,
+            to_replay: Vec::new(),
             to_confirm: BinaryHeap::new(),
             diverged: Vec::new(),
             compared: 0,
@@ -137,7 +137,11 @@ impl Corpus {
         for entry in entries {
             match self.entries.get_mut(&entry.id()) {
                 Some(kept) if entry.fingerprint.0.len() <= TEXT_BYTES_MAX => {
-                    *kept = Arc::new(Entry { features: kept.features.clone(), ..entry });
+                    *kept = Arc::new(Entry {
+                        features: kept.features.clone(),
+                        found_after: kept.found_after,
+                        ..entry
+                    });
                 }
                 _ => new.push(entry),
             }
@@ -157,13 +161,15 @@ impl Corpus {
         self.entries.len()
     }
 
-    pub(super) fn has_any_new(&self, features: &[u64]) -> bool {
+    /// Counts a run, and says whether any of its features is new to the corpus.
+    pub(super) fn note_run(&mut self, features: &[u64]) -> bool {
+        self.runs = self.runs.saturating_add(1);
         features.iter().any(|feature| !self.known.contains(feature))
     }
 
     /// Adds a plan that has just run for the first time.
     pub(super) fn offer(&mut self, entry: Entry) -> Option<EntryId> {
-        let id = self.insert(entry)?;
+        let id = self.insert(Entry { found_after: self.runs, ..entry })?;
         self.schedule(id);
         self.evict(SURPLUS_MAX);
         Some(id)
@@ -185,6 +191,7 @@ impl Corpus {
         for &feature in &entry.features {
             self.of_kind[kind(feature)] += u32::from(self.known.insert(feature));
         }
+        self.runs = self.runs.max(entry.found_after);
         self.entries.insert(id, Arc::new(entry));
         Some(id)
     }
@@ -192,12 +199,11 @@ impl Corpus {
     /// Puts an entry in the queues in which it belongs.
     fn schedule(&mut self, id: EntryId) {
         let entry = &self.entries[&id];
-        let place = (self.value(entry), id);
         if entry.build != self.build {
-            return self.to_replay.push(place);
+            return self.to_replay.push(id);
         }
         if !entry.confirmed {
-            self.to_confirm.push(place);
+            self.to_confirm.push((self.value(entry), id));
         }
         self.compared += usize::from(entry.change != Change::NotCompared);
         if let Change::Diverged(_) = entry.change {
@@ -206,10 +212,12 @@ impl Corpus {
     }
 
     /// What an entry is worth for what it costs to run. Each kind of feature has the same total
-    /// worth, so that a kind with countless features cannot crowd out the others.
+    /// worth, so that a kind with countless features cannot crowd out the others. Features that took
+    /// longer to find are worth more, or a full corpus would never admit the rare ones that come last.
     pub(super) fn value(&self, entry: &Entry) -> u64 {
-        let each = |&feature: &u64| (1 << 40) / u64::from(self.of_kind[kind(feature)].max(1));
-        entry.features.iter().map(each).sum::<u64>() / (entry.events.isqrt() + 32)
+        let each = |&feature: &u64| (1 << 32) / u64::from(self.of_kind[kind(feature)].max(1));
+        let features: u64 = entry.features.iter().map(each).sum();
+        features.saturating_mul(entry.found_after.isqrt() + 1) / (entry.events.isqrt() + 32)
     }
 
     fn evict(&mut self, surplus_max: usize) {
@@ -219,7 +227,7 @@ impl Corpus {
         self.entries = self.best().into_iter().map(|entry| (entry.id(), entry)).collect();
         let entries = &self.entries;
         self.to_confirm.retain(|(_, id)| entries.contains_key(id));
-        self.to_replay.retain(|(_, id)| entries.contains_key(id));
+        self.to_replay.retain(|id| entries.contains_key(id));
         self.diverged.retain(|id| entries.contains_key(id));
         if self.known.len() > KNOWN_MAX {
             self.known = entries.values().flat_map(|it| it.features.iter().copied()).collect();
@@ -262,10 +270,19 @@ impl Corpus {
         Some(entry.clone())
     }
 
-    /// The best plan that has not run on this build. Each is handed out once.
-    pub(super) fn next_to_replay(&mut self) -> Option<Arc<Entry>> {
-        let mut queue = std::iter::from_fn(|| self.to_replay.pop());
-        queue.find_map(|(_, id)| self.entries.get(&id).filter(|it| it.build != self.build).cloned())
+    /// A plan that has not run on this build. Each is handed out once. They come in a random order,
+    /// cheap ones somewhat sooner, which found bugs twice as fast as the order of their values.
+    pub(super) fn next_to_replay(&mut self, rng: &mut Rng) -> Option<Arc<Entry>> {
+        while !self.to_replay.is_empty() {
+            let events =
+                |&place: &usize| self.entries.get(&self.to_replay[place]).map(|it| it.events);
+            let place = (0..2).map(|_| rng.usize(..self.to_replay.len())).min_by_key(events)?;
+            let entry = self.entries.get(&self.to_replay.swap_remove(place));
+            if let Some(entry) = entry.filter(|entry| entry.build != self.build) {
+                return Some(entry.clone());
+            }
+        }
+        None
     }
 
     /// The best plan that waits for its second run. Each is handed out once.
@@ -283,7 +300,8 @@ impl Corpus {
     /// A plan whose run this build has changed, picked by a random number, and where it changed.
     pub(super) fn sample_diverged(&self, random: usize) -> Option<(Arc<Entry>, RunPoint)> {
         let entry = &self.entries[self.diverged.get(random.checked_rem(self.diverged.len())?)?];
-        Some((entry.clone(), entry.divergence_on(&self.build)?))
+        let Change::Diverged(point) = entry.change else { return None };
+        Some((entry.clone(), point))
     }
 
     /// How many plans' runs this build has changed, and how many were compared.

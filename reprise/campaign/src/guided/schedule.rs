@@ -12,9 +12,7 @@ use std::sync::Arc;
 /// The share of steps that replay a plan which has not run on this build, while there is one.
 const FIRST_REPLAY_PERCENT: usize = 70;
 /// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
-const DIVERGED_PERCENT: usize = 60;
-/// So many of those mutate at the divergence itself. The rest go to the build's specialists.
-const AT_DIVERGENCE_PERCENT: usize = 40;
+const DIVERGED_PERCENT: usize = 50;
 /// That share halves once each changed plan has had this many mutations.
 const MUTATIONS_PER_DIVERGED: usize = 200;
 /// A new process replays many of the corpus's plans, to learn what earlier processes knew.
@@ -33,8 +31,6 @@ const SEEN_MAX: usize = 100_000;
 pub(super) enum Source {
     /// The build's process makes the plan.
     Propose,
-    /// The same, from runs that the edit has changed.
-    ProposeAfterDivergence,
     /// A plan of the corpus, as it is.
     Replay(Arc<Entry>),
     /// A mutation of a plan of the corpus, around this point or else around any of its faults.
@@ -57,12 +53,11 @@ impl Schedule {
         Schedule { seen: HashSet::new(), warm_up: WARM_UP_REPLAYS, runs: 0, diverged_mutations: 0 }
     }
 
-    /// Says whether that is news.
-    pub fn note_seen(&mut self, id: EntryId) -> bool {
+    pub fn note_seen(&mut self, id: EntryId) {
         if self.seen.len() >= SEEN_MAX {
             self.seen.clear();
         }
-        self.seen.insert(id)
+        self.seen.insert(id);
     }
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
@@ -71,17 +66,13 @@ impl Schedule {
             && let Some((entry, point)) = corpus.sample_diverged(rng.usize(..))
         {
             self.diverged_mutations += 1;
-            if rng.usize(..100) < AT_DIVERGENCE_PERCENT {
-                return Source::Mutate(entry, Some(point));
-            }
-            let is_new = self.note_seen(entry.id());
-            return if is_new { Source::Replay(entry) } else { Source::ProposeAfterDivergence };
+            return Source::Mutate(entry, Some(point));
         }
         let roll = rng.usize(..100);
         // A corpus that has grown no faster than this process has run has nothing to warm up from.
         let is_behind = self.warm_up > 0 && corpus.len() > self.runs + self.seen.len();
         let replay_percent = if is_behind { WARM_UP_PERCENT } else { SHARING_PERCENT };
-        let replay = ((roll < FIRST_REPLAY_PERCENT).then(|| corpus.next_to_replay()).flatten())
+        let replay = ((roll < FIRST_REPLAY_PERCENT).then(|| corpus.next_to_replay(rng)).flatten())
             .or_else(|| (roll < replay_percent).then(|| self.best_unseen(corpus, rng))?);
         if let Some(entry) = replay {
             self.warm_up = self.warm_up.saturating_sub(1);

@@ -162,9 +162,7 @@ impl Searcher {
             let mut shared = self.shared.lock().expect("see `shared`");
             schedule.next(&mut shared.corpus, &mut self.rng)
         };
-        let result = self
-            .request(&source, runner.build().id())
-            .map(|step| runner.search_step(&mut process, step));
+        let result = self.request(&source).map(|step| runner.search_step(&mut process, step));
         self.process = Some((process, schedule));
         match (result, source) {
             (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),
@@ -177,20 +175,15 @@ impl Searcher {
                 Ok(())
             }
             (Some(Err(error)), _) => Err(error),
-            (None, _) => unreachable!("a proposal has no plan to parse"),
+            (None, Source::Propose) => unreachable!("a proposal has no plan to parse"),
         }
     }
 
     /// `None` if this driver cannot read the source's plan.
-    fn request(&mut self, source: &Source, build: &BuildId) -> Option<SearchStep> {
+    fn request(&mut self, source: &Source) -> Option<SearchStep> {
         Some(match source {
             Source::Propose => SearchStep::Propose,
-            Source::Replay(entry) => SearchStep::Replay(
-                plan_of(entry)?,
-                entry.fingerprint.clone(),
-                entry.divergence_on(build),
-            ),
-            Source::ProposeAfterDivergence => SearchStep::ProposeAfterDivergence,
+            Source::Replay(entry) => SearchStep::Replay(plan_of(entry)?, entry.fingerprint.clone()),
             Source::Mutate(entry, Some(point)) => SearchStep::Mutate(plan_of(entry)?, *point),
             Source::Mutate(entry, None) => {
                 let plan = plan_of(entry)?;
@@ -261,7 +254,7 @@ impl Searcher {
 
     /// Makes a run's plan a candidate for the corpus, if it showed a feature that the corpus lacks.
     fn offer(&mut self, runner: &Runner, plan: &[u8], run: &GuidedRun) -> bool {
-        let is_new = self.shared().corpus.has_any_new(&run.features);
+        let is_new = self.shared().corpus.note_run(&run.features);
         let entry = is_new.then(|| Entry::of(plan, run, runner.build().id())).flatten();
         let id = entry.and_then(|entry| self.shared().corpus.offer(entry));
         if let (Some(id), Some((_, schedule))) = (id, &mut self.process) {

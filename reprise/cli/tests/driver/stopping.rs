@@ -9,7 +9,7 @@ use reprise_campaign::State;
 pub fn give_an_end(desk: &Desk, seeds: u64, left: u64) -> String {
     let state = State::open(&desk.path(".reprise")).unwrap();
     let checked = state.checked(state.campaigns().unwrap()[0].id).unwrap();
-    let range = format!("0..{}", seeds.max(checked.last().unwrap().end + left));
+    let range = format!("0..{}", seeds.max(checked.last().map_or(0, |range| range.end) + left));
     let record = rusqlite::Connection::open(desk.path(".reprise/results.sqlite")).unwrap();
     record.execute("UPDATE campaigns SET goal = json_set(goal, '$.seeds', ?)", [&range]).unwrap();
     range

@@ -36,7 +36,6 @@ pub(super) struct FeatureMap {
     places: FxHashMap<u64, usize>,
     /// For each measure of near misses, the places of its entries by distance.
     margins: BTreeMap<u64, BTreeMap<u64, usize>>,
-    mutations: u64,
 }
 
 /// The corpus tells kinds of feature apart by the top byte of their IDs.
@@ -77,11 +76,6 @@ impl FeatureMap {
         self.entries.get(&signal).map_or(0, Vec::len)
     }
 
-    /// How many plans have been made from any of its entries.
-    pub fn mutations(&self) -> u64 {
-        self.mutations
-    }
-
     /// Of `draws` features drawn at random, the one that is rarest and cheapest to get back to.
     pub fn rare(&mut self, signal: Signal, draws: usize, dice: &mut Dice) -> Option<Entry> {
         self.least(signal, draws, dice, |it| (it.runs + it.mutations) * (OVERHEAD + it.events))
@@ -118,7 +112,6 @@ impl FeatureMap {
         let entry = self.entries.get_mut(&signal)?.get_mut(place)?;
         let taken = entry.clone();
         entry.mutations += 1;
-        self.mutations += 1;
         Some(taken)
     }
 }

@@ -17,12 +17,12 @@ pub(crate) use specialists::SPECIALISTS;
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
 use crate::{Dice, Profile, System, Watcher, catalog};
-use fingerprint::{Earlier, Fingerprinter};
+use fingerprint::Fingerprinter;
 use repair::repair;
 use reprise_plan::{
-    Catalog, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares, Span,
+    Catalog, Fingerprint, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares,
+    Span,
 };
-use rustc_hash::FxHashSet;
 use strategy::{Candidate, Strategy};
 
 /// One run in so many is given the whole calm at once, in case the harm shows only late in it.
@@ -36,8 +36,6 @@ pub struct Search {
     catalog: Catalog,
     dice: Dice,
     strategy: Strategy,
-    /// See [`Fingerprinter`].
-    divergences: FxHashSet<u64>,
     runs: u64,
     /// How long a run is at first given to recover. The profile's calm is generous, and would be
     /// most of a short run, so a run gets all of it only if it fails with less.
@@ -47,7 +45,8 @@ pub struct Search {
 /// A short run that is ready to be made.
 pub struct PreparedRun {
     candidate: Candidate,
-    earlier: Earlier,
+    /// For a replay, the fingerprint to compare with.
+    earlier: Fingerprint,
     repaired: bool,
 }
 
@@ -73,17 +72,15 @@ impl Search {
         let catalog = catalog::<S>();
         let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(dice.roll()));
         strategy.set_shares(shares);
-        let (short_calm, divergences) = (rules.calm / 8, FxHashSet::default());
-        Search { rules, catalog, dice, strategy, divergences, runs: 0, short_calm }
+        Search { short_calm: rules.calm / 8, rules, catalog, dice, strategy, runs: 0 }
     }
 
     /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
     pub fn prepare(&mut self, step: SearchStep) -> Result<PreparedRun, PlanError> {
         let mut candidate = match step {
-            SearchStep::Replay(mut plan, fingerprint, point) => {
+            SearchStep::Replay(mut plan, earlier) => {
                 let repaired = repair(&mut plan, &self.rules, &self.catalog)?;
-                let earlier = Earlier { fingerprint, diverges_at: point.map(|it| it.at) };
-                let earlier = if repaired { Earlier::default() } else { earlier };
+                let earlier = if repaired { Fingerprint::default() } else { earlier };
                 return Ok(PreparedRun {
                     candidate: self.strategy.adopt(*plan),
                     earlier,
@@ -96,11 +93,10 @@ impl Search {
                 self.strategy.branch(&plan, at, NodeId(node.0 % self.catalog.nodes))
             }
             SearchStep::Propose => self.strategy.propose(),
-            SearchStep::ProposeAfterDivergence => self.strategy.propose_after_divergence(),
         };
         let is_whole = self.dice.below(RUNS_PER_WHOLE_CALM) == 0;
         candidate.plan.calm_for = if is_whole { self.rules.calm } else { self.short_calm };
-        Ok(PreparedRun { candidate, earlier: Earlier::default(), repaired: false })
+        Ok(PreparedRun { candidate, earlier: Fingerprint::default(), repaired: false })
     }
 
     /// Makes a run, and learns from it if it passes.
@@ -113,7 +109,7 @@ impl Search {
         mut prepared: PreparedRun,
         watcher: &mut dyn Watcher,
     ) -> Result<Attempt, PlanError> {
-        let mut watcher = Fingerprinter::new(watcher, &prepared.earlier, &mut self.divergences);
+        let mut watcher = Fingerprinter::new(watcher, &prepared.earlier);
         let (outcome, observation) = self.strategy.run::<S>(&prepared.candidate, &mut watcher)?;
         let Fingerprinter { fingerprint, diverged, .. } = watcher;
 
@@ -132,9 +128,6 @@ impl Search {
             self.short_calm = self.short_calm.saturating_sub(step * 15).max(self.rules.calm / 64);
         } else if outcome.ignored.is_none() {
             self.short_calm = self.short_calm.saturating_sub(step).max(self.rules.calm / 64);
-            if let Some(RunPoint { at, .. }) = diverged {
-                self.strategy.learn_divergence(&prepared.candidate, &observation, at);
-            }
             features = self.strategy.learn(prepared.candidate, observation, &outcome);
         }
         let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);

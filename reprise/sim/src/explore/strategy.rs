@@ -19,8 +19,6 @@ const RUNS_BEFORE_MUTATIONS: u64 = 40;
 /// Describing nodes is dear, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
 const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
-/// Some specialists start from no earlier run, so several may have to be asked.
-const DIVERGENCE_ATTEMPTS: usize = 8;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
@@ -38,8 +36,6 @@ pub(super) struct Strategy {
     catalog: Catalog,
     dice: Dice,
     features: FeatureMap,
-    /// Only the features that runs showed after they had reached edited code.
-    after_divergence: FeatureMap,
     shares: Shares,
     runs: u64,
 }
@@ -47,14 +43,13 @@ pub(super) struct Strategy {
 impl Strategy {
     pub fn new(rules: Rules, catalog: Catalog, seed: Seed) -> Strategy {
         let (dice, shares) = (Dice::new(seed.0), Shares::new(&rules.guided));
-        let (features, after_divergence) = Default::default();
-        Strategy { rules, catalog, dice, features, after_divergence, shares, runs: 0 }
+        Strategy { rules, catalog, dice, features: FeatureMap::default(), shares, runs: 0 }
     }
 
     /// A plan from the specialist whose turn it is. If that has nothing to work on, the turn is
     /// spent on a random plan, which may give it something.
     pub fn propose(&mut self) -> Candidate {
-        let Strategy { rules, catalog, dice, features, shares, runs, .. } = self;
+        let Strategy { rules, catalog, dice, features, shares, runs } = self;
         let specialist = shares.next().filter(|_| *runs >= RUNS_BEFORE_MUTATIONS);
         let mut context = Context { rules, catalog, features, dice };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
@@ -62,31 +57,6 @@ impl Strategy {
         // Charged now, so that a specialist whose runs end in a panic does not keep the turn.
         specialist.into_iter().for_each(|it| shares.charge(it, OVERHEAD));
         Candidate { specialist, ..self.adopt(plan) }
-    }
-
-    /// A plan from any specialist that builds on an earlier run, given only runs that an edit has
-    /// changed. If the edit planted a bug, those runs have already done the part that sets it off.
-    pub fn propose_after_divergence(&mut self) -> Candidate {
-        let Strategy { rules, catalog, dice, after_divergence: features, .. } = self;
-        let mut context = Context { rules, catalog, features, dice };
-        let allowed = SPECIALISTS.iter().filter(|it| rules.guided.shares.get(it.name) != Some(&0));
-        let allowed: Vec<_> = allowed.collect();
-        let mut attempts = (0..DIVERGENCE_ATTEMPTS).filter_map(|_| {
-            let before = context.features.mutations();
-            let plan = (context.dice.pick(&allowed)?.propose)(&mut context)?;
-            (context.features.mutations() > before).then_some(plan)
-        });
-        match attempts.next() {
-            Some(plan) => self.adopt(plan),
-            None => self.propose(),
-        }
-    }
-
-    /// Learns from a run that passed, and that reached edited code at time `at`.
-    pub fn learn_divergence(&mut self, candidate: &Candidate, seen: &Observation, at: Span) {
-        let from = at.saturating_sub(reaction_time(&self.rules) / 16);
-        let later = seen.0.iter().filter(|hit| hit.moment.at >= from).cloned().collect();
-        self.after_divergence.add(candidate.plan.clone(), later, &mut self.dice);
     }
 
     /// A plan from the corpus, to be run as it is. It is valid for this build.

@@ -17,7 +17,6 @@ use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
 
 /// A feature, and where a run showed it.
-#[derive(Clone)]
 pub(super) struct Hit {
     pub signal: Signal,
     /// It is made from names, so it means the same in every build.
