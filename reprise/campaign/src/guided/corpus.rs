@@ -188,9 +188,7 @@ impl Corpus {
         if entry.features.is_empty() {
             return None;
         }
-        for &feature in &entry.features {
-            self.of_kind[kind(feature)] += u32::from(self.known.insert(feature));
-        }
+        self.claim(&entry.features);
         self.runs = self.runs.max(entry.found_after);
         self.entries.insert(id, Arc::new(entry));
         Some(id)
@@ -240,25 +238,47 @@ impl Corpus {
     pub(super) fn remove(&mut self, id: EntryId) {
         self.dropped.insert(id);
         self.diverged.retain(|&other| other != id);
-        for &feature in self.entries.remove(&id).iter().flat_map(|entry| &entry.features) {
+        if let Some(entry) = self.entries.remove(&id) {
+            self.release(&entry.features);
+        }
+    }
+
+    fn claim(&mut self, features: &[u64]) {
+        for &feature in features {
+            self.of_kind[kind(feature)] += u32::from(self.known.insert(feature));
+        }
+    }
+
+    fn release(&mut self, features: &[u64]) {
+        for &feature in features {
             self.of_kind[kind(feature)] -= u32::from(self.known.remove(&feature));
         }
     }
 
     /// Notes a plan's first run on this build.
+    ///
+    /// A run that has changed may no longer show the features that its plan was kept for. The plan
+    /// gives those up, so that other plans can claim them, and is kept for what it shows now.
     pub(super) fn refresh(&mut self, id: EntryId, run: &GuidedRun) -> Option<Arc<Entry>> {
-        let entry = self.entries.get_mut(&id).filter(|entry| entry.build != self.build)?;
-        let is_same = entry.trace_hash == run.trace_hash;
-        *entry = Arc::new(Entry {
+        let old = self.entries.get(&id).filter(|entry| entry.build != self.build)?.clone();
+        let mut features = old.features.clone();
+        if run.diverged.is_some() {
+            // With no feature at all, it would be gone before its divergence had been explored.
+            self.release(&features.split_off(1));
+            features.extend(run.features.iter().take(FEATURES_MAX - 1));
+            self.claim(&features);
+        }
+        let entry = Arc::new(Entry {
+            features,
             build: self.build.clone(),
             events: run.events,
             trace_hash: run.trace_hash,
             fingerprint: run.fingerprint.clone(),
             change: run.diverged.map_or(Change::Unchanged, Change::Diverged),
-            confirmed: entry.confirmed || is_same,
-            ..Entry::clone(entry)
+            confirmed: old.confirmed || old.trace_hash == run.trace_hash,
+            ..Entry::clone(&old)
         });
-        let entry = entry.clone();
+        self.entries.insert(id, entry.clone());
         self.schedule(id);
         Some(entry)
     }
