@@ -11,6 +11,9 @@ use std::sync::Arc;
 
 /// The share of steps that replay a plan which has not run on this build, while there is one.
 const FIRST_REPLAY_PERCENT: usize = 70;
+/// After the warm-up, that share falls towards this one as more of the runs turn out to have changed.
+/// A plan whose luck has shifted no longer reaches its rare state, and is only a good random plan.
+const SHIFTED_REPLAY_PERCENT: usize = 15;
 /// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
 const DIVERGED_PERCENT: usize = 50;
 /// That share halves once each changed plan has had this many mutations.
@@ -72,8 +75,10 @@ impl Schedule {
         // A corpus that has grown no faster than this process has run has nothing to warm up from.
         let is_behind = self.warm_up > 0 && corpus.len() > self.runs + self.seen.len();
         let replay_percent = if is_behind { WARM_UP_PERCENT } else { SHARING_PERCENT };
-        let replay = ((roll < FIRST_REPLAY_PERCENT).then(|| corpus.next_to_replay(rng)).flatten())
-            .or_else(|| (roll < replay_percent).then(|| self.best_unseen(corpus, rng))?);
+        let replays_first = roll < self.first_replay_percent(corpus);
+        let first = replays_first.then(|| corpus.next_to_replay(rng)).flatten();
+        let replay =
+            first.or_else(|| (roll < replay_percent).then(|| self.best_unseen(corpus, rng))?);
         if let Some(entry) = replay {
             self.warm_up = self.warm_up.saturating_sub(1);
             self.note_seen(entry.id());
@@ -87,6 +92,12 @@ impl Schedule {
             return Source::Mutate(entry.clone(), None);
         }
         Source::Propose
+    }
+
+    fn first_replay_percent(&self, corpus: &Corpus) -> usize {
+        let (diverged, compared) = if self.warm_up > 0 { (0, 1) } else { corpus.divergence() };
+        let fall = (FIRST_REPLAY_PERCENT - SHIFTED_REPLAY_PERCENT) * diverged / compared.max(1);
+        FIRST_REPLAY_PERCENT.saturating_sub(fall)
     }
 
     /// An edit that changes nearly every run says nothing about where to look.

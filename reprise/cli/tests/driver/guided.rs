@@ -55,7 +55,8 @@ fn a_run_that_ends_the_searchs_process_leaves_its_plan_behind() {
     for (mishap, kind) in mishaps {
         let desk = Desk::new();
         desk.profile("it.toml", &[mishap, "mishap_needs_restart"]);
-        let words = "hunt --guided --build CLEAN --profile it.toml --seeds 0..1 --no-shrink";
+        let words =
+            "hunt --guided --build CLEAN --profile it.toml --seeds 0..1 --no-shrink --first";
         let finding = &desk.json(1, words)["findings"][0];
         assert_eq!(finding["kind"], kind);
         assert_eq!(
