@@ -47,7 +47,7 @@ impl Load {
 
 /// Which commands of which connection.
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub(super) struct Source {
     pub(super) conn: ConnId,
     pub(super) first_command: u64,
     pub(super) count: u32,
@@ -57,17 +57,17 @@ pub(super) struct Origin {
 
 /// Consecutive commands of one connection, all on one path. Reads that follow a write take the
 /// write's path through the log, which keeps their order without a round trip for each.
-pub(super) struct Run {
-    pub(super) origin: Origin,
+pub(super) struct Batch {
+    pub(super) source: Source,
     pub(super) path: Path,
     pub(super) load: Load,
     pub(super) deadline: Instant,
 }
 
-impl Run {
-    pub(super) fn new(conn: ConnId, first_command: u64, path: Path, deadline: Instant) -> Run {
-        Run {
-            origin: Origin { conn, first_command, count: 0, reads: 0 },
+impl Batch {
+    pub(super) fn new(conn: ConnId, first_command: u64, path: Path, deadline: Instant) -> Batch {
+        Batch {
+            source: Source { conn, first_command, count: 0, reads: 0 },
             path,
             load: Load::default(),
             deadline,
@@ -77,20 +77,20 @@ impl Run {
     pub(super) fn add(&mut self, command: &Command<'_>) {
         codec::encode(command, &mut self.load.commands);
         self.load.keys += command.key_count();
-        self.origin.count += 1;
-        self.origin.reads += u32::from(command.is_read());
+        self.source.count += 1;
+        self.source.reads += u32::from(command.is_read());
     }
 }
 
 /// A request that has been sent. It is resent unchanged until it is answered or times out.
-pub(super) struct Flight {
+pub(super) struct InFlight {
     pub(super) message: Message,
-    pub(super) origins: Vec<Origin>,
+    pub(super) sources: Vec<Source>,
     pub(super) deadline: Instant,
     pub(super) sent_at: Instant,
 }
 
-impl Flight {
+impl InFlight {
     /// Its encoded commands.
     pub(super) fn commands(&self) -> &[u8] {
         match &self.message {
@@ -103,13 +103,13 @@ impl Flight {
 
 /// One path's traffic.
 pub(super) struct Lanes {
-    /// Not always in the order of their deadlines, since some runs join at the front.
-    pub(super) queue: VecDeque<Run>,
+    /// Not always in the order of their deadlines, since some batches join at the front.
+    pub(super) queue: VecDeque<Batch>,
     /// Reads that are likely to have long answers. They take turns at joining the queue.
-    pub(super) long_reads: VecDeque<Run>,
+    pub(super) long_reads: VecDeque<Batch>,
     pub(super) is_turn_of_long_reads: bool,
     /// By lane, up to the last that is busy. Most are idle, and so are never looked through.
-    pub(super) flights: Vec<Option<Flight>>,
+    pub(super) flights: Vec<Option<InFlight>>,
     count: usize,
 }
 
@@ -128,11 +128,11 @@ impl Lanes {
         !self.queue.is_empty() || !self.long_reads.is_empty()
     }
 
-    /// Takes out a queued run whose time is up.
-    pub(super) fn pop_late(&mut self, now: Instant) -> Option<Run> {
-        [&mut self.queue, &mut self.long_reads]
-            .into_iter()
-            .find_map(|runs| runs.remove(runs.iter().position(|run| run.deadline <= now)?))
+    /// Takes out a queued batch whose time is up.
+    pub(super) fn pop_late(&mut self, now: Instant) -> Option<Batch> {
+        [&mut self.queue, &mut self.long_reads].into_iter().find_map(|batches| {
+            batches.remove(batches.iter().position(|batch| batch.deadline <= now)?)
+        })
     }
 
     /// A free lane, if there is one and something is queued for it.
@@ -145,38 +145,38 @@ impl Lanes {
     }
 
     /// Occupies the lane that [`Lanes::ready_lane`] gave.
-    pub(super) fn occupy(&mut self, lane: usize, flight: Flight) {
+    pub(super) fn occupy(&mut self, lane: usize, flight: InFlight) {
         match self.flights.get_mut(lane) {
             Some(place) => *place = Some(flight),
             None => self.flights.push(Some(flight)),
         }
     }
 
-    /// Takes as many queued runs as fit in one request, or with `alone` just one. Gives their
-    /// commands, their origins and the latest of their deadlines, which is within a tick of each.
+    /// Takes as many queued batches as fit in one request, or with `alone` just one. Gives their
+    /// commands, their sources and the latest of their deadlines, which is within a tick of each.
     pub(super) fn gather(
         &mut self,
         settings: &Settings,
         alone: bool,
-    ) -> (Vec<u8>, Vec<Origin>, Instant) {
-        let Run { origin, mut load, mut deadline, .. } =
+    ) -> (Vec<u8>, Vec<Source>, Instant) {
+        let Batch { source, mut load, mut deadline, .. } =
             self.queue.pop_front().expect("one is queued");
-        let (mut origins, mut earliest) = (alloc::vec![origin], deadline);
-        while let Some(run) = self.queue.pop_front_if(|next| {
+        let (mut sources, mut earliest) = (alloc::vec![source], deadline);
+        while let Some(batch) = self.queue.pop_front_if(|next| {
             !alone
                 && deadline.max(next.deadline) <= earliest.min(next.deadline) + TICK
                 && load.has_room(next.load.keys, next.load.commands.len(), settings)
         }) {
-            load.commands.extend_from_slice(&run.load.commands);
-            load.keys += run.load.keys;
-            origins.push(run.origin);
-            (earliest, deadline) = (earliest.min(run.deadline), deadline.max(run.deadline));
+            load.commands.extend_from_slice(&batch.load.commands);
+            load.keys += batch.load.keys;
+            sources.push(batch.source);
+            (earliest, deadline) = (earliest.min(batch.deadline), deadline.max(batch.deadline));
         }
-        (load.commands, origins, deadline)
+        (load.commands, sources, deadline)
     }
 
     /// Frees the lane of the first flight that `is_it` picks.
-    pub(super) fn land(&mut self, is_it: impl Fn(&Flight) -> bool) -> Option<Flight> {
+    pub(super) fn land(&mut self, is_it: impl Fn(&InFlight) -> bool) -> Option<InFlight> {
         let lane = self.flights.iter().position(|lane| lane.as_ref().is_some_and(&is_it))?;
         let flight = self.flights[lane].take();
         let busy = self.flights.iter().rposition(Option::is_some).map_or(0, |last| last + 1);

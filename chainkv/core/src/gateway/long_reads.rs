@@ -1,7 +1,7 @@
 //! Reads of long values, which the tail answers a part at a time.
 
 use super::Gateway;
-use super::lanes::{Flight, Lanes, Path, Run};
+use super::lanes::{Batch, InFlight, Lanes, Path};
 use crate::Command;
 use crate::command::LONG_BYTES;
 use alloc::vec::Vec;
@@ -16,20 +16,20 @@ const SPARE_BYTES_PER_TICK: usize = 8 << 20;
 /// Keeps long reads from taking all of the tail's time, so that its heartbeats are late. The
 /// tail's own clients need this most, since no network slows them.
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct Throttle {
     narrow_ticks: u8,
     long_bytes: usize,
 }
 
-impl Pace {
+impl Throttle {
     pub(super) fn answered(&mut self, bytes: usize) {
         if bytes >= LONG_BYTES {
-            *self = Pace { narrow_ticks: NARROW_TICKS, long_bytes: self.long_bytes + bytes };
+            *self = Throttle { narrow_ticks: NARROW_TICKS, long_bytes: self.long_bytes + bytes };
         }
     }
 
     pub(super) fn tick(&mut self) {
-        *self = Pace { narrow_ticks: self.narrow_ticks.saturating_sub(1), long_bytes: 0 };
+        *self = Throttle { narrow_ticks: self.narrow_ticks.saturating_sub(1), long_bytes: 0 };
     }
 
     /// Whether a read may set out on these lanes. If so, it is at the front of their queue. Long
@@ -43,28 +43,28 @@ impl Pace {
         let long =
             lanes.long_reads.pop_front_if(|_| is_turn && self.long_bytes < LONG_BYTES_PER_TICK);
         lanes.is_turn_of_long_reads = long.is_none();
-        long.into_iter().for_each(|run| lanes.queue.push_front(run));
+        long.into_iter().for_each(|batch| lanes.queue.push_front(batch));
         !lanes.queue.is_empty()
     }
 }
 
 impl Gateway {
     /// Only so many of a flight's commands were executed. Leaves the flight with those, and queues
-    /// the rest again. The run that it stopped in goes behind all others.
-    pub(super) fn requeue_after(&mut self, mut executed: u32, path: Path, flight: &mut Flight) {
-        let (mut origins, mut untouched) = (core::mem::take(&mut flight.origins), Vec::new());
+    /// the rest again. The batch that it stopped in goes behind all others.
+    pub(super) fn requeue_after(&mut self, mut executed: u32, path: Path, flight: &mut InFlight) {
+        let (mut sources, mut untouched) = (core::mem::take(&mut flight.sources), Vec::new());
         let mut commands = Command::decode_all(flight.commands()).skip(executed as usize);
         let lanes = &mut self.paths[path.index()];
-        for origin in &mut origins {
-            let done = executed.min(origin.count);
-            let first = origin.first_command + u64::from(done);
-            let mut rest = Run::new(origin.conn, first, path, flight.deadline);
-            commands.by_ref().take((origin.count - done) as usize).for_each(|it| rest.add(&it));
-            (executed, origin.count) = (executed - done, done);
-            origin.reads -= rest.origin.reads;
+        for source in &mut sources {
+            let done = executed.min(source.count);
+            let first = source.first_command + u64::from(done);
+            let mut rest = Batch::new(source.conn, first, path, flight.deadline);
+            commands.by_ref().take((source.count - done) as usize).for_each(|it| rest.add(&it));
+            (executed, source.count) = (executed - done, done);
+            source.reads -= rest.source.reads;
             // A client that has left is owed nothing.
-            let waiting = self.connections.get(&origin.conn).and_then(|it| it.waiting);
-            let Some(waiting) = waiting.filter(|_| rest.origin.count > 0) else { continue };
+            let waiting = self.connections.get(&source.conn).and_then(|it| it.waiting);
+            let Some(waiting) = waiting.filter(|_| rest.source.count > 0) else { continue };
             rest.deadline = waiting.deadline;
             match (done, path) {
                 (0, _) => untouched.push(rest),
@@ -73,8 +73,8 @@ impl Gateway {
             }
         }
         drop(commands);
-        origins.retain(|origin| origin.count > 0);
-        flight.origins = origins;
-        untouched.into_iter().rev().for_each(|run| lanes.queue.push_front(run));
+        sources.retain(|source| source.count > 0);
+        flight.sources = sources;
+        untouched.into_iter().rev().for_each(|batch| lanes.queue.push_front(batch));
     }
 }

@@ -30,8 +30,8 @@ use admission::Eviction;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use connection::{Connection, Context};
-use lanes::{Flight, Lanes, Origin, Path};
-use long_reads::Pace;
+use lanes::{InFlight, Lanes, Path, Source};
+use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Span, announce, buggify, sometimes};
 use resp::Writer;
@@ -69,7 +69,7 @@ pub(crate) struct Gateway {
     connections: BTreeMap<ConnId, Connection>,
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
-    pace: Pace,
+    throttle: Throttle,
     cursors: Cursors,
     stop: Option<Stop>,
     route: Option<Route>,
@@ -89,7 +89,7 @@ impl Gateway {
             secrets: config.secrets.clone(),
             connections: BTreeMap::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
-            pace: Pace::default(),
+            throttle: Throttle::default(),
             cursors: Cursors::default(),
             stop: None,
             route: None,
@@ -128,8 +128,8 @@ impl Gateway {
         if self.forget(conn).is_some_and(|connection| connection.waiting.is_some()) {
             sometimes!(io.host, "client.left_while_waiting");
             for lanes in &mut self.paths {
-                lanes.queue.retain(|run| run.origin.conn != conn);
-                lanes.long_reads.retain(|run| run.origin.conn != conn);
+                lanes.queue.retain(|batch| batch.source.conn != conn);
+                lanes.long_reads.retain(|batch| batch.source.conn != conn);
             }
         }
     }
@@ -141,7 +141,7 @@ impl Gateway {
         Some(connection)
     }
 
-    /// Lets `update` feed or answer a connection, and then moves it on to its next run.
+    /// Lets `update` feed or answer a connection, and then moves it on to its next batch.
     fn serve(
         &mut self,
         io: &mut Io<'_>,
@@ -158,12 +158,12 @@ impl Gateway {
         let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
         if connection.waiting.is_none()
             && !connection.check_clogged(io)
-            && let Some(run) = connection.next_run(io, context, output)
+            && let Some(batch) = connection.next_batch(io, context, output)
         {
-            sometimes!(io.host, run.origin.count > 1, "client.pipelined");
-            let Lanes { queue, long_reads, .. } = &mut self.paths[run.path.index()];
-            let is_long = connection.heard_long_answer && run.path != Path::Write;
-            if is_long { long_reads } else { queue }.push_back(run);
+            sometimes!(io.host, batch.source.count > 1, "client.pipelined");
+            let Lanes { queue, long_reads, .. } = &mut self.paths[batch.path.index()];
+            let is_long = connection.heard_long_answer && batch.path != Path::Write;
+            if is_long { long_reads } else { queue }.push_back(batch);
         }
         if !output.is_empty() {
             io.host.write(conn, output);
@@ -192,7 +192,7 @@ impl Gateway {
                 if path == Path::Write && self.session.is_none() {
                     break;
                 }
-                if path != Path::Write && !self.pace.line_up(&mut self.paths[path.index()]) {
+                if path != Path::Write && !self.throttle.line_up(&mut self.paths[path.index()]) {
                     break;
                 }
                 self.launch(io, route, path, lane);
@@ -203,8 +203,8 @@ impl Gateway {
     fn launch(&mut self, io: &mut Io<'_>, route: Route, path: Path, lane: usize) {
         let lanes = &mut self.paths[path.index()];
         let alone = lanes.queue.len() > 1 && buggify!(io.host, "gateway.short_request");
-        let (mut commands, origins, deadline) = lanes.gather(&self.settings, alone);
-        sometimes!(io.host, origins.len() > 1, "gateway.batched");
+        let (mut commands, sources, deadline) = lanes.gather(&self.settings, alone);
+        sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;
         let message = match path {
             Path::Read(mode) => {
@@ -216,14 +216,14 @@ impl Gateway {
                 let request =
                     RequestId { node, session, lane: lane as u8, sequence: self.requests };
                 let mut offset = 0;
-                for &Origin { conn, first_command, count, .. } in &origins {
+                for &Source { conn, first_command, count, .. } in &sources {
                     announce!(
                         io.host,
                         Fact::Submitted { conn, first_command, count, request, offset }
                     );
                     offset += count;
                 }
-                if origins.iter().any(|origin| origin.reads > 0) {
+                if sources.iter().any(|source| source.reads > 0) {
                     sometimes!(io.host, "gateway.reads_follow_writes");
                     let is_short = buggify!(io.host, "gateway.short_replies");
                     let limit = if is_short { 16 } else { LOGGED_REPLIES_BYTES };
@@ -236,7 +236,7 @@ impl Gateway {
         if buggify!(io.host, "gateway.send_twice") {
             send(io, route, &message);
         }
-        lanes.occupy(lane, Flight { message, origins, deadline, sent_at: io.host.now() });
+        lanes.occupy(lane, InFlight { message, sources, deadline, sent_at: io.host.now() });
     }
 
     fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {
@@ -258,20 +258,26 @@ impl Gateway {
         let now = io.host.now();
         self.tend_clients(io, protocol, now);
         self.tick_stop(io, protocol, now);
-        self.pace.tick();
+        self.throttle.tick();
         for path in Path::ALL {
             let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
-            let is_late = |flight: &Flight| impatient || flight.deadline <= now;
+            let is_late = |flight: &InFlight| impatient || flight.deadline <= now;
             while let Some(flight) = self.paths[path.index()].land(is_late) {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
-                self.fail(io, protocol, &flight.origins, flight.commands(), failure);
+                self.fail(io, protocol, &flight.sources, flight.commands(), failure);
             }
-            while let Some(run) = self.paths[path.index()].pop_late(now) {
+            while let Some(batch) = self.paths[path.index()].pop_late(now) {
                 sometimes!(io.host, "gateway.never_sent");
-                self.fail(io, protocol, &[run.origin], &run.load.commands, Failure::Unavailable);
+                self.fail(
+                    io,
+                    protocol,
+                    &[batch.source],
+                    &batch.load.commands,
+                    Failure::Unavailable,
+                );
             }
         }
         self.resend(io, Span::millis(self.settings.retry_ms));
@@ -291,7 +297,7 @@ impl Gateway {
         id: RequestId,
         replies: Option<Vec<u8>>,
     ) {
-        let is_it = |flight: &Flight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
+        let is_it = |flight: &InFlight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
         let Some(mut flight) = self.paths[Path::Write.index()].land(is_it) else {
             sometimes!(io.host, "gateway.stray_reply");
             return;
@@ -302,15 +308,15 @@ impl Gateway {
                     sometimes!(io.host, "write.executed_in_part");
                     self.requeue_after(executed, Path::Write, &mut flight);
                 }
-                self.count(io, &flight.origins, Outcome::Written, Outcome::LoggedRead);
-                self.answer(io, protocol, &flight.origins, replies);
+                self.count(io, &flight.sources, Outcome::Written, Outcome::LoggedRead);
+                self.answer(io, protocol, &flight.sources, replies);
             }
             None => {
                 // A late registration by an earlier process on this machine has replaced ours.
                 // An earlier try of the request may have been executed before that.
                 sometimes!(io.host, "session.lost");
                 self.session.take_if(|session| *session == id.session);
-                self.fail(io, protocol, &flight.origins, flight.commands(), Failure::Unknown);
+                self.fail(io, protocol, &flight.sources, flight.commands(), Failure::Unknown);
             }
         }
     }
@@ -324,7 +330,7 @@ impl Gateway {
         mut replies: &[u8],
     ) {
         let Some((path, mut flight)) = self.land_read(read) else { return };
-        self.pace.answered(replies.len());
+        self.throttle.answered(replies.len());
         if self.count_on(io, path, &flight, replies) {
             return;
         }
@@ -332,12 +338,12 @@ impl Gateway {
             sometimes!(io.host, "read.answered_in_part");
             self.requeue_after(answered, path, &mut flight);
         }
-        for &Origin { conn, first_command, count, .. } in &flight.origins {
+        for &Source { conn, first_command, count, .. } in &flight.sources {
             announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
         }
         let outcome = if leased { Outcome::LeaseRead } else { Outcome::ClockFreeRead };
-        self.count(io, &flight.origins, outcome, outcome);
-        self.answer(io, protocol, &flight.origins, replies);
+        self.count(io, &flight.sources, outcome, outcome);
+        self.answer(io, protocol, &flight.sources, replies);
     }
 
     pub(crate) fn read_refused(
@@ -349,13 +355,13 @@ impl Gateway {
     ) {
         if let Some((_, flight)) = self.land_read(read) {
             sometimes!(io.host, "read.refused");
-            self.fail(io, protocol, &flight.origins, flight.commands(), Failure::NoLease(why));
+            self.fail(io, protocol, &flight.sources, flight.commands(), Failure::NoLease(why));
         }
     }
 
-    fn land_read(&mut self, id: ReadId) -> Option<(Path, Flight)> {
+    fn land_read(&mut self, id: ReadId) -> Option<(Path, InFlight)> {
         let is_it =
-            |flight: &Flight| matches!(flight.message, Message::Read { read, .. } if read == id);
+            |flight: &InFlight| matches!(flight.message, Message::Read { read, .. } if read == id);
         Path::ALL.into_iter().find_map(|path| Some((path, self.paths[path.index()].land(is_it)?)))
     }
 
@@ -364,7 +370,7 @@ impl Gateway {
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
-        origins: &[Origin],
+        sources: &[Source],
         replies: &[u8],
     ) {
         // Only a scan's reply has a cursor, as its second part, and a scan is alone in its request.
@@ -373,8 +379,8 @@ impl Gateway {
             _ => 0,
         };
         let mut replies = Reply::decode_all(replies);
-        for origin in origins {
-            let mut parts_left = origin.count;
+        for source in sources {
+            let mut parts_left = source.count;
             let mut own = core::iter::from_fn(|| {
                 parts_left = parts_left.checked_sub(1)?;
                 let part = replies.next().expect("every command has a reply");
@@ -383,9 +389,9 @@ impl Gateway {
                 }
                 Some(part)
             });
-            self.finish(io, protocol, origin, |writer, is_transaction| {
+            self.finish(io, protocol, source, |writer, is_transaction| {
                 if is_transaction {
-                    writer.reply(Reply::Array(origin.count));
+                    writer.reply(Reply::Array(source.count));
                 }
                 own.by_ref().for_each(|part| match part {
                     Reply::Cursor(_) => writer.bulk(itoa::Buffer::new().format(cursor).as_bytes()),
@@ -397,23 +403,23 @@ impl Gateway {
         }
     }
 
-    /// Answers `commands`, which came from `origins`, with an error each.
+    /// Answers `commands`, which came from `sources`, with an error each.
     fn fail(
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
-        origins: &[Origin],
+        sources: &[Source],
         commands: &[u8],
         why: Failure,
     ) {
         // A read has no effect, so its outcome is never in doubt.
         let for_reads = if let Failure::Unknown = why { Failure::Unavailable } else { why };
-        self.count(io, origins, why.outcome(), for_reads.outcome());
+        self.count(io, sources, why.outcome(), for_reads.outcome());
         let mut failures =
             Command::decode_all(commands).map(|it| if it.is_read() { for_reads } else { why });
-        for origin in origins {
-            let own: Vec<Failure> = failures.by_ref().take(origin.count as usize).collect();
-            self.finish(io, protocol, origin, |writer, is_transaction| match is_transaction {
+        for source in sources {
+            let own: Vec<Failure> = failures.by_ref().take(source.count as usize).collect();
+            self.finish(io, protocol, source, |writer, is_transaction| match is_transaction {
                 true => writer.error(why),
                 false => own.iter().for_each(|failure| writer.error(failure)),
             });
@@ -423,22 +429,22 @@ impl Gateway {
     fn count(
         &mut self,
         io: &mut Io<'_>,
-        origins: &[Origin],
+        sources: &[Source],
         of_writes: Outcome,
         of_reads: Outcome,
     ) {
-        for origin in origins {
-            self.metrics.commands[of_writes as usize] += u64::from(origin.count - origin.reads);
-            self.metrics.commands[of_reads as usize] += u64::from(origin.reads);
+        for source in sources {
+            self.metrics.commands[of_writes as usize] += u64::from(source.count - source.reads);
+            self.metrics.commands[of_reads as usize] += u64::from(source.reads);
         }
         let latencies = self.metrics.latencies.as_mut();
         let Some([writes, reads]) = latencies.filter(|_| of_reads.is_success()) else { return };
         let deadline_from_now = io.host.now() + Span::millis(self.settings.request_timeout_ms);
-        for origin in origins {
-            if let Some(run) = self.connections.get(&origin.conn).and_then(|it| it.waiting) {
-                let took = deadline_from_now.since(run.deadline);
-                writes.add(took, (origin.count - origin.reads).into());
-                reads.add(took, origin.reads.into());
+        for source in sources {
+            if let Some(batch) = self.connections.get(&source.conn).and_then(|it| it.waiting) {
+                let took = deadline_from_now.since(batch.deadline);
+                writes.add(took, (source.count - source.reads).into());
+                reads.add(took, source.reads.into());
             }
         }
     }
@@ -448,14 +454,14 @@ impl Gateway {
         &mut self,
         io: &mut Io<'_>,
         protocol: &mut Protocol,
-        origin: &Origin,
+        source: &Source,
         write: impl FnOnce(&mut Writer<'_>, bool),
     ) {
-        self.serve(io, protocol, origin.conn, |connection, output| {
-            let run = connection.waiting.as_mut().expect("a command is answered once");
-            write(&mut Writer { output, dialect: connection.dialect }, run.is_transaction);
-            run.unanswered -= origin.count;
-            connection.waiting.take_if(|run| run.unanswered == 0);
+        self.serve(io, protocol, source.conn, |connection, output| {
+            let batch = connection.waiting.as_mut().expect("a command is answered once");
+            write(&mut Writer { output, dialect: connection.dialect }, batch.is_transaction);
+            batch.unanswered -= source.count;
+            connection.waiting.take_if(|batch| batch.unanswered == 0);
             connection.heard_long_answer = output.len() >= LONG_BYTES;
         });
     }

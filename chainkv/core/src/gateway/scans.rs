@@ -4,7 +4,7 @@
 //! gateway remembers the key for each number that it has handed out.
 
 use super::Gateway;
-use super::lanes::{Flight, Path, Run};
+use super::lanes::{Batch, InFlight, Path};
 use crate::io::Io;
 use crate::{Command, Reply};
 use alloc::collections::VecDeque;
@@ -62,19 +62,19 @@ impl Gateway {
         &mut self,
         io: &mut Io<'_>,
         path: Path,
-        flight: &Flight,
+        flight: &InFlight,
         replies: &[u8],
     ) -> bool {
         let Some(Reply::Counted { next, so_far }) = Reply::decode_all(replies).next() else {
             return false;
         };
         sometimes!(io.host, "count.goes_on");
-        let origin = flight.origins[0];
-        if self.connections.contains_key(&origin.conn) {
+        let source = flight.sources[0];
+        if self.connections.contains_key(&source.conn) {
             let deadline = io.host.now() + Span::millis(self.settings.request_timeout_ms);
-            let mut run = Run::new(origin.conn, origin.first_command, path, deadline);
-            run.add(&count_page(io, next, so_far));
-            self.paths[path.index()].queue.push_back(run);
+            let mut batch = Batch::new(source.conn, source.first_command, path, deadline);
+            batch.add(&count_page(io, next, so_far));
+            self.paths[path.index()].queue.push_back(batch);
         }
         true
     }

@@ -1,6 +1,6 @@
 //! `MULTI` to `EXEC`, which redis-py wraps around every pipeline unless it is told not to.
 //!
-//! The commands travel as one run, and so in one log entry, which is applied as a whole.
+//! The commands travel as one batch, and so in one log entry, which is applied as a whole.
 
 use super::lanes::Load;
 use super::resp::REQUEST_BYTES_MAX;

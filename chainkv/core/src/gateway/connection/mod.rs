@@ -1,10 +1,10 @@
-//! One client. Its commands take effect in order, so it has one run of them in flight at a time.
+//! One client. Its commands take effect in order, so it has one batch of them in flight at a time.
 
 mod local;
 
 use super::access::{Denied, Rights, Secrets};
 use super::admission::Eviction;
-use super::lanes::{Path, Run};
+use super::lanes::{Batch, Path};
 use super::metrics::Metrics;
 use super::request::{BadRequest, Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
@@ -25,6 +25,9 @@ const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 /// A few bytes can ask for a long value, so commands wait while this much output does. The limit
 /// is generous because some clients send a whole pipeline before they read any of it.
 const UNREAD_BYTES_MAX: usize = 16 << 20;
+
+/// So many of the longest values come to half a megabyte, which keeps an entry's replies under one.
+const LOGGED_READ_KEYS_MAX: usize = 8;
 
 /// A drained buffer that grew beyond this gives its memory back.
 const IDLE_INPUT_BYTES: usize = 4 << 10;
@@ -48,7 +51,7 @@ pub(super) struct Connection {
     rights: Rights,
     read_mode: ReadMode,
     pub(super) dialect: Dialect,
-    /// The run in flight.
+    /// The batch in flight.
     pub(super) waiting: Option<Waiting>,
     reading: bool,
     /// Its next commands wait until it has read more of its replies.
@@ -58,7 +61,7 @@ pub(super) struct Connection {
     transaction: Option<Transaction>,
     /// The tick since which it has owed a login, or the rest of a request.
     idle_since: Option<Instant>,
-    /// It is to be sent away, once the run in flight is answered.
+    /// It is to be sent away, once the batch in flight is answered.
     eviction: Option<Eviction>,
     /// Set once the connection should be closed.
     pub(super) finished: bool,
@@ -120,7 +123,7 @@ impl Connection {
     }
 
     pub(super) fn held_bytes(&self) -> u64 {
-        (self.input_bytes() + self.waiting.map_or(0, |run| run.bytes)) as u64
+        (self.input_bytes() + self.waiting.map_or(0, |batch| batch.bytes)) as u64
     }
 
     fn is_held_up(&self) -> bool {
@@ -157,26 +160,26 @@ impl Connection {
         }
     }
 
-    /// Answers local commands into `output`, up to the next run of commands that take one path.
-    pub(super) fn next_run(
+    /// Answers local commands into `output`, up to the next batch of commands that take one path.
+    pub(super) fn next_batch(
         &mut self,
         io: &mut Io<'_>,
         context: &mut Context<'_>,
         output: &mut Vec<u8>,
-    ) -> Option<Run> {
+    ) -> Option<Batch> {
         if let Some(why) = self.eviction {
             Writer { output, dialect: self.dialect }.error(why);
             self.finished = true;
         }
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
-        let (mut run, mut words): (Option<Run>, _) = (None, resp::Words::new());
+        let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut is_transaction = false;
         while !self.finished && !is_transaction && self.consumed < input.len() {
             let (mut writer, rest) =
                 (Writer { output, dialect: self.dialect }, &input[self.consumed..]);
             let size = match resp::parse(rest, &mut words) {
                 Ok(Some(size)) => size,
-                Err(malformed) if run.is_none() => {
+                Err(malformed) if batch.is_none() => {
                     writer.error(malformed);
                     self.finished = true;
                     break;
@@ -208,38 +211,38 @@ impl Connection {
                 {
                     writer.error(Denied::Anonymous)
                 }
-                Ok(Request::Local(Local::Exec)) if run.is_none() => {
-                    run = self.execute(io, settings, &mut writer);
-                    is_transaction = run.is_some();
+                Ok(Request::Local(Local::Exec)) if batch.is_none() => {
+                    batch = self.execute(io, settings, &mut writer);
+                    is_transaction = batch.is_some();
                 }
                 Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
                 Ok(Request::Data(command)) => {
-                    let path = self.path_for(&command, run.as_ref());
+                    let path = self.path_for(&command, batch.as_ref());
                     let keys = command.key_count();
-                    if let Some(run) = &run {
-                        let fits = run.path == path && run.load.has_room(keys, size, settings);
+                    if let Some(batch) = &batch {
+                        let fits = batch.path == path && batch.load.has_room(keys, size, settings);
                         if !fits || buggify!(io.host, "client.short_run") {
                             break;
                         }
                     }
-                    let run = run.get_or_insert_with(|| self.begin_run(io, settings, path));
-                    run.load.commands.reserve(size);
-                    run.add(&command);
+                    let batch = batch.get_or_insert_with(|| self.begin_batch(io, settings, path));
+                    batch.load.commands.reserve(size);
+                    batch.add(&command);
                 }
-                // Its answer has to wait for those of the run.
-                _ if run.is_some() => break,
+                // Its answer has to wait for those of the batch.
+                _ if batch.is_some() => break,
                 Ok(Request::Scan { cursor, count, pattern }) => {
                     match context.cursors.resume(cursor) {
                         Some(from) => {
                             let scan = Command::Scan { from: &from, count, pattern };
-                            run.insert(self.begin_run(io, settings, reads)).add(&scan);
+                            batch.insert(self.begin_batch(io, settings, reads)).add(&scan);
                         }
                         None => writer.error(BadRequest::Cursor),
                     }
                 }
                 Ok(Request::Count) => {
                     let count = scans::count_page(io, b"", 0);
-                    run.insert(self.begin_run(io, settings, reads)).add(&count);
+                    batch.insert(self.begin_batch(io, settings, reads)).add(&count);
                 }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
                 Err(error) => {
@@ -258,20 +261,21 @@ impl Connection {
         } else {
             self.consumed = 0;
         }
-        self.waiting = run.as_ref().map(|&Run { ref load, deadline, origin, .. }| Waiting {
+        self.waiting = batch.as_ref().map(|&Batch { ref load, deadline, source, .. }| Waiting {
             bytes: load.commands.capacity(),
-            unanswered: origin.count,
+            unanswered: source.count,
             deadline,
             is_transaction,
         });
-        run
+        batch
     }
 
     /// A read joins the writes before it in the log. It waits for them instead if it asked for the
-    /// lease alone, or if its answer is likely to be long, since every replica keeps logged replies.
-    fn path_for(&self, command: &Command<'_>, run: Option<&Run>) -> Path {
-        let follows_write = run.is_some_and(|run| run.path == Path::Write);
-        let may_be_logged = self.read_mode != ReadMode::Lease && !self.heard_long_answer;
+    /// lease alone, or if its answer may be long, since every replica keeps logged replies.
+    fn path_for(&self, command: &Command<'_>, batch: Option<&Batch>) -> Path {
+        let follows_write = batch.is_some_and(|batch| batch.path == Path::Write);
+        let is_short = !self.heard_long_answer && command.key_count() <= LOGGED_READ_KEYS_MAX;
+        let may_be_logged = self.read_mode != ReadMode::Lease && is_short;
         if command.is_read() && !(follows_write && may_be_logged) {
             Path::Read(self.read_mode)
         } else {
@@ -279,9 +283,9 @@ impl Connection {
         }
     }
 
-    fn begin_run(&self, io: &mut Io<'_>, settings: &Settings, path: Path) -> Run {
+    fn begin_batch(&self, io: &mut Io<'_>, settings: &Settings, path: Path) -> Batch {
         let deadline = io.host.now() + Span::millis(settings.request_timeout_ms);
-        Run::new(self.id, self.commands_taken, path, deadline)
+        Batch::new(self.id, self.commands_taken, path, deadline)
     }
 
     /// Takes a request that follows `MULTI`.
@@ -308,12 +312,12 @@ impl Connection {
         io: &mut Io<'_>,
         settings: &Settings,
         writer: &mut Writer<'_>,
-    ) -> Option<Run> {
+    ) -> Option<Batch> {
         match self.transaction.take().ok_or(BadTransaction::NotBegun).and_then(Transaction::end) {
             Ok((load, count @ 1..)) => {
-                let mut run = self.begin_run(io, settings, Path::Write);
-                (run.load, run.origin.count) = (load, count);
-                return Some(run);
+                let mut batch = self.begin_batch(io, settings, Path::Write);
+                (batch.load, batch.source.count) = (load, count);
+                return Some(batch);
             }
             Ok(_) => writer.reply(Reply::Array(0)),
             Err(error) => writer.error(error),
