@@ -72,7 +72,7 @@ pub(crate) struct Orders {
     /// The process dies after this many more calls.
     pub calls_left: Option<u32>,
     /// The process dies after this many more calls of at least this gravity.
-    pub ambush: Option<(Gravity, u32)>,
+    pub dies_within: Option<(Gravity, u32)>,
     /// The process will be killed at this time, so a call that blocks until then never returns.
     pub killed_at: Option<u64>,
     pub awaited_call: Option<super::crash_points::AwaitedCall>,
@@ -148,9 +148,9 @@ impl Drive {
             self.report.traced.extend((annotator.log_source)());
         }
         let spent = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_none();
-        let ambush = self.orders.ambush.as_mut().filter(|(least, _)| gravity >= *least);
+        let dies_within = self.orders.dies_within.as_mut().filter(|(least, _)| gravity >= *least);
         if self.orders.calls_left.as_mut().is_some_and(spent)
-            || ambush.is_some_and(|(_, left)| spent(left))
+            || dies_within.is_some_and(|(_, left)| spent(left))
         {
             self.cut();
         }

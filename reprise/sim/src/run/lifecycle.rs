@@ -196,7 +196,7 @@ impl Simulation<'_, '_> {
         let Some(id) = dice.pick(&machine.jobs).map(|job| job.id) else { return };
         let mut drive = machine.mount.drive();
         if machine.power == Power::Running && drive.stall(now).is_none() {
-            drive.orders.ambush = Some(match dice.percent(60) {
+            drive.orders.dies_within = Some(match dice.percent(60) {
                 true => (Gravity::Milestone, dice.log_uniform(0, 7) as u32),
                 false => (Gravity::Write, dice.log_uniform(1, 300) as u32),
             });

@@ -23,6 +23,8 @@ specialists! {
     random: 14,
     extreme_settings: 11,
     unreliable_cluster: 8,
+    catch_up: 7,
+    stalls_under_load: 7,
     rare_features: 14,
     targeted_faults: 5,
     role_changes: 7,
