@@ -54,8 +54,9 @@ impl Simulation<'_, '_> {
             return;
         }
         match fault {
-            None if doomed => self.exit(node, cause),
             Some(fault) if now < calm_at => self.kill_by_fault(node, fault, cause),
+            // A pause may have put the kill off until the calm, but the process is already cut off.
+            _ if doomed => self.exit(node, cause),
             _ => {}
         }
     }

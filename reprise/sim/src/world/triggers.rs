@@ -143,7 +143,7 @@ impl World<'_> {
         }
         if let Some(fault) = report.reached_crash_point {
             let at = self.machine(node).local_time;
-            self.schedule(at, Due::Kill { node, fault: (at < self.calm_at).then_some(fault) });
+            self.schedule(at, Due::Kill { node, fault: Some(fault) });
         }
         self.file_report(node, report);
 

@@ -2,7 +2,7 @@
 
 use crate::lab::{Story, Toy, ms, plan, tell};
 use crate::say;
-use reprise_host::{Event, Host, Node, NodeId, TimerId};
+use reprise_host::{Event, Host, Node, NodeId, TimerId, sometimes};
 use reprise_plan::Actor;
 use reprise_sim::{Answer, ClientEvent, Clients, Directed};
 use serde_json::{Value, json};
@@ -43,6 +43,7 @@ impl Toy for Replacer {
 impl Node for Replacer {
     fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
         self.leads = true;
+        sometimes!(host, "replacing");
         let disk = host.disk();
         disk.create("new.17").unwrap().write(0, b"data").unwrap();
         disk.rename("new.17", "state").unwrap();
@@ -78,6 +79,14 @@ fn a_crash_point_names_its_call_without_numbers_or_counts_calls() {
     ] {
         assert_eq!(found_after_power_loss(point), "new.17:4");
     }
+}
+
+#[test]
+fn a_process_that_meets_its_crash_point_and_a_pause_at_once_is_restarted_in_the_calm() {
+    let crash = json!({ "at": "10ms", "target": { "nodes": [0] }, "do": "crash", "crash_point": { "before": "*", "skip": 1 } });
+    let on = json!({ "probe": "replacing", "after_calls": 1 });
+    let pause = json!({ "at": "10ms", "on": on, "lasts": "9s", "target": "prober", "do": "pause" });
+    assert_eq!(tell::<Replacer>(&plan(json!([crash, pause]))).said(0, "found").len(), 2);
 }
 
 #[test]
