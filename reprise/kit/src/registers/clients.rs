@@ -13,6 +13,8 @@ const FIRST_VALUE: Value = 700_000_000;
 const TIMEOUT: Span = Span::millis(500);
 /// A node that was paused or deposed should still find directed requests waiting when it returns.
 const DIRECTED_TIMEOUT: Span = Span::secs(10);
+/// Directed writes may use many keys. Reading all of those at once would swamp a slow store.
+const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
@@ -31,6 +33,9 @@ pub struct RegisterClients {
     seen: Vec<Value>,
     /// The keys that an answered operation may have written.
     changed: BTreeSet<u32>,
+    /// The keys that wait their turn to be read back, and those whose turn it is.
+    to_read_back: BTreeMap<u32, Source>,
+    reading_back: BTreeSet<u32>,
     /// The keys that have yet to be read since faults stopped, and whether a write has succeeded.
     unread: BTreeSet<u32>,
     has_written: bool,
@@ -76,6 +81,8 @@ impl RegisterClients {
             contacts: BTreeMap::new(),
             seen: vec![0; keys as usize],
             changed: BTreeSet::new(),
+            to_read_back: BTreeMap::new(),
+            reading_back: BTreeSet::new(),
             unread: (0..keys).collect(),
             has_written: false,
             answered: 0,
@@ -161,27 +168,44 @@ impl RegisterClients {
 
     /// The keys of directed operations come after the workload's and the audit's.
     fn follow(&mut self, clients: &mut dyn Clients, client: u32, directed: Directed) {
-        let ops = match directed {
+        let source = Source::Directed(directed);
+        let op = match directed {
             Directed::Write { key, .. } => {
                 self.unread.insert(self.keys + 1 + key);
-                vec![Op::Write { key: self.keys + 1 + key, value: self.fresh_value() }]
+                Op::Write { key: self.keys + 1 + key, value: self.fresh_value() }
             }
-            Directed::Read { key, .. } => vec![Op::Read { key: self.keys + 1 + key }],
-            Directed::ReadAll { .. } => self.changed.iter().map(|&key| Op::Read { key }).collect(),
+            Directed::Read { key, .. } => Op::Read { key: self.keys + 1 + key },
+            Directed::ReadAll { .. } => {
+                self.to_read_back.extend(self.changed.iter().map(|&key| (key, source)));
+                return self.read_back(clients);
+            }
         };
-        ops.into_iter().for_each(|op| self.begin(clients, client, op, Source::Directed(directed)));
+        self.begin(clients, client, op, source);
+    }
+
+    fn read_back(&mut self, clients: &mut dyn Clients) {
+        while self.reading_back.len() < READ_BACKS_IN_FLIGHT_MAX
+            && let Some((key, source)) = self.to_read_back.pop_first()
+        {
+            if self.reading_back.insert(key) {
+                self.begin(clients, 0, Op::Read { key }, source);
+            }
+        }
     }
 
     /// These do not come from the plan, since a shrunk one may have no load left. The write goes to
     /// a key of its own, where it cannot cover up a lost one.
     fn audit(&mut self, clients: &mut dyn Clients) {
         let write = Op::Write { key: self.keys, value: self.fresh_value() };
-        let reads = self.unread.iter().map(|&key| Op::Read { key });
+        let reads = self.unread.range(..self.keys).map(|&key| Op::Read { key });
         let ops: Vec<Op> = (!self.has_written).then_some(write).into_iter().chain(reads).collect();
-        if !ops.is_empty() {
+        self.to_read_back =
+            self.unread.range(self.keys..).map(|&key| (key, Source::Audit)).collect();
+        if !ops.is_empty() || !self.unread.is_empty() {
             clients.set_timer(0, AUDIT_PERIOD);
         }
         ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
+        self.read_back(clients);
     }
 
     /// A value that no other request has. It is large, so that an explanation can recognise its
@@ -203,8 +227,10 @@ impl RegisterClients {
 
     fn send(&mut self, clients: &mut dyn Clients, attempt: Attempt) {
         let request = (self.encode)(&attempt.request);
-        let timeout =
-            if let Source::Directed(_) = attempt.source { DIRECTED_TIMEOUT } else { TIMEOUT };
+        let timeout = match attempt.source {
+            Source::Directed(Directed::Write { .. } | Directed::Read { .. }) => DIRECTED_TIMEOUT,
+            _ => TIMEOUT,
+        };
         self.calls.set_timeout(timeout);
         self.calls.call(clients, attempt.client, attempt.node, &request, attempt);
     }
@@ -227,7 +253,7 @@ impl RegisterClients {
             }
             Some(Reply::Refused { leader }) if may_move && refusals + 1 < self.nodes => {
                 let node = leader.unwrap_or(next);
-                self.send(clients, Attempt { node, refusals: refusals + 1, ..attempt });
+                return self.send(clients, Attempt { node, refusals: refusals + 1, ..attempt });
             }
             Some(Reply::Refused { .. }) => self.judge.end(clients, id, node, None),
             None => {
@@ -237,6 +263,15 @@ impl RegisterClients {
                     self.contacts.insert(client, next);
                 }
             }
+        }
+        let is_read_back =
+            matches!(source, Source::Audit | Source::Directed(Directed::ReadAll { .. }));
+        if is_read_back && self.reading_back.remove(&op.key()) {
+            // A store that is not serving is left alone until the next read-back or audit.
+            if !matches!(reply, Some(Reply::Done(_))) {
+                self.to_read_back.clear();
+            }
+            self.read_back(clients);
         }
     }
 
