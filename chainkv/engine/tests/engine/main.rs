@@ -12,6 +12,7 @@ macro_rules! promises {
         mod damage;
         mod model;
         mod ordinary;
+        mod threads;
     };
 }
 
