@@ -93,7 +93,7 @@ settings! {
     segment_bytes = 16 * MIB, KIB, GIB;
     /// Checkpointed log that is kept so that an absent node can catch up without a snapshot.
     log_retain_bytes = 256 * MIB, 0, 64 * GIB;
-    /// Further log that is kept while a peer copies a snapshot, for it to continue from.
+    /// Further log that is kept while a peer is being rebuilt, for it to resume from.
     log_pin_bytes = 8 * GIB, 0, 1024 * GIB;
     /// Uncommitted entries beyond which requests wait at the head.
     window_entries = 256, 1, 4096;

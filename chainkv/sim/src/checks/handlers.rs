@@ -37,7 +37,8 @@ impl Handlers {
     pub fn heartbeat(&mut self, world: &dyn Inspector, node: NodeId) {
         let booted = &mut self.booted[node.index()];
         // The rest of a killed handler may send a heartbeat after the count has gone back to zero.
-        let calls = booted.map_or(0, |then| world.disk_work(node).handler_calls.saturating_sub(then));
+        let calls =
+            booted.map_or(0, |then| world.disk_work(node).handler_calls.saturating_sub(then));
         if booted.take_if(|_| calls > CALLS_MAX).is_none()
             || has_fired(world, "read.short_lookup", Span::ZERO)
         {
