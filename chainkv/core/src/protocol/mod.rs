@@ -115,8 +115,12 @@ impl Protocol {
                 self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot);
             }
             Message::SnapshotFetch { after } => {
-                if self.membership.is_none() && self.store.can_resume(&after) {
-                    // It was a checkpoint. With no chain serving, nothing else would tell us so.
+                // The cursor names a checkpoint, so that much is committed. Within a chain that has
+                // yet to start, as outside one, nothing else would tell this node so.
+                let member = self.membership.as_ref();
+                if self.store.can_resume(&after)
+                    && member.is_none_or(|it| !it.has_started_by(after.newest.index))
+                {
                     self.store.commit(after.newest.index);
                 }
                 self.sender.on_snapshot_fetch(io, &mut self.store, from, after);

@@ -30,8 +30,6 @@ const SCANS_MAX: usize = 8;
 /// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its client
 /// would be wasted, and so would every retry. So on a slow disk a long request is answered in parts.
 const LOOKUPS_PER_TIMEOUT: u64 = 8;
-/// Below this many keys, a lookup's time is not the disk's fault.
-const LOOKUP_KEYS_MIN: usize = 8;
 
 /// What outlasts a chain, since jobs do.
 pub(super) struct Reads {
@@ -170,7 +168,7 @@ impl Protocol {
         let took = io.host.now().since(began);
         let would_fit = (keys as u64 * allowed.as_micros() / took.as_micros().max(1)) as usize;
         if took > allowed {
-            *lookup_keys = would_fit.min(*lookup_keys).max(LOOKUP_KEYS_MIN);
+            *lookup_keys = would_fit.min(*lookup_keys);
         } else {
             *lookup_keys = would_fit.min(2 * keys).max(*lookup_keys).min(KEYS_MAX);
         }
