@@ -19,9 +19,9 @@ const CACHE_BYTES: usize = 64 << 10;
 
 /// Each checkpoint writes or deletes every fifth key, and the first writes all.
 fn change(key: u64, checkpoint: u64) -> Change {
-    let written = (1..=checkpoint).rev().find(|it| (key + it) % 5 == 0).unwrap_or(0);
+    let written = (1..=checkpoint).rev().find(|it| (key + it).is_multiple_of(5)).unwrap_or(0);
     let value = format!("{key}@{written};").repeat(1 + (key * written % 20) as usize);
-    (Bytes::from(format!("{key:06}")), ((key + written) % 7 != 0).then(|| value.into()))
+    (Bytes::from(format!("{key:06}")), (!(key + written).is_multiple_of(7)).then(|| value.into()))
 }
 
 fn check(view: &dyn View, checkpoint: u64, first: u64) {
@@ -59,7 +59,7 @@ fn readers_on_other_threads_see_their_own_checkpoint_while_later_ones_are_writte
     };
     let readers: Vec<_> = (0..READERS).map(start_reader).collect();
     for checkpoint in 1..=CHECKPOINTS {
-        let keys = (0..KEYS).filter(|key| (key + checkpoint) % 5 == 0);
+        let keys = (0..KEYS).filter(|key| (key + checkpoint).is_multiple_of(5));
         let due = engine.begin(keys.map(|key| change(key, checkpoint)).collect()).unwrap();
         due.chunks(100).for_each(|slice| engine.stage(slice).unwrap());
         engine.finish(&[], b"later").unwrap();
