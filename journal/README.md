@@ -42,6 +42,8 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [When one bug has several symptoms](symptoms-of-one-bug.md)
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
+- [Fixed, not fixed or inconclusive](three-verdicts.md)
+- [Shrinking plans that survive no plain removal](shrinking-stubborn-plans.md)
 
 ## Checks, and whether they can fail
 
