@@ -100,15 +100,6 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Adds load at a rate that the profile uses after faults, unless it uses none.
-    pub fn add_steady_load(&mut self, at: Span, lasts: Span) {
-        let spells = &self.swarm.rules.spells;
-        if spells.percent > 0 {
-            let rate = spells.rate.log_uniform(&mut self.dice);
-            self.plan.workload.bursts.push(Burst { at, lasts, rate });
-        }
-    }
-
     /// A trigger on this probe, or on any.
     pub fn trigger(&mut self, probe: Option<usize>) -> Option<Trigger> {
         let Some(probe) = probe else { return self.swarm.trigger(&mut self.dice) };

@@ -25,7 +25,7 @@ const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
 const QUORUM_SHIFTS_IN_BRANCH_PERCENT: u32 = 5;
 const FRESH_FAULTS_MAX: u32 = 40;
 /// The last fault holds for at least this share of the reaction time before the calm ends it.
-const LAST_FAULT_MIN_PERCENT: u32 = 55;
+const LAST_FAULT_MIN_PERCENT: u32 = 40;
 /// Among the plans that read their writes back, the shares that have each optional part.
 const REPEATED_WRITES_PERCENT: u32 = 50;
 const READ_ALL_PERCENT: u32 = 90;

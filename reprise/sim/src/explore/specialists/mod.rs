@@ -20,19 +20,17 @@ macro_rules! specialists {
 }
 
 specialists! {
-    random: 14,
-    extreme_settings: 11,
-    unreliable_cluster: 8,
-    catch_up: 7,
-    stalls_under_load: 7,
-    rare_features: 14,
-    targeted_faults: 5,
-    role_changes: 7,
-    message_races: 8,
-    stale_reads: 9,
+    random: 17,
+    extreme_settings: 10,
+    unreliable_cluster: 5,
+    rare_features: 22,
+    targeted_faults: 4,
+    role_changes: 5,
+    message_races: 6,
+    stale_reads: 6,
     near_misses: 7,
-    crash_points: 8,
-    lost_writes: 9,
+    crash_points: 6,
+    lost_writes: 12,
 }
 
 pub(crate) struct Specialist {

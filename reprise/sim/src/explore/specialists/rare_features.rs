@@ -11,7 +11,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let (quorum_shift_percent, small_percent) = match signal {
         Signal::SameProbeAcrossNodes => (70, 20),
         Signal::StaleView => (5, 40),
-        _ => (5, 20),
+        _ => (12, 20),
     };
     Some(if mutator.can_shift_quorum() && mutator.dice.percent(quorum_shift_percent) {
         mutator.keep_until(moment.at);
