@@ -2,7 +2,7 @@
 
 use reprise_kit::registers::{self, Op, RegisterClients, Reply, Request, Value};
 use reprise_kit::*;
-use reprise_plan::{Outcome, Seed};
+use reprise_plan::{Outcome, Plan, ReadAfterWrite, Seed};
 use std::collections::BTreeMap;
 
 const FLAWS: [&str; 4] = ["none", "ignores_some_writes", "applies_refused_writes", "never_reads"];
@@ -38,15 +38,16 @@ impl Node for Store {
     }
 }
 
-struct Lone<const INVERTS: bool>(&'static str, RegisterClients);
+/// With more nodes than one, each still keeps registers of its own.
+struct Lone<const INVERTS: bool, const NODES: u8 = 1>(&'static str, RegisterClients);
 
-impl<const INVERTS: bool> System for Lone<INVERTS> {
+impl<const INVERTS: bool, const NODES: u8> System for Lone<INVERTS, NODES> {
     type Node = Store;
 
     fn spec() -> Spec {
         Spec {
             name: "lone",
-            nodes: 1,
+            nodes: NODES,
             operations: registers::OPERATIONS,
             properties: &[registers::LINEARIZABILITY, registers::LIVENESS],
             settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 3 }],
@@ -58,7 +59,7 @@ impl<const INVERTS: bool> System for Lone<INVERTS> {
     }
 
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
-        let mut clients = RegisterClients::new(setup, 1);
+        let mut clients = RegisterClients::new(setup, NODES);
         if INVERTS {
             clients = clients
                 .speaking(|request| inverted(&encode(request)), |bytes| decode(&inverted(bytes)));
@@ -133,4 +134,26 @@ fn the_clients_can_speak_a_stores_own_protocol() {
         assert_eq!(outcome.violation, None);
         assert!(outcome.stats["writes_acked"] > 20);
     }
+}
+
+#[test]
+fn reads_after_writes_reach_a_node_that_ordinary_load_never_asks() {
+    type Pair = Lone<false, 2>;
+    let profile = "workload.clients = 1\nfaults.pause.lasts = '10ms'";
+    let profile = reprise_sim::Profile::parse::<Pair>(profile).unwrap();
+    let mut plan = reprise_sim::expand::<Pair>(&profile, Seed(0));
+    plan.settings.clear();
+    let violation = |plan: &Plan| reprise_sim::run::<Pair>(plan, &mut ()).unwrap().violation;
+    assert_eq!(violation(&plan), None);
+
+    let (never, read_all) = (Span::ZERO, false);
+    plan.workload.read_after_write = Some(ReadAfterWrite {
+        from: Span::ZERO,
+        keys: 1,
+        write_every: never,
+        writes_for: never,
+        poll_every: never,
+        read_all,
+    });
+    assert_eq!(violation(&plan).unwrap().property, "linearizability");
 }
