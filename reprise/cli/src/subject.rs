@@ -103,8 +103,9 @@ impl SubjectChoice {
 
     /// A failing short run is listed among the failing seeds, so its ID is accepted as one.
     fn name_seed(&self, cx: &Context, seed: Seed) -> Result<Named> {
-        let may_be_guided = seed.0 >> 63 == 1 && cx.directory().exists();
-        if let Some((_, plan)) = if may_be_guided { cx.state()?.guided_plan(seed)? } else { None } {
+        let may_be_guided = seed.0 >> 63 == 1;
+        let can_look = may_be_guided && cx.directory().exists();
+        if let Some((_, plan)) = if can_look { cx.state()?.guided_plan(seed)? } else { None } {
             return Ok(Named::Guided(seed, Box::new(plan)));
         }
         ensure!(
@@ -112,6 +113,12 @@ impl SubjectChoice {
             "--guided: no short run with the ID {seed} has failed in {}; give its plan file instead",
             cx.directory().display()
         );
+        if may_be_guided {
+            note(format_args!(
+                "note: {seed} is taken as a reference seed. If it is the ID of a failing short run, \
+                 give that run's plan file, or the --state of the hunt that found it"
+            ));
+        }
         Ok(Named::Seed(seed, self.profile.read()?))
     }
 
