@@ -215,6 +215,7 @@ impl Kernel {
         }
     }
 
+    #[inline(never)]
     fn write_back_watched_pages(&mut self) {
         let (mut changes, mut any_is_watched) = (Vec::new(), false);
         for (_, GuestProcess { shared_mappings, memory, .. }) in self.processes.iter_mut() {

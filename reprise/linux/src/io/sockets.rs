@@ -252,7 +252,13 @@ impl Running<'_> {
         match (self.kernel.io.kind(id), address) {
             // An unspecified family dissolves the association.
             (Kind::Udp(_), Err(EAFNOSUPPORT)) => {
-                self.socket_at(id).peer = None;
+                let socket = self.socket_at(id);
+                if let Some(Address::Ip(local)) = &mut socket.local
+                    && let Some(any) = Address::unspecified(socket.family).ip()
+                {
+                    local.set_ip(any.ip());
+                }
+                socket.peer = None;
                 Ok(0)
             }
             (_, Err(error)) => fail(error),

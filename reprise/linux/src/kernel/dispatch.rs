@@ -4,7 +4,7 @@ use super::signals::DEFAULT;
 use super::system_info::USER_ID;
 use super::{Answer, NEVER, Running, Stop, Wait, fail, unsupported};
 use crate::Report;
-use crate::errno::{EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
+use crate::errno::{EAGAIN, EINTR, EINVAL, ENOSYS, EOPNOTSUPP, EPERM, Errno};
 use crate::io::{Buffers, Transfer};
 use libc::{AT_EMPTY_PATH, AT_FDCWD, AT_REMOVEDIR, O_CREAT, O_TRUNC, O_WRONLY};
 use syscalls::x86_64::Sysno;
@@ -35,7 +35,12 @@ impl Running<'_> {
                     self.observe_call(call);
                 }
                 let answer = self.dispatch(call, arguments);
-                self.read_clocks();
+                // A call that found nothing to do has taken no time, and most calls are such.
+                if !matches!(answer, Err(Stop::Wait(_) | Stop::Error(EAGAIN)))
+                    && call != Sysno::epoll_wait
+                {
+                    self.read_clocks();
+                }
                 answer
             }
             (None, None) => fail(ENOSYS),

@@ -76,11 +76,11 @@ impl Kernel {
     }
 
     fn copy_process(&mut self) -> std::result::Result<ProcessId, Stop> {
-        let parent = self.process();
+        let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
         let child = GuestProcess {
             pid: self.next_tid,
             parent: Some(self.current_process),
-            memory: parent.memory.fork()?,
+            memory,
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),
             program: parent.program.clone(),

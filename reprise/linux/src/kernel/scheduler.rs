@@ -174,7 +174,8 @@ impl Running<'_> {
         }
     }
 
-    #[inline]
+    // A function that returned after each exit would upset the prediction of the guest's returns.
+    #[inline(always)]
     fn run_guest(&mut self) -> Exit {
         let Kernel { threads, processes, scheduler, arena, clock, current, .. } = &mut *self.kernel;
         let thread = &mut threads[*current];

@@ -157,7 +157,7 @@ impl Kernel {
     }
 
     pub(super) fn clock_gettime(&mut self, clock: i32, out: u64) -> Answer {
-        if matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_MONOTONIC) {
+        if matches!(clock, 0 | 1 | 4..=7) {
             // Such a call gets here only when the free readings have run out.
             self.charge(FREE_READINGS * 2);
         }
@@ -260,10 +260,13 @@ impl Running<'_> {
     /// Asks the host for an event at the earliest deadline.
     #[inline]
     pub(super) fn set_timer(&mut self) {
-        let waits = self.threads.iter().map(|(_, thread)| thread.wakes_at);
-        let alarms = self.processes.iter().filter_map(|(_, process)| process.alarm.due);
-        let others = [self.io.next_timer(), self.next_lock_check];
-        let due = waits.chain(alarms).chain(others).min().unwrap_or(NEVER);
+        let mut due = self.io.next_timer().min(self.next_lock_check);
+        for (_, thread) in self.threads.iter() {
+            due = due.min(thread.wakes_at);
+        }
+        for (_, process) in self.processes.iter() {
+            due = due.min(process.alarm.due.unwrap_or(NEVER));
+        }
         if due == NEVER {
             self.check_for_total_deadlock();
         } else if self.clock.timer_due.replace(due) != Some(due) {

@@ -90,7 +90,7 @@ impl Stubs {
                 Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
                 Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
                 Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),
-                Some(Site::Pause) => self.count_down_keeping_flags(),
+                Some(Site::Pause) => self.count_down_keeping_flags(None),
                 Some(Site::Atomic) if !self.surroundings.may_preempt => self.encode(instruction)?,
                 Some(Site::Atomic) => {
                     self.with_address(&[0x48, 0xff, 0x0c, 0x25], COUNTDOWN); // dec qword [COUNTDOWN]
@@ -99,13 +99,10 @@ impl Stubs {
                     self.encode(instruction)?;
                 }
                 Some(Site::Exchange) => {
-                    self.count_down_keeping_flags();
+                    self.count_down_keeping_flags(None);
                     self.exchange_without_lock(instruction)?;
                 }
-                Some(Site::WaitingLoop) => {
-                    self.count_down_keeping_flags();
-                    self.encode(instruction)?;
-                }
+                Some(Site::WaitingLoop) => self.count_down_on_branch(instruction)?,
             }
             if site.is_some() && self.notes_owner(instruction) {
                 self.note_owner(instruction)?;
@@ -204,7 +201,7 @@ impl Stubs {
         self.jump_through(GATE, resume);
     }
 
-    fn count_down_keeping_flags(&mut self) {
+    fn count_down_keeping_flags(&mut self, resume: Option<u64>) {
         const LEAVE_BYTES: u8 = 22;
         const RESTORE_BYTES: u8 = 8;
         if !self.surroundings.may_preempt {
@@ -215,10 +212,24 @@ impl Stubs {
         self.code.extend([0x48, 0x8d, 0x49, 0xff]); // lea rcx, [rcx - 1]
         self.with_address(&[0x48, 0x89, 0x0c, 0x25], COUNTDOWN); // mov [COUNTDOWN], rcx
         self.code.extend([0xe3, 2, 0xeb, LEAVE_BYTES]); // jrcxz to leave; jmp to restore
-        let resume = self.here() + u64::from(LEAVE_BYTES + RESTORE_BYTES);
-        self.leave_having_saved(Reason::Countdown, Some(resume));
+        let next = self.here() + u64::from(LEAVE_BYTES + RESTORE_BYTES);
+        self.leave_having_saved(Reason::Countdown, resume.or(Some(next)));
         self.with_address(&[0x48, 0x8b, 0x0c, 0x25], SAVED); // mov rcx, [SAVED]
-        assert_eq!(self.here(), resume);
+        assert_eq!(self.here(), next);
+    }
+
+    /// A thread that is stopped here resumes at the branch's target, in its own code. Go preempts a
+    /// goroutine with a signal, and does so only at an address that it knows.
+    fn count_down_on_branch(&mut self, branch: &Instruction) -> Option<()> {
+        let condition = (branch.condition_code() as u8).checked_sub(1);
+        self.code.extend(condition.iter().flat_map(|it| [0x70 | (it ^ 1), 0])); // the opposite jump
+        let (start, target) = (self.code.len(), branch.near_branch_target());
+        self.count_down_keeping_flags(Some(target));
+        self.encode(&Instruction::with_branch(Code::Jmp_rel32_64, target).ok()?)?;
+        if condition.is_some() {
+            self.code[start - 1] = (self.code.len() - start) as u8;
+        }
+        Some(())
     }
 
     /// `xchg` with memory is always locked, and costs as much as twenty plain moves.

@@ -69,6 +69,12 @@ fn slot_start(slot: usize) -> u64 {
     GUEST_RANGE.start + slot as u64 * SLOT_BYTES
 }
 
+/// How far a node's memory is moved up within its slot. Nodes that run the same program would
+/// otherwise compete for the same few sets of the processor's TLB and branch predictors.
+pub fn stagger(node: usize) -> u64 {
+    node as u64 * 37 * crate::sys::PAGE
+}
+
 fn parking(space: SpaceId) -> u64 {
     slot_start(SLOTS + space)
 }
@@ -151,7 +157,7 @@ impl Arena {
         let start = slot_start(slot);
         let id = state.add(Space { slot, data: Vec::new(), anonymous_end: 0, fixed: None })?;
         let slot = state.slot_of(id);
-        (slot.occupant, slot.next_base) = (Some(id), start);
+        (slot.occupant, slot.next_base) = (Some(id), start + stagger(node));
         slot.mapped_end = slot.mapped_end.max(start + ANONYMOUS);
         state.space(id).anonymous_end = start + ANONYMOUS;
         Some((id, start))

@@ -10,10 +10,9 @@ use crate::errno::{EFAULT, ENAMETOOLONG, ENOMEM, Result};
 use crate::loader::{Executable, owners};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
-use arena::{ANONYMOUS, SLOT_BYTES, SpaceId};
+use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
 use bytemuck::Pod;
 use mappings::Mappings;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -40,14 +39,19 @@ pub(crate) struct AddressSpace {
     arena: Rc<Arena>,
     id: SpaceId,
     slot: u64,
+    /// Whether another address space may need the same addresses.
+    takes_turns: bool,
     pub modules: Vec<Module>,
+    /// The top of the main thread's stack, and the start of the heap.
+    stack_top: u64,
     heap_end: u64,
     mappings: Mappings,
     /// The end of the highest mapping that there has been.
     high_water: u64,
     /// The pages that are really protected: stacks' guard pages, and the clean pages of shared
     /// mappings. A program's own `mprotect` is not enforced, since it would slow every run.
-    protected: BTreeMap<u64, (u64, Access)>,
+    /// Each is a start and an end, and they are in order.
+    protected: Vec<(u64, u64, Access)>,
 }
 
 impl AddressSpace {
@@ -55,31 +59,37 @@ impl AddressSpace {
         let arena = Arena::acquire();
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;
         arena.extend(id, slot + MAPPINGS);
+        let stack_top = slot + HEAP + stagger(node);
         Ok(AddressSpace {
             arena,
             id,
             slot,
+            takes_turns: false,
             modules: Vec::new(),
-            heap_end: slot + HEAP,
-            mappings: Mappings::new(slot + MAPPINGS..slot + SLOT_BYTES),
+            stack_top,
+            heap_end: stack_top,
+            mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             high_water: slot + MAPPINGS,
-            protected: BTreeMap::new(),
+            protected: Vec::new(),
         })
     }
 
     /// Puts the pages in place, so that the process can run.
     #[inline]
     pub fn activate(&self) {
-        self.arena.activate(self.id);
+        if self.takes_turns {
+            self.arena.activate(self.id);
+        }
     }
 
     pub fn stack_top(&self) -> u64 {
-        self.slot + HEAP
+        self.stack_top
     }
 
     /// Maps an executable, and returns its base.
     pub fn load(&mut self, executable: &Arc<Executable>) -> Result<u64> {
         let base = self.arena.place(self.id, executable).ok_or(ENOMEM)?;
+        self.takes_turns |= executable.is_fixed;
         self.modules.push(Module { base, executable: executable.clone() });
         Ok(base)
     }
@@ -97,26 +107,27 @@ impl AddressSpace {
     }
 
     /// The child has no protected pages.
-    pub fn fork(&self) -> Result<AddressSpace> {
+    pub fn fork(&mut self) -> Result<AddressSpace> {
+        self.takes_turns = true;
         self.activate();
         let fixed = self.modules.iter().map(|it| &*it.executable).find(|it| it.is_fixed);
-        let unreadable = self.protected.iter().filter(|(_, (_, access))| *access == Access::None);
-        unreadable.clone().for_each(|(&start, &(end, _))| pages::protect(start..end, Access::All));
+        let unreadable = self.protected.iter().filter(|(.., access)| *access == Access::None);
+        unreadable.clone().for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
         let id = self.arena.fork(self.id, &self.used(), fixed);
-        unreadable.for_each(|(&start, &(end, _))| pages::protect(start..end, Access::None));
+        unreadable.for_each(|&(start, end, _)| pages::protect(start..end, Access::None));
         Ok(AddressSpace {
             arena: self.arena.clone(),
             id: id.ok_or(ENOMEM)?,
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
-            protected: BTreeMap::new(),
+            protected: Vec::new(),
             ..*self
         })
     }
 
     /// Moves the end of the heap if it can, and returns where that is.
     pub fn set_break(&mut self, end: u64) -> u64 {
-        if (self.slot + HEAP..=self.slot + MAPPINGS).contains(&end) {
+        if (self.stack_top..=self.slot + MAPPINGS).contains(&end) {
             self.activate();
             let (old, new) = (self.heap_end.next_multiple_of(PAGE), end.next_multiple_of(PAGE));
             pages::clear(new.min(old)..old);
@@ -187,7 +198,7 @@ impl AddressSpace {
     /// Makes an overflow of the thread stack that holds this address fault.
     pub fn guard_stack(&mut self, address: u64) {
         if let Some(start) = self.mappings.start_of_stack(address)
-            && !self.protected.contains_key(&start)
+            && self.protection_in(&(start..start + PAGE)).is_none()
         {
             self.protect(start..start + PAGE, Access::None);
         }
@@ -196,22 +207,30 @@ impl AddressSpace {
     pub fn protect(&mut self, range: Range<u64>, access: Access) {
         self.unprotect(range.clone());
         pages::protect(range.clone(), access);
-        self.protected.insert(range.start, (range.end, access));
+        self.record_protection(range, access);
+    }
+
+    fn record_protection(&mut self, range: Range<u64>, access: Access) {
+        if !range.is_empty() {
+            let place = self.protected.partition_point(|it| it.0 < range.start);
+            self.protected.insert(place, (range.start, range.end, access));
+        }
     }
 
     pub fn unprotect(&mut self, range: Range<u64>) {
         self.activate();
         while let Some((start, end, access)) = self.protection_in(&range) {
-            self.protected.remove(&start);
+            self.protected.retain(|it| it.0 != start);
             pages::protect(start.max(range.start)..end.min(range.end), Access::All);
-            let rest = [start..range.start, range.end..end].into_iter().filter(|it| !it.is_empty());
-            self.protected.extend(rest.map(|it| (it.start, (it.end, access))));
+            self.record_protection(start..range.start, access);
+            self.record_protection(range.end..end, access);
         }
     }
 
     #[inline]
     fn protection_in(&self, range: &Range<u64>) -> Option<(u64, u64, Access)> {
-        let (&start, &(end, access)) = self.protected.range(..range.end).next_back()?;
+        let after = self.protected.partition_point(|it| it.0 < range.end);
+        let (start, end, access) = *self.protected[..after].last()?;
         (end > range.start && !range.is_empty()).then_some((start, end, access))
     }
 
@@ -298,7 +317,7 @@ impl Drop for AddressSpace {
         self.arena.destroy(self.id, || {
             self.protected
                 .iter()
-                .for_each(|(&start, &(end, _))| pages::protect(start..end, Access::All));
+                .for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
             self.used().into_iter().for_each(pages::clear);
         });
     }

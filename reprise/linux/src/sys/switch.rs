@@ -120,7 +120,6 @@ global_asm!(
     //
     ".globl reprise_enter_guest, reprise_syscall_gate, reprise_gate, reprise_leave_guest",
     "reprise_enter_guest:",
-    "push rbx; push rbp; push r12; push r13; push r14; push r15",
     "mov qword ptr [{host_stack}], rsp",
     "mov qword ptr [{context}], rdi",
     "mov rbx, rdi",
@@ -143,10 +142,11 @@ global_asm!(
     "jmp qword ptr [{resume}]",
     //
     // `clock_gettime` is most of a program's calls, so it is answered here, as a vDSO would.
-    "2: cmp edi, 1; ja 3f",
+    // Of the first eight clocks, 2 and 3 count CPU time, and 0 and 5 are the wall clock.
+    "2: cmp edi, 7; ja 3f; lea ecx, [rdi - 2]; cmp ecx, 1; jbe 3f",
     "mov rcx, qword ptr [{ticks}]; cmp rcx, qword ptr [{ticks_max}]; jae 3f",
     "inc rcx; mov qword ptr [{ticks}], rcx",
-    "lea eax, [rdi + rdi]",
+    "mov eax, 0xd2; bt eax, edi; sbb eax, eax; and eax, 2",
     "add rcx, [8 * rax + {clocks} + 8]; mov [rsi + 8], rcx",
     "mov rcx, [8 * rax + {clocks}]; mov [rsi], rcx",
     "xor eax, eax; jmp r11",
@@ -176,8 +176,7 @@ global_asm!(
     "mov rsp, qword ptr [{host_stack}]",
     "mov rsi, qword ptr [{host_fs}]",
     "reprise_set_fs",
-    "pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx",
-    "ret",
+    "jmp qword ptr [rsp]",
     has_fsgsbase = const HAS_FSGSBASE,
     arch_set_fs = const ARCH_SET_FS,
     host_stack = const HOST_STACK,
@@ -197,7 +196,7 @@ global_asm!(
 );
 
 unsafe extern "sysv64" {
-    fn reprise_enter_guest(registers: *mut Registers);
+    fn reprise_enter_guest();
     fn reprise_syscall_gate();
     fn reprise_gate();
     pub(super) fn reprise_leave_guest();
@@ -231,12 +230,24 @@ impl Processor {
 
     /// Runs a thread, whose address space must be in place. It may pass `countdown` preemption
     /// points, which must be at least one, and `countdown` is left with the rest.
-    #[inline]
+    #[inline(always)]
     pub fn run(&self, registers: &mut Registers, countdown: &mut u64) -> Exit {
         store(COUNTDOWN, *countdown);
-        // SAFETY: the guest returns through a gate or a trap, and both restore the host's stack,
-        // FS base and callee-saved registers. See the parent module for what else it can do.
-        unsafe { reprise_enter_guest(registers) };
+        // A call and a return would upset the processor's prediction of the guest's own returns.
+        // SAFETY: the guest comes back through a gate or a trap, and both restore the host's stack
+        // and FS base. Every other register is saved here or declared clobbered. See the parent
+        // module for what else a guest can do.
+        unsafe {
+            asm!(
+                "push rbx; push rbp; lea rax, [rip + 2f]; push rax",
+                "jmp {enter}",
+                "2: pop rax; pop rbp; pop rbx",
+                enter = sym reprise_enter_guest,
+                in("rdi") &raw mut *registers,
+                out("r12") _, out("r13") _, out("r14") _, out("r15") _,
+                clobber_abi("sysv64"),
+            );
+        }
         *countdown = load(COUNTDOWN);
         const EXITS: [Exit; 5] =
             [Exit::Syscall, Exit::Countdown, Exit::Cpuid, Exit::Rdtsc, Exit::Rdtscp];
