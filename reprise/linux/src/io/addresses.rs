@@ -3,9 +3,11 @@
 
 use crate::errno::{EAFNOSUPPORT, EINVAL, Result};
 use crate::kernel::Kernel;
-use libc::{AF_INET, AF_INET6, AF_UNIX};
+use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX};
 use reprise_host::{NodeId, address_of, node_at};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+const BYTES_MAX: usize = 128;
 
 #[derive(Clone, PartialEq)]
 pub(super) enum Address {
@@ -13,6 +15,7 @@ pub(super) enum Address {
     Ip(SocketAddr),
     /// A path, or an abstract name that starts with a zero byte, or nothing for an unnamed socket.
     Unix(String),
+    Netlink(u32),
 }
 
 impl Address {
@@ -20,6 +23,7 @@ impl Address {
         match family {
             AF_INET => Address::Ip((Ipv4Addr::UNSPECIFIED, 0).into()),
             AF_INET6 => Address::Ip((Ipv6Addr::UNSPECIFIED, 0).into()),
+            AF_NETLINK => Address::Netlink(super::netlink::PORT),
             _ => Address::Unix(String::new()),
         }
     }
@@ -27,30 +31,34 @@ impl Address {
     pub fn ip(&self) -> Option<SocketAddr> {
         match self {
             Address::Ip(address) => Some(*address),
-            Address::Unix(_) => None,
+            Address::Unix(_) | Address::Netlink(_) => None,
         }
     }
 
-    /// As a `sockaddr`, for a socket of this family.
-    fn encode(&self, family: i32) -> Vec<u8> {
-        let mut bytes = (family as u16).to_le_bytes().to_vec();
+    /// Writes a `sockaddr` for a socket of this family, and returns its length.
+    fn encode(&self, family: i32, bytes: &mut [u8; BYTES_MAX]) -> usize {
+        let mut put = |at: usize, field: &[u8]| bytes[at..][..field.len()].copy_from_slice(field);
+        put(0, &(family as u16).to_le_bytes());
         let address = match self {
             Address::Ip(address) => address,
+            Address::Netlink(port) => {
+                put(4, &port.to_le_bytes());
+                return 12;
+            }
             Address::Unix(name) => {
-                bytes.extend(name.bytes().chain(name.starts_with(|it| it != '\0').then_some(0)));
-                return bytes;
+                let length = name.len().min(BYTES_MAX - 3);
+                put(2, &name.as_bytes()[..length]);
+                return 2 + length + usize::from(name.starts_with(|it| it != '\0'));
             }
         };
-        bytes.extend(address.port().to_be_bytes());
+        put(2, &address.port().to_be_bytes());
         match (address.ip(), family) {
-            (IpAddr::V4(ip), AF_INET) => bytes.extend(ip.octets().into_iter().chain([0; 8])),
-            (IpAddr::V6(_), AF_INET) => bytes.extend([127, 0, 0, 1].into_iter().chain([0; 8])),
-            (IpAddr::V4(ip), _) => {
-                bytes.extend([&[0; 4][..], &ip.to_ipv6_mapped().octets(), &[0; 4]].concat())
-            }
-            (IpAddr::V6(ip), _) => bytes.extend([&[0; 4][..], &ip.octets(), &[0; 4]].concat()),
+            (IpAddr::V4(ip), AF_INET) => put(4, &ip.octets()),
+            (IpAddr::V6(_), AF_INET) => put(4, &Ipv4Addr::LOCALHOST.octets()),
+            (IpAddr::V4(ip), _) => put(8, &ip.to_ipv6_mapped().octets()),
+            (IpAddr::V6(ip), _) => put(8, &ip.octets()),
         }
-        bytes
+        if family == AF_INET { 16 } else { 28 }
     }
 }
 
@@ -68,8 +76,8 @@ pub(super) fn is_private(ip: IpAddr) -> bool {
 
 impl Kernel {
     pub(super) fn read_address(&self, pointer: u64, length: u64) -> Result<Address> {
-        let mut bytes = Vec::new();
-        self.memory().append(pointer, (length as u32).min(128) as usize, &mut bytes)?;
+        let bytes = &mut [0; BYTES_MAX][..BYTES_MAX.min(length as u32 as usize)];
+        self.memory().read_bytes(pointer, bytes)?;
         let (family, rest) = bytes.split_first_chunk().ok_or(EINVAL)?;
         let with_port = |ip: IpAddr| {
             Address::Ip((ip.to_canonical(), u16::from_be_bytes([rest[0], rest[1]])).into())
@@ -84,6 +92,7 @@ impl Kernel {
                     String::from_utf8_lossy(&rest[..end.unwrap_or(rest.len())]).into(),
                 ))
             }
+            AF_NETLINK => Ok(Address::Netlink(0)),
             _ => Err(EAFNOSUPPORT),
         }
     }
@@ -110,11 +119,9 @@ impl Kernel {
         address: &Address,
         family: i32,
     ) -> Result<()> {
-        if pointer == 0 {
-            Ok(())
-        } else {
-            self.write_sized(pointer, length_pointer, &address.encode(family))
-        }
+        let mut bytes = [0; BYTES_MAX];
+        let length = address.encode(family, &mut bytes);
+        self.write_sized(pointer, length_pointer, &bytes[..length])
     }
 
     /// The machine that would have an address.

@@ -43,6 +43,11 @@ impl OpenFile {
 }
 
 impl Kernel {
+    pub fn is_on_disk(&self, descriptor: i32) -> bool {
+        let kind = self.object_of(descriptor).map(|id| &self.io.objects[id].kind);
+        matches!(kind, Ok(Kind::File(_) | Kind::Directory(_)))
+    }
+
     pub(super) fn offset_of(&mut self, id: ObjectId) -> Option<&mut u64> {
         match self.io.kind(id) {
             Kind::File(file) => Some(&mut file.offset),

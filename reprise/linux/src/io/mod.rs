@@ -10,6 +10,7 @@ mod counters;
 mod descriptors;
 mod files;
 mod locks;
+mod netlink;
 mod output;
 mod paths;
 mod poll;
@@ -73,6 +74,7 @@ enum Kind {
     /// The connections that wait to be accepted.
     Listener(VecDeque<ObjectId>),
     Tcp(tcp::Connection),
+    /// A UDP or netlink socket.
     Udp(udp::Inbox),
 }
 

@@ -5,7 +5,9 @@ use super::udp::Inbox;
 use super::{Buffers, Kind, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
-use libc::{AF_INET, AF_INET6, AF_UNIX, O_CLOEXEC, O_NONBLOCK, O_RDWR, SOCK_DGRAM, SOCK_STREAM};
+use libc::{
+    AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, O_CLOEXEC, O_NONBLOCK, O_RDWR, SOCK_DGRAM, SOCK_STREAM,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
@@ -75,14 +77,14 @@ impl Kernel {
             timeouts: [0; 2],
             options: BTreeMap::new(),
         };
-        let is_udp = style == SOCK_DGRAM && family != AF_UNIX;
+        let is_udp = style == SOCK_DGRAM && family != AF_UNIX || family == AF_NETLINK;
         let kind = if is_udp { Kind::Udp(Inbox::default()) } else { Kind::Unconnected };
         self.add_socket(kind, socket, style_and_flags)
     }
 
     pub fn socket(&mut self, family: i32, flags: i32) -> Answer {
         match (family, flags & 0xf) {
-            (AF_INET | AF_INET6, SOCK_STREAM | SOCK_DGRAM) | (AF_UNIX, _) => {
+            (AF_INET | AF_INET6, SOCK_STREAM | SOCK_DGRAM) | (AF_UNIX | AF_NETLINK, _) => {
                 let id = self.new_socket(family, flags);
                 self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)
             }
@@ -153,6 +155,7 @@ impl Kernel {
         let (id, address) = (self.socket_of(descriptor)?, self.read_address(pointer, length)?);
         let socket = self.socket_at(id);
         match address {
+            Address::Netlink(_) => socket.local = Some(Address::Netlink(super::netlink::PORT)),
             _ if socket.local.is_some() || address.ip().is_some() == (socket.family == AF_UNIX) => {
                 return fail(EINVAL);
             }
@@ -347,7 +350,8 @@ impl Running<'_> {
             return Ok(count);
         };
         let family = self.socket_at(id).family;
-        self.write_address(pointer, length, &Address::Ip(from), family)?;
+        let from = if family == AF_NETLINK { Address::Netlink(0) } else { Address::Ip(from) };
+        self.write_address(pointer, length, &from, family)?;
         Ok(if flags & libc::MSG_TRUNC != 0 { whole as u64 } else { count })
     }
 

@@ -16,6 +16,8 @@ const QUEUED_MAX: usize = 4_096;
 #[derive(Default)]
 pub(super) struct Inbox {
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// A buffer to use again.
+    spare: Vec<u8>,
     pub error: Option<Errno>,
 }
 
@@ -78,11 +80,18 @@ impl Kernel {
                 && socket.peer.as_ref().is_none_or(|peer| peer.ip() == Some(from))
         });
         let Some((id, _)) = receiver else { return false };
-        if self.inbox(id).datagrams.len() < QUEUED_MAX {
-            self.inbox(id).datagrams.push_back((from, payload.into()));
+        self.queue_datagram(id, from, payload);
+        true
+    }
+
+    pub(super) fn queue_datagram(&mut self, id: ObjectId, from: SocketAddr, payload: &[u8]) {
+        let inbox = self.inbox(id);
+        if inbox.datagrams.len() < QUEUED_MAX {
+            let mut bytes = std::mem::take(&mut inbox.spare);
+            payload.clone_into(&mut bytes);
+            inbox.datagrams.push_back((from, bytes));
             self.notify(id);
         }
-        true
     }
 
     pub(super) fn read_datagram(
@@ -96,7 +105,9 @@ impl Kernel {
         inbox.error.take().map_or(Ok(()), Err)?;
         let (_, datagram) = inbox.datagrams.front().ok_or(EAGAIN)?;
         bytes.extend(&datagram[..most.min(datagram.len())]);
-        inbox.datagrams.pop_front_if(|_| !peeks);
+        if let Some((_, read)) = inbox.datagrams.pop_front_if(|_| !peeks) {
+            inbox.spare = read;
+        }
         Ok(())
     }
 }
@@ -108,6 +119,9 @@ impl Running<'_> {
         to: Option<&Address>,
         payload: &[u8],
     ) -> Result<()> {
+        if self.socket_at(id).family == libc::AF_NETLINK {
+            return self.answer_netlink(id, payload);
+        }
         let peer = self.socket_at(id).peer.as_ref().and_then(Address::ip);
         let to = to.and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
         let (node, port) =

@@ -50,7 +50,12 @@ impl Running<'_> {
         }
         let name = || call.map_or("", |call| call.name());
         let result = match answer {
-            Ok(value) => value,
+            Ok(value) => {
+                if self.refused.is_some() && self.is_progress(call, value) {
+                    self.refused = None;
+                }
+                value
+            }
             Err(Stop::Error(Errno(error))) => -i64::from(error) as u64,
             Err(Stop::Wait(wait)) => return self.wait_or_interrupt(wait, call),
             Err(Stop::NoReturn) => {
@@ -80,6 +85,18 @@ impl Running<'_> {
             thread.signals.mask = mask;
         }
         true
+    }
+
+    /// Whether a call's success shows that the program has carried on after a refusal.
+    #[cold]
+    fn is_progress(&self, call: Option<Sysno>, result: u64) -> bool {
+        match call {
+            Some(Sysno::open | Sysno::openat) => self.is_on_disk(result as i32),
+            call => matches!(
+                call,
+                Some(Sysno::listen | Sysno::connect | Sysno::fsync | Sysno::fdatasync)
+            ),
+        }
     }
 
     /// Says whether the thread runs on, to handle a signal.

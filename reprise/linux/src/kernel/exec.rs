@@ -147,6 +147,7 @@ impl Running<'_> {
         }
         let (memory, registers) = self.load(&path, &arguments, &environment)?;
 
+        self.refused = None;
         let (current, id) = (self.current, self.current_process);
         self.write_back_mappings();
         let others = self.threads.find_all(|thread| thread.process == id).into_iter();

@@ -5,6 +5,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
@@ -350,6 +351,10 @@ static void other_sockets(void) {
     TEXT(read(a, buffer, 100));
     SHOW(close(b) + connect(a, &address, sizeof address) + write(a, "x", 1));
     SHOW(read(a, buffer, 1));
+    struct ifaddrs *interface;
+    SHOW(getifaddrs(&interface));
+    while (!interface->ifa_addr || interface->ifa_addr->sa_family != AF_INET) interface = interface->ifa_next;
+    printf("%s %s\n", interface->ifa_name, inet_ntoa(((struct sockaddr_in *)interface->ifa_addr)->sin_addr));
     socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair);
     TEXT(write(pair[0], "one", 3) + write(pair[0], "two", 3) + read(pair[1], buffer, 100));
     struct sockaddr_un path = {AF_UNIX, "socket"};
