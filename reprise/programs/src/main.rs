@@ -35,7 +35,12 @@ fn main() {
         (Some(bundle), [command]) if command == pack::trial::COMMAND => {
             loaded::load(bundle).and_then(|()| pack::trial::run_and_print())
         }
-        (Some(bundle), _) => loaded::load(bundle).map(|()| reprise_kit::main::<system::Programs>()),
+        (Some(bundle), _) => {
+            let Err(error) = loaded::load(bundle) else { reprise_kit::main::<system::Programs>() };
+            // The driver quotes what a build that cannot start says here.
+            eprintln!("{error}");
+            exit(2)
+        }
     };
     if let Err(error) = result {
         // Standard error carries the progress of the file's `build` command.

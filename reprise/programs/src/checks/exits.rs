@@ -41,7 +41,9 @@ fn shape(line: &str) -> String {
     let is_separator = |it: char| it.is_whitespace() || "\"'`,;=(){}[]<>|".contains(it);
     let words = line.split(is_separator).map(|word| word.trim_matches([':', '.']));
     let is_fixed = |word: &&str| {
-        word.contains(char::is_alphabetic)
+        // Every run begins in January, and some programs put the month in each line.
+        *word != "Jan"
+            && word.contains(char::is_alphabetic)
             && !word.contains(|it: char| it.is_ascii_digit() || it.is_control())
     };
     words.filter(is_fixed).take(WORDS).collect::<Vec<_>>().join(" ")
