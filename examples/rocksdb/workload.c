@@ -51,6 +51,7 @@ static void write_pair(long thread, const char keys[2]) {
     rocksdb_writebatch_t *batch = rocksdb_writebatch_create();
     for (int i = 0; i < 2; i++) rocksdb_writebatch_put(batch, &keys[i], 1, value, sizeof value);
     rocksdb_writeoptions_t *options = rocksdb_writeoptions_create();
+    // With NO_SYNC in the environment, a hunt soon finds a lost write.
     rocksdb_writeoptions_set_sync(options, !getenv("NO_SYNC"));
     rocksdb_write(db, options, batch, &error);
     exit_if(error);

@@ -126,6 +126,7 @@ pub fn describe(mut bytes: &[u8]) -> Option<String> {
         match frame {
             Frame::Simple(text) | Frame::Error(text) => text.to_string(),
             Frame::Bulk(None) => "nil".into(),
+            Frame::Bulk(Some(script)) if *script == SWAP_SCRIPT.as_bytes() => "<swap>".into(),
             Frame::Bulk(Some(bytes)) => bytes.escape_ascii().to_string(),
             Frame::Array(items) => items.iter().map(words).collect::<Vec<_>>().join(" "),
         }

@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 const SYNC_KEEPS_NAME: &str = "sync_keeps_name";
 /// A trace shows this much of what is sent at once on a connection.
-const DESCRIBED_BYTES: usize = 160;
+const DESCRIBED_CHARACTERS: usize = 160;
 
 pub struct Programs {
     pending: Rc<RefCell<Pending>>,
@@ -133,9 +133,11 @@ impl System for Programs {
     }
 
     fn describe_stream(bytes: &[u8]) -> String {
-        let shown = &bytes[..bytes.len().min(DESCRIBED_BYTES)];
-        let text = redis::describe(shown).unwrap_or_else(|| shown.escape_ascii().to_string());
-        if shown.len() < bytes.len() { format!("{text}... ({} bytes)", bytes.len()) } else { text }
+        let text = redis::describe(bytes).unwrap_or_else(|| bytes.escape_ascii().to_string());
+        match text.char_indices().nth(DESCRIBED_CHARACTERS) {
+            Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
+            None => text,
+        }
     }
 
     fn describe_node(node: &ProgramNode) -> String {

@@ -11,18 +11,12 @@ pub fn assumptions(world: &dyn Inspector, sync_keeps_name: bool) -> Vec<String> 
     let mut lines = Vec::new();
     if took_effect(Action::PowerLoss) {
         lines.push(
-            "a power loss may drop, reorder or tear any write that no fsync or fdatasync has \
-             covered, even within a sector, and may leave zeros or garbage in its place",
+            "a power loss may drop or reorder unsynced writes, creations, renames and removals",
         );
+        lines.push("an unsynced write may tear within a sector, and leave zeros or garbage");
         lines.push(match sync_keeps_name {
-            true => {
-                "creating, renaming or removing a file is durable only once the file or its \
-                 directory has been synced, as on ext4 (setting sync_keeps_name = 1)"
-            }
-            false => {
-                "creating, renaming or removing a file is durable only once its directory has been \
-                 synced, which is all that POSIX promises (setting sync_keeps_name = 0)"
-            }
+            true => "syncing a file or its directory saves its name (sync_keeps_name = 1)",
+            false => "only syncing a file's directory saves its name (sync_keeps_name = 0)",
         });
     }
     if took_effect(Action::SyncFailure) {
