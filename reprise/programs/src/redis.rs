@@ -15,10 +15,10 @@ fn options() -> &'static RedisClients {
 }
 
 pub fn operations(clients: Option<&RedisClients>) -> &'static [&'static str] {
-    if clients.is_some_and(|clients| clients.swap.is_some()) {
-        OPERATIONS
-    } else {
-        &OPERATIONS[..2]
+    match clients.map(|clients| clients.swap) {
+        Some(Some(_)) => OPERATIONS,
+        Some(None) => &OPERATIONS[..2],
+        None => &[],
     }
 }
 

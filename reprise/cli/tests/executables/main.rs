@@ -62,6 +62,18 @@ fn a_sound_program_passes_blind_and_guided_hunts() {
 }
 
 #[test]
+fn a_guided_hunt_follows_the_nodes_and_leaves_a_client_program_alone() {
+    // This client prints its own history, so it needs a key of its own.
+    let desk = desk_with(
+        "env.BUG = \"unsynced_rename\"\n[[client]]\nprogram = \"./client\"\nargs = [\".\"]",
+    );
+    compile(&desk, &["-DKEY=\"other\"", "-o", "client"]);
+    let findings = run(&desk, 1, "hunt --guided --first --budget 60 --jobs 1")["findings"].clone();
+    assert_eq!(findings[0]["property"], "linearizability");
+    desk.run(&format!("explain {}", text(&findings[0]["id"]))).text(1);
+}
+
+#[test]
 fn a_lost_write_is_shrunk_replayed_without_the_program_and_verified_after_its_fix() {
     let desk = desk_with("env.BUG = \"unsynced_rename\"");
     let finding = first_finding(&desk, 1);

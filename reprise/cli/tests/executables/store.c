@@ -7,6 +7,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#ifndef KEY
+#define KEY "key"
+#endif
 #ifndef FORMAT
 #define FORMAT '1'
 #endif
@@ -28,7 +31,7 @@ static void recover(void) {
     int file = open("value", O_RDONLY), is_restart = file >= 0;
     if (is_restart && read(file, saved, 17) != 17) strcpy(saved, "?torn");
     fsync(open(".", O_RDONLY));
-    printf("history: 1 read key\nhistory: 1 ok %s\n", saved[0] ? saved + 1 : "torn");
+    printf("history: 1 read " KEY "\nhistory: 1 ok %s\n", saved[0] ? saved + 1 : "torn");
     assert_always("the store starts empty", !(is_restart && has_bug("assertion")));
     if (!is_restart) return;
     if (has_bug("segfault")) *(volatile int *)8 = 1;
@@ -51,7 +54,7 @@ int main(int count, char **arguments) {
         char value[18];
         if (getrandom(&bits, sizeof bits, 0) < 0) abort();
         snprintf(value, sizeof value, "%c%016lx", FORMAT, bits);
-        printf("history: 1 write key %s\n", value + 1);
+        printf("history: 1 write " KEY " %s\n", value + 1);
         int file = open("next", O_WRONLY | O_CREAT | O_TRUNC, 0600), directory = open(".", O_RDONLY);
         if (write(file, value, 17) != 17 || fsync(file) || rename("next", "value")) abort();
         if (!has_bug("unsynced_rename")) fsync(directory);

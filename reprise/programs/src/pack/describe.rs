@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use toml::{Table, Value};
 
+const NO_LOAD: &str =
+    "workload.rate = 0\nworkload.essential = []\nbursts.count = 0\nspells.percent = 0";
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
@@ -157,7 +159,7 @@ fn profile(file: &SystemFile, has_upgrades: bool) -> String {
     let mut profile = table(DEFAULT_PROFILE);
     if file.redis.is_none() {
         // Client programs make their own load.
-        overlay(&mut profile, table("workload.rate = 0\nbursts.count = 0\nspells.percent = 0"));
+        overlay(&mut profile, table(NO_LOAD));
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));

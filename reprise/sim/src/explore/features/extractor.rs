@@ -86,7 +86,8 @@ impl<'a> Extractor<'a> {
             clients: plan.workload.clients,
             calm_at: plan.calm_at,
             idle_gap,
-            is_serving: false,
+            // A system with no operations makes its own load, and may have no client at all.
+            is_serving: catalog.operations.is_empty(),
             may_stop: false,
             present: Moment::plain(Span::ZERO, NodeId(0)),
             events: 0,
@@ -110,6 +111,10 @@ impl<'a> Extractor<'a> {
     /// What the run has cost so far, in events.
     pub fn cost(&self) -> u64 {
         self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL
+    }
+
+    fn is_node(&self, machine: NodeId) -> bool {
+        machine.index() < self.nodes.len()
     }
 
     fn counts(&self, signal: Signal) -> bool {
@@ -257,13 +262,18 @@ impl Watcher for Extractor<'_> {
             self.gaps = (self.gaps.1, handler.number, handler.at + self.idle_gap);
             self.causality.idle_gap_passed();
         }
-        if let Actor::Node(node) = handler.actor {
+        // A machine that runs a client program counts as a client.
+        let actor = match handler.actor {
+            Actor::Node(machine) if !self.is_node(machine) => Actor::Client(0),
+            actor => actor,
+        };
+        if let Actor::Node(node) = actor {
             self.present.node = node;
         }
         if handler.number < EVENTS_MAX {
             self.history.push((handler.at, self.present.node));
         }
-        let node = match handler.actor {
+        let node = match actor {
             Actor::Node(node) => node,
             Actor::Client(client) if client < self.clients => {
                 return self.is_serving |= handler.kind == EventKind::Connection;
@@ -293,22 +303,28 @@ impl Watcher for Extractor<'_> {
         self.signals != 0
     }
 
-    fn probed(&mut self, _node: NodeId, probe: usize) -> bool {
+    fn probed(&mut self, node: NodeId, probe: usize) -> bool {
+        if !self.is_node(node) {
+            return false;
+        }
         self.present.probe = Some(probe);
         let counts = self.mark(self.probe_names[probe]);
         self.present.probe = None;
         counts
     }
 
-    fn logged(&mut self, _node: NodeId, line: std::fmt::Arguments<'_>) -> bool {
-        LOG_MARKERS_PERCENT > 0 && self.mark(line_shape(line))
+    fn logged(&mut self, node: NodeId, line: std::fmt::Arguments<'_>) -> bool {
+        LOG_MARKERS_PERCENT > 0 && self.is_node(node) && self.mark(line_shape(line))
     }
 
     fn called(&mut self, node: NodeId, site: u64) -> bool {
-        node.index() < self.nodes.len() && self.counts(Signal::CallSites) && self.mark(site)
+        self.is_node(node) && self.counts(Signal::CallSites) && self.mark(site)
     }
 
     fn reached(&mut self, node: NodeId, point: DiskPoint) {
+        if !self.is_node(node) {
+            return;
+        }
         if point.is_sync {
             self.margins.synced(node, point.at);
         }
