@@ -92,12 +92,19 @@ impl Stack {
     }
 }
 
+/// Of each run of library frames, only the one that the program's own code called is shown.
 impl fmt::Display for Stack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "thread {}", self.thread)?;
-        self.frames.iter().try_for_each(|frame| {
-            write!(f, "\n    {}", frame.function)?;
-            frame.source.iter().try_for_each(|source| write!(f, " at {source}"))
-        })
+        let has_own_code = self.frames.iter().any(|frame| !frame.is_library);
+        for (index, frame) in self.frames.iter().enumerate() {
+            let is_called_by_own_code = self.frames.get(index + 1).is_some_and(|it| !it.is_library);
+            match (frame.is_library, &frame.source) {
+                (true, _) if has_own_code && !is_called_by_own_code => {}
+                (false, Some(source)) => write!(f, "\n    {} at {source}", frame.function)?,
+                _ => write!(f, "\n    {}", frame.function)?,
+            }
+        }
+        Ok(())
     }
 }

@@ -57,7 +57,6 @@ impl Running<'_> {
         if self.memory().read::<u32>(address)? != expected {
             return fail(EAGAIN);
         }
-        self.suspect_lock(expected);
         self.wait_or(Wait::Futex { address, bits }, fail(ETIMEDOUT))
     }
 

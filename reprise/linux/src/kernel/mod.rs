@@ -63,8 +63,6 @@ pub(crate) struct Kernel {
     is_terminated: bool,
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<(Report, u64)>,
-    /// When to look for threads that wait for each other's locks.
-    next_lock_check: u64,
     /// A hash of the present event's system calls.
     digest: u64,
     arena: Rc<Arena>,
@@ -213,7 +211,6 @@ impl Kernel {
             is_halted: false,
             is_terminated: false,
             refused: None,
-            next_lock_check: NEVER,
             digest: 0,
             arena: Arena::acquire(),
         }

@@ -239,5 +239,8 @@ impl Running<'_> {
         let thread = self.thread();
         (thread.wait, thread.wakes_at) = (Some(wait), wakes_at);
         (thread.busy_slices, thread.yields) = (0, 0);
+        if matches!(wait, Wait::Futex { .. }) {
+            self.check_for_lock_cycle();
+        }
     }
 }

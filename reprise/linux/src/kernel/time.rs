@@ -254,13 +254,12 @@ impl Running<'_> {
                 self.signal_process(process, libc::SIGALRM);
             }
         }
-        self.check_for_lock_cycle();
     }
 
     /// Asks the host for an event at the earliest deadline.
     #[inline]
     pub(super) fn set_timer(&mut self) {
-        let mut due = self.io.next_timer().min(self.next_lock_check);
+        let mut due = self.io.next_timer();
         for (_, thread) in self.threads.iter() {
             due = due.min(thread.wakes_at);
         }

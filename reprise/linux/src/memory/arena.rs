@@ -274,12 +274,15 @@ impl Arena {
         } else if is_last {
             clear();
         }
-        if state.fixed_occupant.take_if(|it| *it == id).is_some() {
-            state.space(id).fixed.clone().into_iter().for_each(pages::unmap);
+        let space = state.space(id).clone();
+        let discard = |(range, parked): (Range<u64>, u64)| {
+            pages::unmap(parked..parked + (range.end - range.start));
+        };
+        match state.fixed_occupant.take_if(|it| *it == id) {
+            Some(_) => space.fixed.clone().into_iter().for_each(pages::unmap),
+            None => space.fixed_range(id).into_iter().for_each(discard),
         }
-        if was_parked || state.space(id).fixed.is_some() {
-            pages::unmap(parking(id)..parking(id) + SLOT_BYTES);
-        }
+        space.ranges(id).filter(|_| was_parked).for_each(discard);
         state.slot_of(id).occupant.take_if(|it| *it == id);
         state.spaces[id] = None;
         self.active.set(None);

@@ -183,10 +183,12 @@ impl AddressSpace {
     }
 
     /// The low half of the stack pointer of the thread that last locked the mutex at this address.
-    pub fn last_taker(&self, module: &Module, mutex: u64) -> Option<u32> {
-        let entry = owners::entry(module.base + module.executable.owners?, mutex);
-        let [stack_pointer, address]: [u32; 2] = self.read(entry).ok()?;
-        (address == mutex as u32).then_some(stack_pointer)
+    pub fn last_taker(&self, mutex: u64) -> Option<u32> {
+        self.modules.iter().find_map(|module| {
+            let entry = owners::entry(module.base + module.executable.owners?, mutex);
+            let [stack_pointer, address]: [u32; 2] = self.read(entry).ok()?;
+            (address == mutex as u32).then_some(stack_pointer)
+        })
     }
 
     /// Copies whole pages onto a new mapping.

@@ -122,13 +122,12 @@ pub fn clear(range: Range<u64>) {
     const ALWAYS_DISCARDED: usize = 256 << 20;
     let zero = |range: Range<u64>, in_memory: bool| {
         let (start, length) = checked(&range);
-        // SAFETY: the range is the guests'.
-        unsafe {
-            if in_memory {
-                start.write_bytes(0, length);
-            } else {
-                assert_eq!(libc::madvise(start, length, libc::MADV_DONTNEED), 0);
-            }
+        if in_memory {
+            // SAFETY: the range is the guests'.
+            unsafe { start.write_bytes(0, length) };
+        } else {
+            // `MADV_DONTNEED` would do, but some emulators ignore it.
+            map(range, Access::All, None);
         }
     };
     match checked(&range).1 {
