@@ -40,6 +40,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Grouping](grouping-by-cause.md): split on contradiction, merge on experiment
 - [Finding a rare bug inside a flood with its very symptom](laws-of-a-flood.md)
 - [When one bug has several symptoms](symptoms-of-one-bug.md)
+- [One finding for each symptom](one-finding-for-each-symptom.md), which replaced the three above
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
 - [Fixed, not fixed or inconclusive](three-verdicts.md)
