@@ -5,6 +5,7 @@
 //! computing takes no simulated time, so a busy thread could keep time from ever passing. It is
 //! therefore descheduled for a moment whenever the node has done a time slice of work in one event.
 
+use super::stacks::common_callers;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
 use crate::sys::switch::Exit;
@@ -18,6 +19,10 @@ const SYSTEM_CALL_WORK: u64 = 16;
 const SLICE_COST: u64 = 200_000;
 const SLICE_COST_MAX: u64 = 20_000_000;
 const SLICES_PER_INCREASE: u64 = 32;
+
+/// The watchdog stops an endless loop at no particular instruction, perhaps in a function that the
+/// loop calls. What so many of its stacks have in common ends at the loop itself.
+const HANG_SAMPLES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -124,7 +129,7 @@ impl Running<'_> {
 
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
-        let mut in_call = self.thread().call.is_some();
+        let (mut in_call, mut samples) = (self.thread().call.is_some(), Vec::new());
         loop {
             if in_call {
                 let goes_on = self.system_call();
@@ -167,8 +172,11 @@ impl Running<'_> {
                     }
                 }
                 Exit::Spinning => {
-                    self.halt(&Report::Hung { stack: self.detailed_stack(self.current) });
-                    return false;
+                    samples.push(self.stack(self.current));
+                    if samples.len() == HANG_SAMPLES {
+                        self.halt(&Report::Hung { stack: common_callers(samples) });
+                        return false;
+                    }
                 }
             }
         }

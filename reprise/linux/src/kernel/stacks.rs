@@ -97,3 +97,14 @@ fn is_library(function: &str, source: Option<&str>) -> bool {
     LIBRARY_NAMES.split(' ').any(|start| name.starts_with(start))
         || source.is_some_and(|it| it.starts_with("/rustc/") || it.starts_with("/usr/include/"))
 }
+
+/// The outer frames that all of one thread's stacks share.
+pub(super) fn common_callers(stacks: Vec<Stack>) -> Stack {
+    let shared = stacks.into_iter().reduce(|mut kept, other| {
+        let pairs = kept.frames.iter().rev().zip(other.frames.iter().rev());
+        let length = pairs.take_while(|(a, b)| a == b).count();
+        kept.frames.drain(..kept.frames.len() - length);
+        kept
+    });
+    shared.unwrap_or_default()
+}

@@ -5,6 +5,7 @@
 //! addresses as another: a forked child, and a program that is linked at a fixed address. They take
 //! turns. The pages of the one that is not running are moved to its *parking area*.
 
+use super::fixed_code::FixedCode;
 use crate::loader::Executable;
 use crate::sys::GUEST_RANGE;
 use crate::sys::pages::{self, Access};
@@ -23,6 +24,7 @@ const SLOTS: usize = 16 * SLOTS_PER_NODE;
 const FIXED_PARKING: u64 = 2 << 30;
 pub const ANONYMOUS: u64 = 4 << 30;
 const CHUNK: u64 = 1 << 30;
+const CODE_PARKING: u64 = GUEST_RANGE.end - SLOT_BYTES;
 
 /// An address space. Its number is also that of its parking area.
 pub type SpaceId = usize;
@@ -44,18 +46,23 @@ struct Space {
     /// The writable pages of its position-independent executables.
     data: Vec<Range<u64>>,
     anonymous_end: u64,
-    fixed: Option<Range<u64>>,
+    fixed: Option<Arc<Executable>>,
 }
 
 struct State {
     slots: BTreeMap<usize, Slot>,
     spaces: Vec<Option<Space>>,
-    /// Whose executable is at the fixed addresses.
+    /// Whose data is at the fixed addresses.
     fixed_occupant: Option<SpaceId>,
+    fixed_code: FixedCode,
 }
 
-static STATE: Mutex<State> =
-    Mutex::new(State { slots: BTreeMap::new(), spaces: Vec::new(), fixed_occupant: None });
+static STATE: Mutex<State> = Mutex::new(State {
+    slots: BTreeMap::new(),
+    spaces: Vec::new(),
+    fixed_occupant: None,
+    fixed_code: FixedCode::new(CODE_PARKING..GUEST_RANGE.end),
+});
 
 /// One thread's exclusive use of the guests' addresses, for as long as it has any process.
 pub struct Arena {
@@ -89,7 +96,8 @@ impl Space {
     }
 
     fn fixed_range(&self, id: SpaceId) -> Option<(Range<u64>, u64)> {
-        self.fixed.clone().map(|range| (range.clone(), parking(id) + FIXED_PARKING + range.start))
+        let data = Some(self.fixed.as_ref()?.writable.clone()).filter(|data| !data.is_empty())?;
+        Some((data.clone(), parking(id) + FIXED_PARKING + data.start))
     }
 }
 
@@ -113,7 +121,7 @@ impl State {
 
     fn add(&mut self, space: Space) -> Option<SpaceId> {
         let id = self.spaces.iter().position(Option::is_none).unwrap_or(self.spaces.len());
-        if parking(id) >= GUEST_RANGE.end {
+        if parking(id) >= CODE_PARKING {
             return None;
         }
         self.spaces.resize(self.spaces.len().max(id + 1), None);
@@ -125,10 +133,14 @@ impl State {
         self.spaces.iter().flatten().filter(|space| space.slot == slot).count()
     }
 
+    /// Says whether the address space's data has yet to be put there.
     fn take_fixed_addresses(&mut self, id: SpaceId) -> bool {
         let earlier = self.fixed_occupant.replace(id);
         if let Some(other) = earlier.filter(|&other| other != id) {
             self.space(other).fixed_range(other).into_iter().for_each(park);
+        }
+        if let Some(executable) = self.space(id).fixed.clone() {
+            self.fixed_code.put_in_place(&executable);
         }
         earlier != Some(id)
     }
@@ -206,9 +218,12 @@ impl Arena {
         let Executable { span, writable, .. } = &**executable;
         if executable.is_fixed {
             state.space(id).fixed.is_none().then_some(())?;
+            state.space(id).fixed = Some(executable.clone());
             state.take_fixed_addresses(id);
-            executable.map(0, Access::All);
-            state.space(id).fixed = Some(span.clone());
+            if !writable.is_empty() {
+                pages::map(writable.clone(), Access::All, None);
+                pages::write(writable.start, &executable.data);
+            }
             return Some(0);
         }
         let limit = slot_start(state.space(id).slot) + FIXED_PARKING;
@@ -232,14 +247,8 @@ impl Arena {
         Some(base)
     }
 
-    /// Copies an address space. `used` are the ranges of anonymous memory that may hold data, and
-    /// `fixed_data` the writable pages of its fixed executable, with that executable.
-    pub fn fork(
-        &self,
-        id: SpaceId,
-        used: &[Range<u64>],
-        fixed: Option<&Executable>,
-    ) -> Option<SpaceId> {
+    /// Copies an address space. `used` are the ranges of anonymous memory that may hold data.
+    pub fn fork(&self, id: SpaceId, used: &[Range<u64>]) -> Option<SpaceId> {
         self.activate(id);
         let mut state = self.state.borrow_mut();
         let space = state.space(id).clone();
@@ -251,10 +260,9 @@ impl Arena {
         for range in space.data.iter().chain(used) {
             pages::copy_touched(range.clone(), parked(range.start));
         }
-        if let Some((executable, (range, at))) = fixed.zip(space.fixed_range(child)) {
-            executable.map(at - range.start, Access::All);
-            let data = executable.writable.clone();
-            pages::copy(data.clone(), at + (data.start - range.start), false);
+        if let Some((range, at)) = space.fixed_range(child) {
+            pages::map(at..at + (range.end - range.start), Access::All, None);
+            pages::copy_touched(range, at);
         }
         // An executable that only one of them loads from now on is not in place for the other.
         state.slot_of(id).placed.clear();
@@ -279,7 +287,7 @@ impl Arena {
             pages::unmap(parked..parked + (range.end - range.start));
         };
         match state.fixed_occupant.take_if(|it| *it == id) {
-            Some(_) => space.fixed.clone().into_iter().for_each(pages::unmap),
+            Some(_) => space.fixed_range(id).into_iter().for_each(|(range, _)| pages::unmap(range)),
             None => space.fixed_range(id).into_iter().for_each(discard),
         }
         space.ranges(id).filter(|_| was_parked).for_each(discard);

@@ -1,6 +1,7 @@
 //! A process's memory: its executables, stack, heap and mappings, and checked access to them.
 
 mod arena;
+mod fixed_code;
 mod mappings;
 
 pub(crate) use arena::Arena;
@@ -110,10 +111,9 @@ impl AddressSpace {
     pub fn fork(&mut self) -> Result<AddressSpace> {
         self.takes_turns = true;
         self.activate();
-        let fixed = self.modules.iter().map(|it| &*it.executable).find(|it| it.is_fixed);
         let unreadable = self.protected.iter().filter(|(.., access)| *access == Access::None);
         unreadable.clone().for_each(|&(start, end, _)| pages::protect(start..end, Access::All));
-        let id = self.arena.fork(self.id, &self.used(), fixed);
+        let id = self.arena.fork(self.id, &self.used());
         unreadable.for_each(|&(start, end, _)| pages::protect(start..end, Access::None));
         Ok(AddressSpace {
             arena: self.arena.clone(),

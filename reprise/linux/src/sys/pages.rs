@@ -145,17 +145,16 @@ pub fn clear(range: Range<u64>) {
 pub fn copy_touched(from: Range<u64>, to: u64) {
     runs(from.clone(), |run, in_memory| {
         if in_memory || *MAY_SWAP {
-            copy(run.clone(), to + (run.start - from.start), true);
+            copy_unless_zero(run.clone(), to + (run.start - from.start));
         }
     });
 }
 
-/// Copies whole pages, perhaps leaving out those that hold only zeros.
-pub fn copy(from: Range<u64>, to: u64, skips_zeros: bool) {
+fn copy_unless_zero(from: Range<u64>, to: u64) {
     let mut page = [0; PAGE as usize];
     for at in from.clone().step_by(page.len()) {
         read(at, &mut page);
-        if !skips_zeros || page != [0; PAGE as usize] {
+        if page != [0; PAGE as usize] {
             write(to + (at - from.start), &page);
         }
     }

@@ -121,9 +121,17 @@ fn agree(first: &Run, second: &Run) -> bool {
             let same_place = (first.trace_hash, first.events) == (second.trace_hash, second.events);
             deaths_agree([&one.property, &other.property], same_place)
         }
+        // The stack of an endless loop depends on the instruction at which it was stopped.
+        (Some(_), Some(_), Some(one), Some(other)) if is_endless_loop(one) => {
+            is_endless_loop(other) && first.trace_hash == second.trace_hash
+        }
         (Some(one), Some(other), ..) => one == other,
         _ => false,
     }
+}
+
+fn is_endless_loop(failure: &reprise_plan::Failure) -> bool {
+    failure.property == reprise_plan::Violation::PROGRAM_HANG
 }
 
 fn deaths_agree(properties: [&str; 2], same_place: bool) -> bool {
