@@ -33,6 +33,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Finding deep bugs](guided-search.md)
 - [Bugs of many steps](multi-step-bugs.md)
 - [Dividing a cluster](divided-clusters.md)
+- [One hunt, and a corpus that outlasts it](corpus.md)
 
 ## From a failure to a fix
 
