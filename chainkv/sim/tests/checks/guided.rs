@@ -1,4 +1,4 @@
-//! The guided search's signals that need a system whose roles change.
+//! The guided search's signals, on the store.
 
 use chainkv_sim::ChainKv;
 use reprise_plan::{Plan, SearchStep, Seed};
@@ -23,8 +23,9 @@ fn steered_by(signals: &str) -> Vec<Plan> {
 }
 
 #[test]
-fn stale_views_and_the_same_probe_across_nodes_each_steer_a_search() {
+fn probes_and_sequences_each_steer_a_search_and_removed_signals_are_ignored() {
     let unsteered = steered_by("[]");
-    assert!(steered_by("['stale_view']") != unsteered);
-    assert!(steered_by("['echoes']") != unsteered);
+    assert!(steered_by("['probes']") != unsteered);
+    assert!(steered_by("['sequences']") != unsteered);
+    assert!(steered_by("['states', 'ignorance', 'echoes']") == unsteered);
 }

@@ -1,6 +1,6 @@
 //! How whoever starts a run follows it.
 
-use crate::{Answer, DamageKind, StandIn, Survival};
+use crate::{Answer, StandIn, Survival};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind, TraceEvent, TraceHash, TraceOptions};
 
@@ -94,8 +94,6 @@ pub struct Condition {
     pub stopped: bool,
     /// A partition or a swizzle has singled it out.
     pub cut_off: bool,
-    /// The latest damage to its disk.
-    pub damage: Option<DamageKind>,
     /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
     pub scar: u32,
 }

@@ -40,11 +40,7 @@ pub(super) struct Shares {
 
 impl Shares {
     pub fn new(rules: &GuidedRules) -> Shares {
-        let older = |name| match name {
-            "random" => rules.fresh_percent,
-            "targeted_faults" => rules.pointed_percent,
-            _ => None,
-        };
+        let older = |name| rules.fresh_percent.filter(|_| name == "random");
         let accounts = SPECIALISTS.iter().map(|it| Account {
             base: rules.shares.get(it.name).copied().or(older(it.name)).unwrap_or(it.share),
             factor_percent: 100,

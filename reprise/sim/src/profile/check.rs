@@ -38,7 +38,6 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     span("siege.lasts", rules.siege.lasts)?;
     percent("guided.read_after_write_percent", rules.guided.read_after_write_percent)?;
     percent("guided.fresh_percent", rules.guided.fresh_percent.unwrap_or(0))?;
-    percent("guided.pointed_percent", rules.guided.pointed_percent.unwrap_or(0))?;
     for (name, &share) in &rules.guided.shares {
         let field = format!("guided.shares.{name}");
         one_of(&field, name, crate::explore::SPECIALISTS.iter().map(|it| it.name))?;

@@ -117,9 +117,11 @@ pub(crate) struct GuidedRules {
     pub signals: Vec<Signal>,
     /// Replaces the usual share of each specialist that it names.
     pub shares: BTreeMap<String, u32>,
-    /// Older names for `shares.random` and `shares.targeted_faults`.
+    /// An older name for `shares.random`.
     pub fresh_percent: Option<u32>,
-    pub pointed_percent: Option<u32>,
+    /// Old profiles give the share of a style of mutation that is gone.
+    #[serde(default, rename = "pointed_percent")]
+    _pointed_percent: serde::de::IgnoredAny,
 }
 
 /// A kind of feature: one way in which a moment of a run can be new.
@@ -133,17 +135,9 @@ pub(crate) enum Signal {
     Probes,
     /// On one node, one marker or fault came straight after another.
     Sequences,
-    /// The nodes had some combination of roles, absences and damage.
-    States,
     /// A node had a marker while so many others were ahead of it, by a number in its description.
     #[serde(alias = "standings")]
     CounterOrder,
-    /// A node had a marker when it, and so many others, had not heard that roles had changed.
-    #[serde(alias = "ignorance")]
-    StaleView,
-    /// A node was the second, the third or a later one to have a marker in quick succession.
-    #[serde(alias = "echoes")]
-    SameProbeAcrossNodes,
     /// A node with some roles handled a kind of message from a node with some roles.
     Messages,
     /// A node reached some disk call with certain changes unsynced.
@@ -155,6 +149,9 @@ pub(crate) enum Signal {
     Margins,
     /// An executable synced, renamed, connected or the like from some stack. That is a marker.
     CallSites,
+    /// Old profiles may name these, which found no bugs sooner and are gone.
+    #[serde(rename = "states", alias = "ignorance", alias = "echoes")]
+    Removed,
 }
 
 impl Rules {

@@ -54,9 +54,6 @@ impl World<'_> {
                 state.nodes.iter().for_each(|node| nodes[node.index()].cut_off = true);
             }
         }
-        for damage in &self.damage {
-            nodes[damage.node.index()].damage = Some(damage.kind);
-        }
         self.recorder.watcher.surveyed(&nodes[..self.node_count.into()], self.survival, describe);
     }
 }

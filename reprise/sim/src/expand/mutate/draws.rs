@@ -63,14 +63,6 @@ impl<'a> Mutator<'a> {
         self.plan.faults.last_mut().expect("it was just added").crash_point = Some(point);
     }
 
-    /// Adds a fault on the moment's node, within a few calls of its probe if it has one.
-    pub fn add_at_moment(&mut self, moment: &Moment, lasts: Span, action: Action) {
-        let on = moment.probe.and_then(|probe| self.trigger(Some(probe)));
-        let target = if on.is_some() { Target::Prober } else { Target::Nodes(vec![moment.node]) };
-        // A probe of the calm will now be hit at another time, so it is awaited early.
-        self.add_on(moment.at.min(self.plan.calm_at), on, lasts, target, action);
-    }
-
     /// Has most of the timed faults that began before `at`, and held after `since`, end at `end`.
     pub fn hand_over(&mut self, since: Span, at: Span, end: Span) {
         for fault in self.plan.faults.iter_mut().filter(|it| is_event(it) && it.on.is_none()) {

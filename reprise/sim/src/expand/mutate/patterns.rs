@@ -8,7 +8,6 @@ use reprise_plan::{Action, Chance, Fault, NodeId, Pick, Span, Target};
 /// Each pattern is tried in turn with its chance. What is left over makes an episode.
 const DELAYED_MESSAGES_PERCENT: u32 = 25;
 const ROLLING_OUTAGE_PERCENT: u32 = 40;
-const REPEATED_CRASH_PERCENT: u32 = 10;
 
 impl Mutator<'_> {
     /// Adds patterns, one after another, until there are about `count` more faults.
@@ -25,8 +24,6 @@ impl Mutator<'_> {
             } else if self.dice.percent(ROLLING_OUTAGE_PERCENT) {
                 let rounds = self.dice.between(1, left.min(4));
                 self.add_rolling_outage(&moment, rounds)
-            } else if moment.probe.is_some() && self.dice.percent(REPEATED_CRASH_PERCENT) {
-                self.add_repeated_crash(&moment)
             } else {
                 let count = self.dice.between(1, left.min(5));
                 self.add_episode(&moment, count)
@@ -115,20 +112,6 @@ impl Mutator<'_> {
                 _ => Action::Reorder { pick, by: self.reaction_times(5, 200) },
             },
         )
-    }
-
-    /// The same crash at the same place in the code, again and again, for damage that builds up.
-    fn add_repeated_crash(&mut self, moment: &Moment) -> Span {
-        let Some(action) = self.plain(&["power_loss", "power_loss", "crash"]) else {
-            return moment.at;
-        };
-        let (on, mut at) = (self.trigger(moment.probe), moment.at.min(self.plan.calm_at));
-        for _ in 0..self.dice.between(2, 6) {
-            let lasts = self.reaction_times(0, 5);
-            self.add_on(at, on.clone(), lasts, Target::Prober, action.clone());
-            at += self.reaction_times(1, 50);
-        }
-        at
     }
 
     /// A node that is killed may as well be back at once. Any other must be away for long enough to be missed.

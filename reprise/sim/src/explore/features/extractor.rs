@@ -1,6 +1,5 @@
 //! Follows one run, and lists the features that it shows.
 
-use super::causality::CausalTracker;
 use super::counters::Counters;
 use super::line_shape::line_shape;
 use super::margins::Margins;
@@ -18,13 +17,9 @@ const EVENTS_MAX: u64 = 1 << 17;
 /// A sync or a rename for which the caller waits usually ends a large piece of work, such as a
 /// checkpoint, that is only one event.
 const EVENTS_PER_BLOCKING_CALL: u64 = 25;
-const MESSAGE_MARKERS_PERCENT: u32 = 100;
-const LOG_MARKERS_PERCENT: u32 = 100;
 
 #[derive(Clone, Default)]
 struct Node {
-    /// Others took new roles while it was away, and it has taken none since.
-    missed_a_change: bool,
     /// The event that started its process.
     booted: u64,
     /// Its latest marker or fault.
@@ -55,12 +50,8 @@ pub(in crate::explore) struct Extractor<'a> {
     /// The first events of the last idle gap and of this one, and when this one ends.
     gaps: (u64, u64, Span),
     nodes: Vec<Node>,
-    state: u64,
     counters: Counters,
-    causality: CausalTracker,
     margins: Margins,
-    /// For each marker, until when another node's counts as the same step, and how many have.
-    steps: FxHashMap<u64, (Span, u64)>,
     /// The markers since the last survey. A node can be described only once its handler returns.
     undescribed: Vec<(u64, Moment)>,
     /// The latest marker on any node, if no write has been acknowledged since.
@@ -95,11 +86,8 @@ impl<'a> Extractor<'a> {
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
-            state: 0,
             counters: Counters::new(catalog.nodes),
-            causality: CausalTracker::new(catalog.nodes),
             margins: Margins::new(catalog.nodes),
-            steps: FxHashMap::default(),
             undescribed: Vec::new(),
             unacknowledged: None,
             disk_calls: Vec::new(),
@@ -168,28 +156,12 @@ impl<'a> Extractor<'a> {
         if let count @ ..=2 = *count {
             self.hit(Signal::Probes, mix(marker, count.into()));
         }
-        if let Some(view) = self.causality.stale_view(self.present.node) {
-            self.hit(Signal::StaleView, mix(marker, view.key()));
-        }
-        self.count_step(marker);
         self.happened(marker);
         self.unacknowledged = Some(marker);
         if self.counts(Signal::CounterOrder) {
             self.undescribed.push((marker, self.present));
         }
         true
-    }
-
-    /// When a step is going round the nodes, some have taken it and the others have not.
-    fn count_step(&mut self, marker: u64) {
-        let (until, nodes) = self.steps.entry(marker).or_default();
-        if self.present.at >= *until {
-            (*until, *nodes) = (self.present.at + self.idle_gap / 8, 0);
-        }
-        *nodes += 1;
-        if let nodes @ 2.. = *nodes {
-            self.hit(Signal::SameProbeAcrossNodes, mix(marker, nodes));
-        }
     }
 
     fn receives(&mut self, handler: &Handler) {
@@ -206,7 +178,7 @@ impl<'a> Extractor<'a> {
         }
         if is_stale {
             self.mark(mix(kind_hash, outlived_a_process.into()));
-        } else if MESSAGE_MARKERS_PERCENT > 0 {
+        } else {
             self.mark(kind_hash);
         }
     }
@@ -237,12 +209,15 @@ impl<'a> Extractor<'a> {
         self.present = present;
     }
 
-    /// A node's abstract state. What one that is away believes makes no difference to the others.
-    fn key(&self, node: usize) -> u64 {
-        let condition @ Condition { roles, damage, .. } = self.present.conditions[node];
-        let damage = damage.map_or(0, |kind| 1 + kind as u64);
-        let roles = if condition.is_away() { u64::MAX } else { roles.into() };
-        mix(roles, damage << 1 | u64::from(self.nodes[node].missed_a_change))
+    /// Marks each node that has gained roles, unless it is away.
+    fn note_role_changes(&mut self, before: &[Condition], now: &[Condition]) {
+        for (node, (before, now)) in (0..).map(NodeId).zip(before.iter().zip(now)) {
+            let gained = now.roles & !before.roles;
+            if gained != 0 && !before.down && !now.is_away() {
+                self.present.node = node;
+                self.mark(gained.into());
+            }
+        }
     }
 }
 
@@ -260,7 +235,6 @@ impl Watcher for Extractor<'_> {
         self.disk_calls.clear();
         if handler.at >= self.gaps.2 {
             self.gaps = (self.gaps.1, handler.number, handler.at + self.idle_gap);
-            self.causality.idle_gap_passed();
         }
         // A machine that runs a client program counts as a client.
         let actor = match handler.actor {
@@ -280,20 +254,13 @@ impl Watcher for Extractor<'_> {
             }
             _ => return,
         };
-        let sent_in = handler.cause.filter(|_| handler.kind == EventKind::Message);
-        self.causality.handles(node, handler.number, sent_in);
         match handler.kind {
             EventKind::Boot => {
                 self.node().booted = handler.number;
                 self.margins.booted(node);
                 self.mark(hash_bytes(handler.label.as_bytes()));
             }
-            EventKind::Fault => {
-                if matches!(handler.label, "wipe" | "rollback") {
-                    self.causality.forgets(node);
-                }
-                self.happened(hash_bytes(handler.label.as_bytes()));
-            }
+            EventKind::Fault => self.happened(hash_bytes(handler.label.as_bytes())),
             EventKind::Message => self.receives(handler),
             _ => {}
         }
@@ -314,7 +281,7 @@ impl Watcher for Extractor<'_> {
     }
 
     fn logged(&mut self, node: NodeId, line: std::fmt::Arguments<'_>) -> bool {
-        LOG_MARKERS_PERCENT > 0 && self.is_node(node) && self.mark(line_shape(line))
+        self.is_node(node) && self.mark(line_shape(line))
     }
 
     fn called(&mut self, node: NodeId, site: u64) -> bool {
@@ -377,36 +344,8 @@ impl Watcher for Extractor<'_> {
     fn surveyed(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
         self.may_stop |= survival != Survival::Everything;
         let before = self.present.conditions;
-        let changed = (0..conditions.len()).find(|&node| before[node] != conditions[node]);
-        if let Some(changed) = changed {
-            self.present.conditions[..conditions.len()].copy_from_slice(conditions);
-            self.note_role_changes(&before, conditions);
-            // A sum is the same whichever node is which.
-            let state = (0..conditions.len()).fold(0u64, |sum, it| sum.wrapping_add(self.key(it)));
-            if std::mem::replace(&mut self.state, state) != state {
-                self.present.node = NodeId(changed as u8);
-                self.hit(Signal::States, state);
-            }
-        }
+        self.present.conditions[..conditions.len()].copy_from_slice(conditions);
+        self.note_role_changes(&before, conditions);
         self.compare_nodes(conditions, describe);
-    }
-}
-
-impl Extractor<'_> {
-    fn note_role_changes(&mut self, before: &[Condition], now: &[Condition]) {
-        let gained = |node: usize| match before[node].down || now[node].is_away() {
-            true => 0,
-            false => now[node].roles & !before[node].roles,
-        };
-        let any_gained = (0..now.len()).any(|node| gained(node) != 0);
-        for (index, condition) in now.iter().enumerate() {
-            self.nodes[index].missed_a_change |= any_gained && condition.is_away();
-            if gained(index) != 0 {
-                self.present.node = NodeId(index as u8);
-                self.node().missed_a_change = false;
-                self.causality.took_a_role(self.present.node);
-                self.mark(gained(index).into());
-            }
-        }
     }
 }

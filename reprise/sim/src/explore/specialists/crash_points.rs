@@ -21,7 +21,7 @@ const AFTER_RARE_FEATURE_PERCENT: u32 = 40;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = match context.dice.percent(AFTER_RARE_FEATURE_PERCENT) {
-        true => context.rare_feature()?.1,
+        true => context.rare_feature()?,
         false => context.features.least_tried(Signal::CrashPoints, 8, context.dice)?,
     };
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);

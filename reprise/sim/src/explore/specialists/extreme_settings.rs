@@ -10,7 +10,7 @@ const FROM_RARE_FEATURE_PERCENT: u32 = 25;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     if context.dice.percent(FROM_RARE_FEATURE_PERCENT)
-        && let Some((_, entry)) = context.rare_feature()
+        && let Some(entry) = context.rare_feature()
     {
         let mut mutator = context.mutate(&entry);
         move_to_limits(&mut mutator, 30);

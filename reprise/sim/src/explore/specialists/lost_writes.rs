@@ -11,7 +11,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let is_after_write = context.dice.percent(35);
     let entry = match is_after_write {
         true => context.features.rare(Signal::Acknowledgements, 8, context.dice)?,
-        false => context.rare_feature()?.1,
+        false => context.rare_feature()?,
     };
     let (mut mutator, mut moment) = (context.mutate(&entry), entry.moment);
     if is_after_write {

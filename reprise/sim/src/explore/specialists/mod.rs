@@ -1,7 +1,7 @@
 //! A *specialist* is one way of making the next plan, aimed at one kind of bug. Each run comes from
 //! one specialist, and all of them learn from every run through the shared [`FeatureMap`].
 //!
-//! To add one, write a file with a `propose` function (`targeted_faults.rs` is a short example) and
+//! To add one, write a file with a `propose` function (`rare_features.rs` is a short example) and
 //! add its line below. A profile can then set its share, or switch it off, under `[guided.shares]`.
 
 use super::feature_map::{Entry, FeatureMap};
@@ -20,11 +20,10 @@ macro_rules! specialists {
 }
 
 specialists! {
-    random: 17,
+    random: 21,
     extreme_settings: 10,
     unreliable_cluster: 5,
     rare_features: 22,
-    targeted_faults: 4,
     role_changes: 5,
     message_races: 6,
     stale_reads: 6,
@@ -48,18 +47,10 @@ pub(super) struct Context<'a> {
     pub dice: &'a mut Dice,
 }
 
-/// The signals whose rare features are worth going back to: how often each is chosen, and from how
-/// many features the rarest is taken.
-const RARE_SIGNALS: [(Signal, usize, usize); 6] = [
-    (Signal::Probes, 4, 16),
-    (Signal::Sequences, 3, 16),
-    (Signal::States, 1, 16),
-    (Signal::CounterOrder, 4, 16),
-    // There are few of these, and the next step from one takes hundreds of mutations.
-    (Signal::StaleView, 4, 64),
-    // A step that only some nodes have taken is a good place for a partition, however common.
-    (Signal::SameProbeAcrossNodes, 2, 1),
-];
+/// The signals whose rare features are worth going back to.
+const RARE_SIGNALS: [Signal; 3] = [Signal::Probes, Signal::Sequences, Signal::CounterOrder];
+/// The rarest of so many features is taken.
+const DRAWS: usize = 16;
 
 impl<'a> Context<'a> {
     /// Begins a plan with new settings, a new workload and no faults.
@@ -80,10 +71,9 @@ impl<'a> Context<'a> {
 
     /// A feature that few runs have shown. Signals take turns, so that one with countless features
     /// cannot crowd out the rest.
-    pub fn rare_feature(&mut self) -> Option<(Signal, Entry)> {
-        let known = RARE_SIGNALS.iter().filter(|(signal, ..)| self.features.count(*signal) > 0);
-        let turns: Vec<_> = known.flat_map(|it| std::iter::repeat_n(it, it.1)).collect();
-        let &&(signal, _, draws) = self.dice.pick(&turns)?;
-        Some((signal, self.features.rare(signal, draws, self.dice)?))
+    pub fn rare_feature(&mut self) -> Option<Entry> {
+        let known = RARE_SIGNALS.into_iter().filter(|&signal| self.features.count(signal) > 0);
+        let signal = *self.dice.pick(&known.collect::<Vec<_>>())?;
+        self.features.rare(signal, DRAWS, self.dice)
     }
 }

@@ -2,22 +2,19 @@
 //! general-purpose specialist: it assumes nothing about the bug.
 
 use super::Context;
-use crate::profile::Signal;
 use reprise_plan::Plan;
 
+const QUORUM_SHIFT_PERCENT: u32 = 12;
+const SMALL_MUTATION_PERCENT: u32 = 20;
+
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let (signal, entry) = context.rare_feature()?;
+    let entry = context.rare_feature()?;
     let (mut mutator, moment) = (context.mutate(&entry), &entry.moment);
-    let (quorum_shift_percent, small_percent) = match signal {
-        Signal::SameProbeAcrossNodes => (70, 20),
-        Signal::StaleView => (5, 40),
-        _ => (12, 20),
-    };
-    Some(if mutator.can_shift_quorum() && mutator.dice.percent(quorum_shift_percent) {
+    Some(if mutator.can_shift_quorum() && mutator.dice.percent(QUORUM_SHIFT_PERCENT) {
         mutator.keep_until(moment.at);
         mutator.add_quorum_shift(moment);
         mutator.close(moment.at)
-    } else if mutator.dice.percent(small_percent) {
+    } else if mutator.dice.percent(SMALL_MUTATION_PERCENT) {
         mutator.small_mutation(moment)
     } else {
         mutator.large_mutation(moment)

@@ -12,7 +12,7 @@ const KINDS: [&str; 7] =
     ["partition", "partition", "partition", "crash", "crash", "power_loss", "pause"];
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let (_, entry) = context.rare_feature()?;
+    let entry = context.rare_feature()?;
     let is_new = context.dice.percent(NEW_PLAN_PERCENT);
     let mut mutator = if is_new { context.new_plan() } else { context.mutate(&entry) };
     let (mut at, roles) = (entry.moment.at, &context.catalog.roles);

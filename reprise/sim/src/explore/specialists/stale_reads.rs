@@ -10,7 +10,7 @@ use reprise_plan::{Chance, NodeId, Pick, Plan, Span, Target, Trigger};
 const DURING_FAILOVER_PERCENT: u32 = 50;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let (_, entry) = context.rare_feature()?;
+    let entry = context.rare_feature()?;
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
     let reader = moment.local_reader.filter(|_| mutator.dice.percent(85));
     let reader = reader.unwrap_or_else(|| mutator.principal(&moment));
