@@ -34,6 +34,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Bugs of many steps](multi-step-bugs.md)
 - [Dividing a cluster](divided-clusters.md)
 - [One hunt, and a corpus that outlasts it](corpus.md)
+- [Specialists](specialists.md): finding bugs with only the checks that a client can make
 
 ## From a failure to a fix
 

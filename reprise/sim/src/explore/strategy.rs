@@ -85,6 +85,7 @@ impl Strategy {
         watcher: &mut dyn Watcher,
     ) -> Result<(Outcome, Observation), PlanError> {
         let mut signals = self.rules.guided.signals.clone();
+        signals.retain(|&it| it != Signal::Removed);
         signals.retain(|&it| it != Signal::CounterOrder || candidate.compares_counters);
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
