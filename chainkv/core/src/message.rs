@@ -145,14 +145,16 @@ pub struct Delays {
     pub round_trip_ms: u32,
     /// Its longest recent step of a checkpoint.
     pub checkpoint_ms: u32,
+    /// Its longest recent round of lookups for the keys of logged commands.
+    pub lookup_ms: u32,
 }
 
-layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms });
+layout!(struct Delays { sync_ms, round_trip_ms, checkpoint_ms, lookup_ms });
 
 /// What is slow about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Slowness {
-    /// Its syncs.
+    /// Its syncs, or its reads.
     #[error("disk")]
     Disk,
     /// Its round trips.

@@ -170,6 +170,7 @@ impl Protocol {
             is_voter: self.voter,
             is_congested: store.is_congested(),
             checkpoint_step: store.checkpoint_step(),
+            lookup_round: store.lookup_round(),
         };
         self.health.tick(now, sample);
         // A long lookup may be a stuck disk or just much work. A sync tells which.

@@ -174,6 +174,11 @@ impl Store {
         Ok(())
     }
 
+    /// Tells one round of lookups for entries from the next, while one is under way.
+    pub(crate) fn lookup_round(&self) -> Option<u64> {
+        (self.lookups.for_writes > 0).then_some(self.applied().index)
+    }
+
     /// Whether any lookup holds a view of the engine.
     pub(super) fn is_looking_up(&self) -> bool {
         self.lookups.under_way > 0

@@ -1,4 +1,4 @@
-//! Times this node's own syncs and checkpoints.
+//! Times this node's own syncs, lookups and checkpoints.
 
 use super::Sample;
 use crate::protocol::timeouts::{CHECKPOINT_MEMORY, TICK};
@@ -41,6 +41,43 @@ impl SyncMeter {
     /// The mean of the latest syncs, or the age of the one under way if that is more.
     pub(in crate::protocol) fn latency(&self, now: Instant) -> Span {
         (self.total / self.count.max(1)).max(self.age(now))
+    }
+}
+
+/// Times the rounds of lookups that come before entries are applied, to the nearest tick. Every member
+/// looks up the same keys, so the times can be compared. Syncs alone would miss a disk whose reads
+/// are throttled: it holds up the chain, and so has little to sync.
+#[derive(Default)]
+pub(super) struct LookupMeter {
+    round: Option<u64>,
+    age: Span,
+    /// The age that the round before reached, if this one followed it at once.
+    previous: Span,
+    longest: Option<(Span, Instant)>,
+}
+
+impl LookupMeter {
+    pub(super) fn tick(&mut self, now: Instant, elapsed: Span, sample: &Sample) {
+        (self.previous, self.age) = match sample.lookup_round {
+            None => (Span::ZERO, Span::ZERO),
+            round if round == self.round => (self.previous, self.age + elapsed),
+            Some(_) => (self.age, Span::ZERO),
+        };
+        self.round = sample.lookup_round;
+        self.longest.take_if(|(_, at)| now.since(*at) >= CHECKPOINT_MEMORY);
+        if self.round.is_some() && self.age >= self.longest() {
+            self.longest = Some((self.age, now));
+        }
+    }
+
+    /// How long rounds are taking now.
+    pub(super) fn latency(&self) -> Span {
+        self.age.max(self.previous)
+    }
+
+    /// Remembered for a while, so that a node that has finished still shows what is usual.
+    pub(super) fn longest(&self) -> Span {
+        self.longest.map_or(Span::ZERO, |(took, _)| took)
     }
 }
 

@@ -15,7 +15,7 @@ pub(super) use peers::{Peers, are_linked};
 use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, TICK};
 use crate::chain::MAJORITY;
 use crate::{Chain, Delays, NODES, Settings, Slowness};
-use meters::{CheckpointMeter, SyncMeter};
+use meters::{CheckpointMeter, LookupMeter, SyncMeter};
 use reprise_host::{Instant, NodeId, Span};
 
 /// A delay is too long if it exceeds this many times the usual one, by more than a setting allows.
@@ -60,6 +60,8 @@ pub(super) struct Sample {
     pub(super) is_congested: bool,
     /// A number that changes with each step of a checkpoint, while one is under way.
     pub(super) checkpoint_step: Option<u64>,
+    /// Likewise for each round of lookups that entries are waiting for.
+    pub(super) lookup_round: Option<u64>,
 }
 
 pub(super) struct Health {
@@ -68,6 +70,7 @@ pub(super) struct Health {
     pub(super) peers: Peers,
     pub(super) syncs: SyncMeter,
     checkpoints: CheckpointMeter,
+    lookups: LookupMeter,
     sample: Sample,
     ticked_at: Instant,
     /// Rises while this node is slow and falls while it is not. Once it is high enough `slow` is
@@ -95,6 +98,7 @@ impl Health {
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             syncs: SyncMeter::default(),
             checkpoints: CheckpointMeter::default(),
+            lookups: LookupMeter::default(),
             sample: Sample::default(),
             ticked_at: Instant(Span::ZERO),
             score: Span::ZERO,
@@ -128,6 +132,7 @@ impl Health {
         let has_committed = sample.committed > self.sample.committed;
         (self.sample, self.ticked_at) = (sample, now);
         self.checkpoints.tick(now, elapsed, &sample);
+        self.lookups.tick(now, elapsed, &sample);
         self.judge_self(now, elapsed);
         self.syncs.tick();
 
@@ -181,7 +186,10 @@ impl Health {
         let (own, divisor) = (self.delays(now), if self.slow.is_some() { 2 } else { 1 });
         let floor = Span::millis(2 * self.settings.slow_ms);
         let round_trip_max = floor + self.usual(now, |it| it.round_trip_ms) * TIMES_USUAL;
-        if millis(own.sync_ms) > self.sync_max(now) / divisor {
+        let lookup_max = floor + TICK + self.usual(now, |it| it.lookup_ms) * TIMES_USUAL;
+        if self.lookups.latency() > lookup_max / divisor
+            || millis(own.sync_ms) > self.sync_max(now) / divisor
+        {
             Some(Slowness::Disk)
         } else {
             (millis(own.round_trip_ms) > round_trip_max / divisor).then_some(Slowness::Link)
@@ -212,6 +220,7 @@ impl Health {
             sync_ms: ms(self.syncs.latency(now)),
             round_trip_ms: ms(self.peers.round_trip(now)),
             checkpoint_ms: ms(self.checkpoints.longest_step()),
+            lookup_ms: ms(self.lookups.longest()),
         }
     }
 

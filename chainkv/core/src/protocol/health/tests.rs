@@ -19,6 +19,8 @@ struct State {
     delay_ms: u64,
     /// How long each step of a checkpoint takes, if one is under way.
     step_ms: Option<u64>,
+    /// Likewise for rounds of lookups.
+    lookup_ms: Option<u64>,
     is_congested: bool,
     is_up: bool,
     hears_peers: bool,
@@ -29,6 +31,7 @@ const WELL: State = State {
     sync_ms: 1,
     delay_ms: 0,
     step_ms: None,
+    lookup_ms: None,
     is_congested: false,
     is_up: true,
     hears_peers: true,
@@ -41,6 +44,10 @@ const fn syncs_in(sync_ms: u64) -> State {
 
 const fn checkpoints(step_ms: u64, is_congested: bool) -> State {
     State { step_ms: Some(step_ms), is_congested, commits: false, ..WELL }
+}
+
+const fn looks_up_in(round_ms: u64) -> State {
+    State { lookup_ms: Some(round_ms), ..WELL }
 }
 
 /// A node's state, by the milliseconds since the incident began.
@@ -72,6 +79,7 @@ fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
                     is_voter: true,
                     is_congested,
                     checkpoint_step,
+                    lookup_round: state(me).lookup_ms.map(|round| time / round),
                 };
                 node.tick(now, sample);
                 sent.push((time + delay_ms, me, status(node, is_congested, now)));
@@ -104,7 +112,7 @@ fn each_incident_gets_its_verdict_in_time() {
     let well: Script = |_| WELL;
     // Each verdict comes with the time by which it must have been reached. No other may be.
     #[rustfmt::skip]
-    let table: [Row<'_>; 18] = [
+    let table: [Row<'_>; 21] = [
         ("nothing is wrong", well, well, &[]),
         ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, Trouble::Silent))]),
         ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, Trouble::OneWayLink))]),
@@ -118,6 +126,9 @@ fn each_incident_gets_its_verdict_in_time() {
         ("a slow disk recovers", |at| syncs_in(if at < 10_000 { 900 } else { 1 }), well, &[(2_250, slow(Disk)), (12_500, Healthy)]),
         ("a disk hovers at the limit", |at| syncs_in(if at % 8_000 < 4_000 { 35 } else { 25 }), well, &[(2_250, slow(Disk))]),
         ("every disk is slow", |_| syncs_in(900), |_| syncs_in(700), &[]),
+        ("a disk's reads are throttled, which once stopped writes for 25 s", |_| looks_up_in(2_700), |_| looks_up_in(2), &[(2_750, slow(Disk))]),
+        ("every disk reads slowly, and one goes on after the others", |_| looks_up_in(6_000), |at| if at % 6_000 < 2_000 { looks_up_in(3_000) } else { WELL }, &[]),
+        ("one node's cache is cold", |_| looks_up_in(100), |_| looks_up_in(2), &[]),
         ("a link is slow", |_| State { delay_ms: 100, ..WELL }, well, &[(3_000, slow(Link))]),
         ("every link is slow", |_| State { delay_ms: 150, ..WELL }, |_| State { delay_ms: 100, ..WELL }, &[]),
         ("one node's checkpoint stops", |_| checkpoints(FOREVER, true), well, &[(0, Overloaded), (2_250, slow(Checkpoint))]),
