@@ -94,6 +94,9 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Transfers that can be retried](transfer-ids.md), and scans, backups and planned stops
 - [One sync and one round trip for a pipeline](mixed-pipelines.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)
+- [A snapshot that resumes from any peer](resumable-snapshots.md)
+- [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
+- [Checks that state promises, and a deadline that follows progress](checks-that-state-promises.md)
 - [Auditing the store from outside](outside-audit.md)
 - [Auditing every promise](auditing-every-promise.md), the tester's above all
 - [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)

@@ -35,6 +35,8 @@ pub enum Fact {
     LogTrimmed,
     /// So much of a peer's snapshot is durable.
     SnapshotSaved { bytes: u64 },
+    /// It no longer needs that snapshot.
+    SnapshotDiscarded,
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
     /// It copied entries until it had all of a peer's log.

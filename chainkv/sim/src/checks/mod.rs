@@ -286,11 +286,11 @@ impl Checks {
                 Ok(())
             }
             Fact::SnapshotSaved { bytes } => {
-                let verdict = self.rebuilds.saved(world, node, bytes);
+                let verdict = self.rebuilds.saved(world, &self.chains, node, bytes);
                 self.defer(world, verdict);
                 Ok(())
             }
-            Fact::CaughtUp => {
+            Fact::SnapshotDiscarded => {
                 self.rebuilds.forget(node);
                 Ok(())
             }

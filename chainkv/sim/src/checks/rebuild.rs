@@ -4,6 +4,7 @@
 //! It leaves alone a rebuild whose disk was damaged, and one whose peers could not keep the log for
 //! it: because `log_pin_bytes` is small, its messages were lost, or two of them were away too.
 
+use super::Chains;
 use super::efficiency::PROPERTY;
 use super::excuses::faults_since;
 use chainkv_core::{NODES, Settings};
@@ -42,16 +43,13 @@ impl Rebuilds {
     pub fn saved(
         &mut self,
         world: &dyn Inspector,
+        chains: &Chains,
         node: NodeId,
         bytes: u64,
     ) -> Result<(), Violation> {
         let (now, slot) = (world.now(), &mut self.under_way[node.index()]);
         let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
-        *slot = (bytes > 0).then(|| Rebuild {
-            began: slot.map_or(now, |it| it.began),
-            saved_at: now,
-            bytes,
-        });
+        *slot = Some(Rebuild { began: slot.map_or(now, |it| it.began), saved_at: now, bytes });
         let is_judged = |lost: &Rebuild| self.is_judged && lost.saved_at >= lost.began + LOST_MIN;
         let Some(lost) = lost.filter(is_judged) else { return Ok(()) };
         let faults = faults_since(world, lost.began + LOST_MIN / 2);
@@ -59,7 +57,7 @@ impl Rebuilds {
         let only_stops = faults
             .iter()
             .all(|fault| matches!(fault.action, Action::Crash | Action::PowerLoss | Action::Pause));
-        if !only_stops || struck.collect::<BTreeSet<_>>().len() > 1 {
+        if !only_stops || chains.has_had_planned_stop || struck.collect::<BTreeSet<_>>().len() > 1 {
             return Ok(());
         }
         let Rebuild { began, saved_at, bytes } = lost;

@@ -23,7 +23,7 @@ impl Sabotage for Follows {
     }
 
     fn announce(&mut self, fact: Fact) -> Option<Fact> {
-        if let Fact::SnapshotSaved { bytes: bytes @ 1.. } = fact
+        if let Fact::SnapshotSaved { bytes } = fact
             && self.is_rebuilt
         {
             SAVED.lock().unwrap().push(bytes);

@@ -100,6 +100,7 @@ impl SnapshotReceiver {
     fn discard(&mut self, io: &mut Io<'_>) {
         if let Some(file) = self.file.take() {
             sometimes!(io.host, "snapshot.discarded");
+            announce!(io.host, Fact::SnapshotDiscarded);
             (self.received, self.gathered, self.total_bytes) = (None, None, 0);
             file.discard(io.host);
         }
@@ -116,7 +117,9 @@ impl SnapshotReceiver {
     pub(in crate::protocol) fn written(&mut self, io: &mut Io<'_>, file: Incoming) {
         let cursor = file.cursor();
         sometimes!(io.host, self.received.is_none() && cursor.has_begun(), "snapshot.reopened");
-        announce!(io.host, Fact::SnapshotSaved { bytes: cursor.bytes });
+        if cursor.has_begun() && !cursor.is_complete() {
+            announce!(io.host, Fact::SnapshotSaved { bytes: cursor.bytes });
+        }
         self.received.get_or_insert_with(|| cursor.clone());
         if !self.gathered.as_ref().is_some_and(|chunk| chunk.is_first) {
             self.saved = cursor.clone();

@@ -12,6 +12,7 @@ pub(in crate::protocol) struct SyncMeter {
     total: Span,
     count: u64,
     has_ticked: bool,
+    is_stale: bool,
 }
 
 impl SyncMeter {
@@ -31,7 +32,12 @@ impl SyncMeter {
     }
 
     pub(super) fn tick(&mut self) {
-        self.has_ticked = true;
+        self.is_stale = core::mem::replace(&mut self.has_ticked, true);
+    }
+
+    /// Whether no sync ended between the last two ticks.
+    pub(super) fn is_stale(&self) -> bool {
+        self.is_stale
     }
 
     pub(super) fn age(&self, now: Instant) -> Span {

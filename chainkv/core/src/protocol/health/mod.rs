@@ -244,7 +244,12 @@ impl Health {
         let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
         let floor = Span::millis(self.settings.slow_ms);
         let stands_out = |took| took > floor && took > self.sync_max(now);
-        self.score > Span::ZERO || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)))
+        let is_being_judged = self.score > Span::ZERO && self.slow.is_none();
+        // Waits grow with the latest sync, so a long one must not speak for a disk that has recovered.
+        let is_in_doubt = self.score > Span::ZERO
+            || self.syncs.latency(now) > TICK
+            || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)));
+        is_being_judged || (is_in_doubt && self.syncs.is_stale())
     }
 
     /// How long the disks and links of these nodes may hold up an answer. A disk that is far slower
