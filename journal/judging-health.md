@@ -37,8 +37,19 @@ The collapse had a second cause. A request of 512 cold keys took longer than its
 wasted. The tail now cuts a request to the number of keys that it has lately looked up in an eighth of the
 timeout, and the gateway asks again for the rest. A fixed cut would have multiplied round trips on quick disks.
 
+Guided search found a third, which is still open. A gateway serves its queue in order, so with one lane, a backlog,
+and writes that take over half of the timeout, each write sets out too late and none is confirmed. Sending the newest
+first after a timeout was built and dropped: the plan still failed, and another overload lost a fifth of its goodput.
+
 In the simulator, writes offered at about 2, 4 and 8 times what slow checkpoints allow succeeded at 295, 296 and 219 a
 second, with no chain change.
+
+## On real machines
+
+One run at `381d040`, on five machines of 4 cores, at 60,000 operations a second on 12 million keys. With 20 ms of
+delay and 5% loss on one node for a minute, the node stayed, and no second fell below 54,000; the p99 rose to 320 ms.
+A disk held to 200 operations a second was at first barely slower than the limit, and was dropped after about 6 s.
+Throughput was under 80% for 2 s, and the node rejoined 5 s after the limit was lifted.
 
 ## Wrong guesses
 
