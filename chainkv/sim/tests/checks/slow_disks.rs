@@ -42,7 +42,7 @@ fn on_slow_disks_one_change_drops_a_dead_member_and_one_takes_it_back() {
     let slow = Story::new().wait("3s").inject(Target::All, slow_by(300)).wait("5s");
     let story = slow.crash("tail").wait("15s").restart("tail").wait("25s");
     for outcome in play(&story.reaches("proposal.waits_for_slow_disk")) {
-        assert_eq!(outcome.stats["chain_changes"], 2);
+        assert_eq!(outcome.stats["chain_changes"], 2, "{:?}", outcome.stats);
     }
 }
 

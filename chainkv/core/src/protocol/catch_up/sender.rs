@@ -30,10 +30,9 @@ impl Sender {
 
     pub(in crate::protocol) fn on_status(&mut self, from: NodeId, status: &Status) {
         let pin = &mut self.pins[from.index()];
-        // Once it has installed its snapshot, it needs only what follows its own log.
-        *pin = pin
-            .filter(|_| !status.caught_up && !status.healthy)
-            .map(|it| it.max(status.rank.index));
+        // Once it has installed its snapshot it needs only what follows its own log, until it has
+        // joined a chain.
+        *pin = pin.filter(|_| !status.healthy).map(|it| it.max(status.rank.index));
     }
 
     pub(in crate::protocol) fn on_fetch(
