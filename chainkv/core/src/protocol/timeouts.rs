@@ -46,7 +46,7 @@ pub(super) const SETTLING: Span = Span::secs(1);
 pub(super) const FORCE_STANDS: Span = Span::secs(10);
 
 /// Under load a non-member is always a little behind. It counts as caught up if it had all of a
-/// peer's log this recently, apart from two syncs.
+/// peer's log this recently, apart from a few syncs.
 pub(super) const CAUGHT_UP_FOR: Span = Span::secs(1);
 
 /// A node that is catching up chooses its source afresh if that has not answered for this long.

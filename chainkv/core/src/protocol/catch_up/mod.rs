@@ -75,7 +75,8 @@ impl CatchUp {
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_caught_up(&self, store: &Store, health: &Health, now: Instant) -> bool {
         let best = health.peers.heard(now).map(|(_, peer)| peer.rank).max();
-        let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 2;
+        // It must still count once it has been invited, the proposer has synced, and it has too.
+        let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 4;
         let was_caught_up = self.caught_up_at.is_some_and(|at| now.since(at) < lasts);
         !self.is_copying_snapshot()
             && (was_caught_up || best.is_some_and(|best| best <= store.log.last()))
