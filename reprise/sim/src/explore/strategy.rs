@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 
 /// So many runs are made before any is mutated, so that what is rare can be told from what is not.
 const RUNS_BEFORE_MUTATIONS: u64 = 40;
+/// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns after
+/// this many runs, and ever fewer later.
+const RUNS_AT_HALF_RANDOM: u32 = 200;
 /// Describing nodes is dear, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
 const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
@@ -50,7 +53,9 @@ impl Strategy {
     /// spent on a random plan, which may give it something.
     pub fn propose(&mut self) -> Candidate {
         let Strategy { rules, catalog, dice, features, shares, runs } = self;
-        let specialist = shares.next().filter(|_| *runs >= RUNS_BEFORE_MUTATIONS);
+        let early = u64::from(RUNS_AT_HALF_RANDOM);
+        let is_random = *runs < RUNS_BEFORE_MUTATIONS || dice.below(early + *runs) < early;
+        let specialist = shares.next().filter(|_| !is_random);
         let mut context = Context { rules, catalog, features, dice };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
