@@ -21,8 +21,8 @@ profile during each optimised build. That needs our own writer for LLVM's indexe
 
 A finding replays exactly on either kind, because the state directory keeps the build itself and both kinds give the same trace.
 
-**Wrong guess.** We expected an incremental build's ID to depend on its history. Editing a constant and undoing the edit
-gave the first ID again. We still promise a reproducible ID only for the optimised build.
+**Wrong guess.** Editing a constant and undoing the edit gave the first ID again, so we hoped that incremental builds were
+reproducible too. After larger edits, two folders with the same source gave different IDs. Only the optimised build promises one.
 
 **A bug that this exposed.** The check for leaked static variables ignored any 8-byte word that had changed before. The new
 layout put a rarely set flag in the same word as one that every run sets, and a test's planted leak went unnoticed. The check now works by byte.

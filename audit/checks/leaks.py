@@ -17,7 +17,6 @@ TRAPPED = {
     "directory": "environment",
     "pid": "process",
     "sleep": "sleep",
-    "logarithm": "floating_point",
     "system_call": "system_call",
 }
 # With what the finding must be named for.

@@ -28,6 +28,16 @@ pub enum SiteKind {
 #[linkme::distributed_slice]
 pub static SITES: [Site];
 
+/// One entry for each site that is reached without a host, so that other systems pay nothing.
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static HOSTLESS_SITES: [u8];
+
+/// What the simulator does when such a site is reached. It answers whether the site fires.
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static HOSTLESS_HOOK: [fn(&'static Site) -> bool];
+
 /// Every site in the program, in an order chosen by the linker. Empty in production.
 pub fn sites() -> &'static [Site] {
     &SITES
@@ -37,8 +47,19 @@ pub fn sites() -> &'static [Site] {
 /// `sometimes!(host, queue.is_full(), "name")`. Faults can be set to strike when it is hit.
 ///
 /// The condition is not evaluated in production, so it must have no effects.
+///
+/// Code with no host at hand writes `sometimes!("name")` or `sometimes!(if condition, "name")`. Such
+/// a hit is counted at the handler's next host call, or at its end.
 #[macro_export]
 macro_rules! sometimes {
+    ($name:literal) => {
+        $crate::sometimes!(if true, $name)
+    };
+    (if $condition:expr, $name:literal) => {
+        if $crate::simulating!() && $condition {
+            $crate::reach_without_host!(Probe, $name);
+        }
+    };
     ($host:expr, $name:literal) => {
         $crate::sometimes!($host, true, $name)
     };
@@ -50,9 +71,13 @@ macro_rules! sometimes {
 }
 
 /// True when the simulator wants the code to do something unusual but legal, such as sending a
-/// short batch or timing out early. Always false in production.
+/// short batch or timing out early. Always false in production. Code with no host at hand writes
+/// `buggify!("name")`.
 #[macro_export]
 macro_rules! buggify {
+    ($name:literal) => {
+        ($crate::simulating!() && $crate::reach_without_host!(Buggify, $name))
+    };
     ($host:expr, $name:literal) => {
         ($crate::simulating!() && $host.buggify($crate::site!(Buggify, $name)))
     };
@@ -119,11 +144,30 @@ mod simulation {
             &SITE
         }};
     }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! reach_without_host {
+        ($kind:ident, $name:literal) => {{
+            #[$crate::private::linkme::distributed_slice($crate::private::HOSTLESS_SITES)]
+            #[linkme(crate = $crate::private::linkme)]
+            static ENTRY: u8 = 0;
+            $crate::private::HOSTLESS_HOOK.iter().any(|reach| reach($crate::site!($kind, $name)))
+        }};
+    }
 }
 
 /// In production the macros' arguments are still type-checked, in a branch that is never taken.
 #[cfg(not(feature = "simulation"))]
 mod production {
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! reach_without_host {
+        ($kind:ident, $name:literal) => {
+            false
+        };
+    }
+
     #[doc(hidden)]
     #[macro_export]
     macro_rules! simulating {

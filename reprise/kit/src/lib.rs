@@ -12,6 +12,7 @@
 
 mod agreement;
 mod calls;
+pub mod engine;
 pub mod registers;
 
 pub use agreement::Agreement;
@@ -22,6 +23,6 @@ pub use reprise_linearizability as linearizability;
 pub use reprise_plan::{PlanError, Setting, Violation, Workload};
 pub use reprise_sim::{
     Answer, Arrival, ClientEvent, Clients, Damage, DamageKind, Dice, Directed, DiskWork, Inspector,
-    Observation, Reaches, Setup, Spec, Strike, Survival, System,
+    KeyDistribution, Observation, Reaches, Setup, Spec, Strike, Survival, System,
 };
 pub use reprise_wire::*;

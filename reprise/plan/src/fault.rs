@@ -214,6 +214,10 @@ pub enum Action {
     JobStall,
     /// The target's next sync fails, and its dirty pages are marked clean without being written.
     SyncFailure,
+    /// The target's next read of a file fails. A later read of the same bytes succeeds.
+    ReadError,
+    /// The target's next write to a file fails, and changes nothing.
+    WriteError,
     /// Calls that would grow the target's disk fail.
     DiskFull,
     /// A bit flips in the target's durable data.
@@ -270,7 +274,7 @@ macro_rules! pick_in {
 
 impl Action {
     /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 30] = [
+    pub const KINDS: [&str; 32] = [
         "crash",
         "power_loss",
         "pause",
@@ -292,6 +296,8 @@ impl Action {
         "disk_slow",
         "job_stall",
         "sync_failure",
+        "read_error",
+        "write_error",
         "disk_full",
         "bit_rot",
         "misdirected_write",
@@ -327,6 +333,8 @@ impl Action {
             Action::DiskSlow { .. } => "disk_slow",
             Action::JobStall => "job_stall",
             Action::SyncFailure => "sync_failure",
+            Action::ReadError => "read_error",
+            Action::WriteError => "write_error",
             Action::DiskFull => "disk_full",
             Action::BitRot => "bit_rot",
             Action::MisdirectedWrite => "misdirected_write",

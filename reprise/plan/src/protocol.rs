@@ -260,7 +260,7 @@ pub enum Leak {
     Process,
     /// A wait in real time.
     Sleep,
-    /// A mathematical function whose last digit depends on the processor.
+    /// A mathematical function whose last digit depends on the processor. Only older builds trap these.
     FloatingPoint,
     /// Any other system call.
     SystemCall,

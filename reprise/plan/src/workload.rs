@@ -25,6 +25,12 @@ pub struct Workload {
     pub keys: u32,
     /// How uneven the keys are: 1 is uniform, and `n` picks the `n`th power of a uniform fraction.
     pub key_skew: u32,
+    /// In place of `key_skew`, the `n`th hottest key gets `1 / n` of the hottest one's operations.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub zipf: bool,
+    /// Other keys become the hot ones this often. Zero is never.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub hot_keys_move_every: Span,
     /// The smallest value, in bytes.
     pub value_bytes_min: u32,
     /// The largest value, in bytes.

@@ -27,7 +27,7 @@ pub struct Programs {
     exits: Exits,
     history: PrintedHistory,
     redis: Option<RegisterClients>,
-    sync_keeps_name: bool,
+    settings: BTreeMap<String, u64>,
     log_lines: u64,
 }
 
@@ -78,7 +78,7 @@ impl System for Programs {
             exits: Exits::new(setup, description.machines.len()),
             history: PrintedHistory::new(setup),
             redis,
-            sync_keeps_name: setup.settings[SYNC_KEEPS_NAME] == 1,
+            settings: setup.settings.clone(),
             log_lines: 0,
         })
     }
@@ -196,7 +196,7 @@ impl Programs {
     }
 
     fn with_disk_model(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
-        violation.evidence.extend(disk_model::assumptions(world, self.sync_keeps_name));
+        violation.evidence.extend(disk_model::assumptions(world, &self.settings));
         violation
     }
 }

@@ -1,13 +1,14 @@
 //! The simulator's own settings.
 
 use crate::Spec;
+use crate::disk::DiskPromises;
 use crate::luck::Latency;
 use crate::world::DEFAULT_BUFFER_BYTES;
 use reprise_plan::Setting;
 use std::collections::BTreeMap;
 
 /// Name, default, least and greatest.
-const SETTINGS: [(&str, u64, u64, u64); 13] = [
+const SETTINGS: [(&str, u64, u64, u64); 16] = [
     ("network_latency_us", 250, 1, 10_000_000),
     ("network_tail_us", 50_000, 0, 60_000_000),
     ("network_reorders", 0, 0, 1),
@@ -18,6 +19,9 @@ const SETTINGS: [(&str, u64, u64, u64); 13] = [
     ("page_cache_bytes", 4 << 20, 1, 1 << 32),
     ("stalls_block_writes", 0, 0, 1),
     ("disk_bytes", 0, 0, 1 << 40),
+    ("tear_bytes", 1, 1, 1 << 30),
+    ("tears_leave_garbage", 1, 0, 1),
+    ("length_is_atomic", 0, 0, 1),
     ("job_latency_us", 10_000, 1, 10_000_000),
     ("skew_bound_ms", 500, 0, 3_600_000),
     ("timer_slack_percent", 25, 0, 100),
@@ -46,6 +50,7 @@ pub(crate) struct Physics {
     pub stalls_block_writes: bool,
     /// `None` if a disk has no limit.
     pub disk_bytes: Option<u64>,
+    pub disk_promises: DiskPromises,
     pub job: Latency,
     pub skew_bound: i64,
     pub timer_slack_percent: u64,
@@ -67,6 +72,11 @@ impl Physics {
                 .then(|| settings["page_cache_bytes"]),
             stalls_block_writes: settings["stalls_block_writes"] != 0,
             disk_bytes: Some(settings["disk_bytes"]).filter(|&bytes| bytes > 0),
+            disk_promises: DiskPromises {
+                tear_bytes: settings["tear_bytes"] as usize,
+                no_garbage: settings["tears_leave_garbage"] == 0,
+                atomic_length: settings["length_is_atomic"] != 0,
+            },
             job: latency("job_latency_us", settings["job_latency_us"] * 8),
             skew_bound: settings["skew_bound_ms"] as i64 * 1_000,
             timer_slack_percent: settings["timer_slack_percent"],

@@ -6,8 +6,9 @@
 use crate::model::{
     Command, Condition, GROUP, Key, Keys, Reply, Space, TransferId, UNIQUE_BYTES, Value,
 };
+use reprise_plan::Span;
 use reprise_plan::{PlanError, Workload};
-use reprise_sim::Dice;
+use reprise_sim::{Dice, KeyDistribution};
 
 /// The kinds of operation, as profiles name them.
 pub const OPERATIONS: &[&str] = &[
@@ -31,7 +32,9 @@ const VALUE_BYTES_MAX: u32 = 64 * 1024;
 
 pub struct Generator {
     keys: u32,
-    skew: u32,
+    distribution: KeyDistribution,
+    /// When the latest operation arrived.
+    now: Span,
     value_bytes: (u32, u32),
     /// One value in so many is very long, whatever the plan's workload says. With 0, none is.
     long_values: u64,
@@ -63,7 +66,8 @@ impl Generator {
         }
         Ok(Generator {
             keys: workload.keys,
-            skew: workload.key_skew,
+            distribution: KeyDistribution::new(workload),
+            now: Span::ZERO,
             value_bytes: (workload.value_bytes_min, workload.value_bytes_max),
             long_values,
             latest: Vec::new(),
@@ -74,7 +78,8 @@ impl Generator {
     }
 
     /// The command for an arrival.
-    pub fn command(&mut self, operation: usize, dice: &mut Dice) -> Command {
+    pub fn command(&mut self, operation: usize, dice: &mut Dice, now: Span) -> Command {
+        self.now = now;
         // Arithmetic on registers now and then reaches the errors, which the next SET clears.
         let stray = dice.below(64) == 0;
         match OPERATIONS[operation] {
@@ -208,7 +213,7 @@ impl Generator {
             Space::Account => accounts,
             _ => self.keys - counters - accounts,
         };
-        Key::new(space, dice.skewed(count, self.skew))
+        Key::new(space, self.distribution.pick(dice, count, self.now))
     }
 
     /// At least `fewest` registers of one group, which now and then repeat.

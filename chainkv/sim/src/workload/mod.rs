@@ -205,7 +205,7 @@ impl Workload {
             let parts = (&mut self.connections, &mut self.generator);
             return self.directed.issue(clients, record, parts, directed, &mut arrival.dice);
         }
-        let command = self.generator.command(arrival.operation, &mut arrival.dice);
+        let command = self.generator.command(arrival.operation, &mut arrival.dice, clients.now());
         let lane = lane_for(arrival.client, command.is_read());
         for command in self.generator.deposit_for(&command).into_iter().chain([command]) {
             self.generator.sent(&command);

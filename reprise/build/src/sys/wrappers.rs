@@ -53,9 +53,35 @@ forbid! {
     Environment -> usize: getcwd gethostname uname getuid setenv sched_getaffinity sched_getcpu;
     Process -> usize: getpid getppid fork posix_spawnp;
     Sleep -> usize: nanosleep clock_nanosleep sleep usleep;
-    FloatingPoint -> f64: exp exp2 expm1 log log2 log10 log1p pow sin cos tan asin acos atan atan2
-        sinh cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf
-        expm1f log1pf asinf acosf atanf atan2f sinhf coshf tanhf sincos sincosf;
+}
+
+/// The C library picks the code of these by processor, and their last digits vary with it. The
+/// `libm` crate computes the same on every machine.
+macro_rules! portable {
+    ($($name:ident)*, $($pair:ident)*: $type:ty) => {
+        wrap! {
+            $(fn $name(x: $type) -> $type { libm::$name(x) })*
+            $(fn $pair(x: $type, y: $type) -> $type { libm::$pair(x, y) })*
+        }
+    };
+}
+
+portable! { exp exp2 expm1 log log2 log10 log1p sin cos tan asin acos atan sinh cosh tanh, pow atan2: f64 }
+portable! {
+    expf exp2f expm1f logf log2f log10f log1pf sinf cosf tanf asinf acosf atanf sinhf coshf tanhf,
+    powf atan2f: f32
+}
+
+wrap! {
+    fn sincos(x: f64, sine: *mut f64, cosine: *mut f64) -> () {
+        // SAFETY: `sincos` takes two places to write to.
+        unsafe { (*sine, *cosine) = libm::sincos(x) }
+    }
+
+    fn sincosf(x: f32, sine: *mut f32, cosine: *mut f32) -> () {
+        // SAFETY: likewise.
+        unsafe { (*sine, *cosine) = libm::sincosf(x) }
+    }
 }
 
 /// The standard library reads these on its way to something else, such as a new thread, which is
@@ -110,5 +136,9 @@ fn the_manifest_names_every_wrapper() {
     let listed = manifest["package"]["metadata"]["linker"]["wrap"].as_array().unwrap();
     let listed: Vec<&str> = listed.iter().map(|name| name.as_str().unwrap()).collect();
     let special = ["getenv", "write", "writev", "exit", "_exit", "abort", "raise"];
-    assert_eq!(listed, [super::answerable::ANSWERABLE, FORBIDDEN, &special].concat());
+    let mathematics = "exp exp2 expm1 log log2 log10 log1p pow sin cos tan asin acos atan atan2 sinh \
+        cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf expm1f log1pf asinf acosf atanf \
+        atan2f sinhf coshf tanhf sincos sincosf";
+    let mathematics: Vec<&str> = mathematics.split(' ').collect();
+    assert_eq!(listed, [super::answerable::ANSWERABLE, FORBIDDEN, &mathematics, &special].concat());
 }

@@ -184,6 +184,8 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
         }
         Action::JobStall => format!("jobs of {who} stalled {during}"),
         Action::SyncFailure => format!("next sync of {who} fails and drops its dirty pages"),
+        Action::ReadError => format!("next read of {who} fails"),
+        Action::WriteError => format!("next write of {who} fails"),
         Action::DiskFull => format!("disk of {who} full {during}"),
         Action::BitRot => format!("a bit flips in the synced data of {who}"),
         Action::MisdirectedWrite => format!("next write of {who} lands in the wrong place"),

@@ -5,7 +5,9 @@ use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::Calls;
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
-use reprise_sim::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, Setup};
+use reprise_sim::{
+    Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Setup,
+};
 use reprise_wire::{decode, encode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,7 @@ const AUDIT_PERIOD: Span = Span::millis(250);
 pub struct RegisterClients {
     nodes: u8,
     keys: u32,
-    key_skew: u32,
+    distribution: KeyDistribution,
     encode: fn(&Request) -> Vec<u8>,
     calls: Calls<Attempt, Reply>,
     judge: Judge,
@@ -74,7 +76,7 @@ impl RegisterClients {
         RegisterClients {
             nodes,
             keys,
-            key_skew: setup.workload.key_skew,
+            distribution: KeyDistribution::new(setup.workload),
             encode,
             calls: Calls::new(TIMEOUT, |bytes| decode(bytes)),
             judge: Judge::new(),
@@ -157,7 +159,7 @@ impl RegisterClients {
         if let Some(directed) = arrival.directed {
             return self.follow(clients, arrival.client, directed);
         }
-        let key = arrival.dice.clone().skewed(self.keys, self.key_skew);
+        let key = self.distribution.pick(&mut arrival.dice.clone(), self.keys, clients.now());
         let op = match arrival.operation {
             0 => Op::Read { key },
             1 => Op::Write { key, value: self.fresh_value() },

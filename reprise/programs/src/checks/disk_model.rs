@@ -2,9 +2,11 @@
 
 use reprise_kit::Inspector;
 use reprise_plan::Action;
+use std::collections::BTreeMap;
 
 /// One line for each assumption behind the disk faults that have made a difference in this run.
-pub fn assumptions(world: &dyn Inspector, sync_keeps_name: bool) -> Vec<String> {
+pub fn assumptions(world: &dyn Inspector, settings: &BTreeMap<String, u64>) -> Vec<String> {
+    let is_set = |name| settings.get(name).is_some_and(|&value| value > 0);
     let strikes = world.strikes();
     let took_effect =
         |action| strikes.iter().any(|it| *it.action == action && it.last_effect.is_some());
@@ -13,8 +15,12 @@ pub fn assumptions(world: &dyn Inspector, sync_keeps_name: bool) -> Vec<String> 
         lines.push(
             "a power loss may drop or reorder unsynced writes, creations, renames and removals",
         );
-        lines.push("an unsynced write may tear within a sector, and leave zeros or garbage");
-        lines.push(match sync_keeps_name {
+        lines.push(match (settings["tear_bytes"], is_set("tears_leave_garbage")) {
+            (2.., _) => "an unsynced write may tear between blocks (tear_bytes)",
+            (_, true) => "an unsynced write may tear within a sector, and leave zeros or garbage",
+            (_, false) => "an unsynced write may tear within a sector (tears_leave_garbage = 0)",
+        });
+        lines.push(match is_set("sync_keeps_name") {
             true => "syncing a file or its directory saves its name (sync_keeps_name = 1)",
             false => "only syncing a file's directory saves its name (sync_keeps_name = 0)",
         });

@@ -222,8 +222,10 @@ impl Exits {
         let booted_at = self.machines[node.index()].booted_at;
         is_damaged(world, node)
             || world.strikes().iter().any(|strike| {
-                matches!(strike.action, Action::SyncFailure | Action::DiskFull)
-                    && strike.nodes.contains(&node)
+                matches!(
+                    strike.action,
+                    Action::SyncFailure | Action::ReadError | Action::WriteError | Action::DiskFull
+                ) && strike.nodes.contains(&node)
                     && strike.last_effect.is_some_and(|at| at >= booted_at)
             })
     }

@@ -30,7 +30,9 @@ impl Check<'_> {
             // It is not put back, since its variables are about to be tampered with.
             let process = self.runner.processes[place].take()?;
             let mut suspect = Suspect { process, event, fresh };
-            if self.acts_fresh(&mut suspect, &[])? {
+            // A rare leak of another kind can make one run differ, so it must differ twice.
+            let mut differs = || self.acts_fresh(&mut suspect, &[]).map(|fresh| !fresh);
+            if !(differs()? && (differs()? || differs()?)) {
                 return None;
             }
             // A few fresh processes may have agreed by luck.

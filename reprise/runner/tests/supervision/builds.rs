@@ -1,13 +1,13 @@
 //! Build IDs, patches and the cache.
 
 use super::*;
-use reprise_runner::{BuildError, RunError};
+use reprise_runner::{BuildError, Mode, RunError};
 use std::fs;
 
 #[test]
 fn the_same_code_in_another_directory_has_the_same_id() {
-    let elsewhere = cache().make(&source(&["notes-only"])).unwrap();
-    assert_eq!(elsewhere.id(), TESTBED.id());
+    let optimised = |patches| cache().make(&Source { mode: Mode::Optimised, ..source(patches) });
+    assert_eq!(optimised(&["notes-only"]).unwrap().id(), optimised(&[]).unwrap().id());
 }
 
 #[test]

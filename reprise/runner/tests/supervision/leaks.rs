@@ -12,7 +12,7 @@ fn leak(runner: &mut Runner, mishap: &str) -> (Run, Failure) {
     (run, failure)
 }
 
-pub const TRAPPED: [(&str, &str); 10] = [
+pub const TRAPPED: [(&str, &str); 9] = [
     ("leak_wall_clock", "clock"),
     ("leak_monotonic_clock", "clock"),
     ("leak_hash_order", "entropy"),
@@ -22,7 +22,6 @@ pub const TRAPPED: [(&str, &str); 10] = [
     ("leak_variable", "environment"),
     ("leak_process_id", "process"),
     ("leak_sleep", "sleep"),
-    ("leak_floating_point", "floating_point"),
 ];
 
 #[test]
@@ -35,6 +34,13 @@ fn a_reach_for_the_real_world_is_trapped_at_its_line() {
         assert!(failure.evidence.iter().any(|line| line.contains("on_copy")), "{failure:#?}");
         assert!(run.replayed);
     }
+}
+
+#[test]
+fn a_logarithm_is_computed_portably_and_is_no_leak() {
+    let mut runner = runner(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "leak_floating_point");
+    assert_eq!(runner.check(&Input::Plan(&plan)).unwrap().failure, None);
 }
 
 #[test]

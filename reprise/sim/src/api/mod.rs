@@ -2,6 +2,7 @@
 
 mod clients;
 mod inspector;
+mod keys;
 mod machines;
 mod reaches;
 mod system;
@@ -9,6 +10,7 @@ mod watcher;
 
 pub use clients::{Answer, Arrival, ClientEvent, Clients, Dice, Directed};
 pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike};
+pub use keys::KeyDistribution;
 pub use machines::{InitialEntry, Machines};
 pub use reaches::{Drawn, Reaches, StandIn};
 pub use system::{Setup, Spec, Survival, System};

@@ -46,6 +46,8 @@ pub(crate) struct Condition {
     pub capacity: Option<u64>,
     pub full: Option<Full>,
     pub failing_sync: Option<usize>,
+    pub failing_read: Option<usize>,
+    pub failing_write: Option<usize>,
     pub misdirecting: Option<usize>,
     /// Whether a watcher wants [`Report::points`].
     pub reports_points: bool,
@@ -255,6 +257,19 @@ impl Drive {
         failure.map_or(Ok(()), |_| Err(sync_error()))
     }
 
+    /// Fails if a fault waits for this kind of call.
+    #[inline]
+    pub(super) fn fail_once(
+        &mut self,
+        waiting: impl FnOnce(&mut Condition) -> &mut Option<usize>,
+        what: &'static str,
+    ) -> Result<(), DiskError> {
+        let is_alive = !self.is_cut();
+        let Some(fault) = waiting(&mut self.condition).take_if(|_| is_alive) else { return Ok(()) };
+        self.report.effects.push((fault, what));
+        Err(sync_error())
+    }
+
     /// Leaves no room but what the system frees from now on.
     pub fn fill(&mut self, fault: usize, until: u64) {
         let until = self.condition.full.map_or(until, |full| full.until.max(until));
@@ -300,6 +315,7 @@ impl Drive {
         bytes: &[u8],
         now: u64,
     ) -> Result<(), DiskError> {
+        self.fail_once(|it| &mut it.failing_write, "a write failed")?;
         let room = self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now);
         let offset = offset as usize;
         if room.is_err() {

@@ -25,4 +25,4 @@ pub(crate) use damage::StrayWrite;
 pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};
 pub(crate) use filesystem::FileSystem;
 pub(crate) use mount::Mount;
-pub(crate) use power_loss::PowerCut;
+pub(crate) use power_loss::{DiskPromises, PowerCut};

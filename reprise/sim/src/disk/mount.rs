@@ -296,6 +296,7 @@ impl File for Handle {
         let describe = || format!("read {len} bytes of {} at {offset}", self.name);
         self.mount.call(Gravity::Read, describe, |drive, content| {
             content.add(self.key ^ offset);
+            drive.fail_once(|it| &mut it.failing_read, "a read failed")?;
             let cache = drive.view().inode(self.ino).cache();
             if offset.saturating_add(len) > cache.len() as u64 {
                 return Err(DiskError::PastEnd);

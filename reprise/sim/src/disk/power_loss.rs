@@ -26,6 +26,17 @@ fn fates(count: usize, dice: &mut Dice) -> Vec<Fate> {
     (0..count).map(fate).collect()
 }
 
+/// What a disk rules out at a power loss. By default, nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskPromises {
+    /// If over 1, each aligned block of this size gets all of its part of a write, or none.
+    pub tear_bytes: usize,
+    /// Each byte is afterwards either old or new.
+    pub no_garbage: bool,
+    /// A write that grows a file either does so whole, data included, or leaves the length alone.
+    pub atomic_length: bool,
+}
+
 /// What a plan says about one power loss, and what that power loss then met.
 #[derive(Default)]
 pub(crate) struct PowerCut<'a> {
@@ -36,6 +47,7 @@ pub(crate) struct PowerCut<'a> {
     /// If present, this receives each change's file, call and fate.
     pub met: Option<Vec<(String, String, Fate)>>,
     pub count: u32,
+    pub promises: DiskPromises,
 }
 
 impl PowerCut<'_> {
@@ -76,7 +88,7 @@ impl FileSystem {
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
     /// did not survive whole.
     pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, dice: &mut Dice) -> usize {
-        let chosen = cut.chosen;
+        let (chosen, promises) = (cut.chosen, cut.promises);
         let mut rest = chosen.iter().chain(chosen.last().into_iter().cycle()).copied();
         let mut fates = |count, dice: &mut Dice| match chosen {
             [] => fates(count, dice),
@@ -102,16 +114,26 @@ impl FileSystem {
                 name.map_or("a removed file".into(), |name| names_before.path_of(name))
             };
             let (mut device, changes) = inode.unwind();
-            let durable_len = device.len();
+            let (durable_len, mut has_lost_growth) = (device.len(), false);
             for (change, fate) in changes.iter().zip(fates(changes.len(), dice)) {
-                let is_write = matches!(change, Change::Write { .. });
-                let drawn = if fate == Fate::Torn && !is_write { Fate::Dropped } else { fate };
+                let drawn = match change {
+                    // Nor may a later write leave a hole where an earlier one was dropped.
+                    Change::Write { offset, bytes }
+                        if promises.atomic_length && offset + bytes.len() > device.len() =>
+                    {
+                        let is_whole = fate == Fate::Kept && !has_lost_growth;
+                        has_lost_growth |= !is_whole;
+                        if is_whole { Fate::Kept } else { Fate::Dropped }
+                    }
+                    Change::Resize(_) if fate == Fate::Torn => Fate::Dropped,
+                    _ => fate,
+                };
                 let fate = cut.settle(drawn, || describe_change(path(), change));
                 if let (Change::Write { offset, bytes }, Fate::Torn, Fate::Kept) =
                     (change, drawn, fate)
                 {
                     // The later changes must meet the luck that they would have met.
-                    tear(&mut device.clone(), *offset, bytes, dice);
+                    tear(&mut device.clone(), *offset, bytes, promises, dice);
                 }
                 harmed += usize::from(fate != Fate::Kept);
                 if let (Change::Write { offset, .. }, Fate::Dropped | Fate::Torn) = (change, fate) {
@@ -120,15 +142,21 @@ impl FileSystem {
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
                     (Change::Write { offset, bytes }, Fate::Torn) => {
-                        tear(&mut device, *offset, bytes, dice);
+                        tear(&mut device, *offset, bytes, promises, dice);
                     }
                     _ => {}
                 }
             }
             // The data may have reached the device without the new length.
-            if device.len() > durable_len && chosen.is_empty() && dice.percent(10) {
+            if device.len() > durable_len
+                && chosen.is_empty()
+                && !promises.atomic_length
+                && dice.percent(10)
+            {
                 let (whole, short) =
                     (device.len(), dice.between(durable_len as u64, device.len() as u64));
+                let short = short
+                    - (short % promises.tear_bytes.max(1) as u64).min(short - durable_len as u64);
                 let describe =
                     || (path(), format!("growth of {} from {short} to {whole} bytes", path()));
                 if cut.settle(Fate::Dropped, describe) != Fate::Kept {
@@ -158,7 +186,19 @@ fn scar_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
 }
 
 /// Makes part of a write. Nothing outside its range is touched.
-fn tear(device: &mut Image, offset: usize, bytes: &[u8], dice: &mut Dice) {
+fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises, dice: &mut Dice) {
+    if promises.tear_bytes > 1 {
+        let mut start = 0;
+        while start < bytes.len() {
+            let end = ((offset + start + 1).next_multiple_of(promises.tear_bytes) - offset)
+                .min(bytes.len());
+            if dice.percent(50) {
+                device.write(offset + start, &bytes[start..end]);
+            }
+            start = end;
+        }
+        return;
+    }
     // The length may have reached the device without the data.
     if dice.percent(50) {
         device.resize(device.len().max(offset + bytes.len()));
@@ -175,6 +215,7 @@ fn tear(device: &mut Image, offset: usize, bytes: &[u8], dice: &mut Dice) {
             3 | 4 => {}
             5 => device.write(offset + start, &bytes[start..split]),
             6 => device.write(offset + split, &bytes[split..end]),
+            _ if promises.no_garbage => {}
             _ => {
                 let mut sector = bytes[start..end].to_vec();
                 sector[split - start..].fill_with(|| dice.roll() as u8);

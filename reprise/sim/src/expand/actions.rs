@@ -53,6 +53,8 @@ impl Expansion<'_> {
             "disk_slow" => (35, slow_disk(rule, dice)),
             "job_stall" => (15, Action::JobStall),
             "sync_failure" => (5, Action::SyncFailure),
+            "read_error" => (5, Action::ReadError),
+            "write_error" => (5, Action::WriteError),
             "disk_full" => (10, Action::DiskFull),
             "bit_rot" => (2, Action::BitRot),
             "misdirected_write" => (0, Action::MisdirectedWrite),

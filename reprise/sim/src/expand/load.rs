@@ -40,6 +40,10 @@ impl Expansion<'_> {
             skip_operations: Vec::new(),
             keys: draw("keys", rules.keys),
             key_skew: rules.key_skew.uniform(&mut self.dice("workload", "key_skew")),
+            zipf: self.dice("workload", "zipf").percent(rules.zipf_percent),
+            hot_keys_move_every: rules
+                .hot_keys_move_every
+                .log_uniform(&mut self.dice("workload", "hot_keys")),
             value_bytes_min,
             value_bytes_max: draw("value_bytes_max", rules.value_bytes_max).max(value_bytes_min),
             rate: draw("rate", rules.rate),

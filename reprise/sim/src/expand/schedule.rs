@@ -118,7 +118,8 @@ impl Expansion<'_> {
 
     /// A node, by role or by number.
     pub(super) fn one_node(&self, dice: &mut Dice) -> Target {
-        match dice.pick(&self.catalog.roles) {
+        let chosen = &self.rules.aim.roles;
+        match dice.pick(if chosen.is_empty() { &self.catalog.roles } else { chosen }) {
             Some(role) if dice.percent(self.rules.aim.role_percent) => Target::Role(role.clone()),
             _ => Target::Nodes(vec![NodeId(dice.below(self.catalog.nodes.into()) as u8)]),
         }

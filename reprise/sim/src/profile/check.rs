@@ -30,6 +30,11 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     workload(rules, catalog)?;
     load(rules)?;
     percent("aim.role_percent", rules.aim.role_percent)?;
+    for role in &rules.aim.roles {
+        one_of("aim.roles", role, catalog.roles.iter().map(String::as_str))?;
+    }
+    percent("workload.zipf_percent", rules.workload.zipf_percent)?;
+    span("workload.hot_keys_move_every", rules.workload.hot_keys_move_every)?;
     percent("aim.probe_percent", rules.aim.probe_percent)?;
     percent("aim.episode_percent", rules.aim.episode_percent)?;
     span("aim.episode_gap", rules.aim.episode_gap)?;

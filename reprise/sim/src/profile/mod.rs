@@ -64,6 +64,8 @@ pub(crate) struct WorkloadRules {
     pub clients: Range<u32>,
     pub keys: Range<u32>,
     pub key_skew: Range<u32>,
+    pub zipf_percent: u32,
+    pub hot_keys_move_every: Range<Span>,
     pub value_bytes_min: Range<u32>,
     pub value_bytes_max: Range<u32>,
     pub rate: Range<u32>,
@@ -94,6 +96,7 @@ pub(crate) struct SpellRules {
 #[serde(deny_unknown_fields)]
 pub(crate) struct AimRules {
     pub role_percent: u32,
+    pub roles: Vec<String>,
     pub probe_percent: u32,
     pub episode_percent: u32,
     pub episode_gap: Range<Span>,

@@ -170,9 +170,10 @@ impl Simulation<'_, '_> {
                     self.handle(node, || Event::Synced { token, result: Ok(()) });
                 }
             }
-            Input::Unwritten { token, .. } => {
+            Input::Unwritten { token, is_full, .. } => {
+                let error = if is_full { DiskError::Full } else { sync_error() };
                 self.begin(actor, EventKind::Synced, "write_failed", !token, cause);
-                self.handle(node, || Event::Synced { token, result: Err(DiskError::Full) });
+                self.handle(node, || Event::Synced { token, result: Err(error) });
             }
             Input::Terminate { fault, .. } => {
                 self.begin_fault(actor, fault as usize, cause);

@@ -177,7 +177,13 @@ impl Simulation<'_, '_> {
             _ => {
                 let chosen = state.fault.crash_point.as_ref().map_or(&[][..], |it| &it.unsynced);
                 let met = self.world.recorder.traced.as_ref().map(|_| Vec::new());
-                let mut cut = PowerCut { chosen, keeps: &state.fault.keeps, met, count: 0 };
+                let mut cut = PowerCut {
+                    chosen,
+                    keeps: &state.fault.keeps,
+                    met,
+                    count: 0,
+                    promises: self.world.physics.disk_promises,
+                };
                 let harmed = files.lose_power(&mut cut, &mut dice);
                 for (file, call, fate) in cut.met.unwrap_or_default() {
                     let change = UnsyncedChange { fault: index, file, call, fate };

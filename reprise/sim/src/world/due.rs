@@ -86,7 +86,7 @@ pub(crate) enum Input {
     Socket { socket: SocketId, flow: Flow },
     Timer(TimerId),
     Synced { life: u32, token: u64, point: SyncPoint, failed: bool },
-    Unwritten { life: u32, token: u64 },
+    Unwritten { life: u32, token: u64, is_full: bool },
     Job { life: u32, job: u32 },
     JobDone { life: u32, job: u32 },
     Terminate { life: u32, fault: u32 },

@@ -251,6 +251,8 @@ impl World<'_> {
             }
             Action::DiskFull => mount.drive().fill(index, until),
             Action::SyncFailure => mount.drive().condition.failing_sync = Some(index),
+            Action::ReadError => mount.drive().condition.failing_read = Some(index),
+            Action::WriteError => mount.drive().condition.failing_write = Some(index),
             Action::MisdirectedWrite => mount.drive().condition.misdirecting = Some(index),
             Action::BitRot => self.schedule(self.now, Due::Damage { fault: index, node }),
             Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
@@ -330,6 +332,7 @@ impl World<'_> {
             drive.orders.calls_left = None;
             drive.orders.awaited_call = None;
             (drive.condition.failing_sync, drive.condition.misdirecting) = (None, None);
+            (drive.condition.failing_read, drive.condition.failing_write) = (None, None);
         }
     }
 }

@@ -48,6 +48,9 @@ impl<'c, 'a> Context<'c, 'a> {
             machine.mount.drive().orders.tracing = Some(world.recorder.annotator());
         }
         world.running = Some(node);
+        if world.sites.any_hostless {
+            world.begin_hostless(node);
+        }
 
         Context { world, checks, node, task }
     }
@@ -57,6 +60,7 @@ impl<'c, 'a> Context<'c, 'a> {
         self.settle(Boundary::End);
         let (now, node, world) = (self.world.now, self.node, &mut *self.world);
         world.running = None;
+        world.suspend_hostless();
         let machine = &mut world.machines[node.index()];
         world.recorder.describe(|_| machine.mount.drive().orders.tracing = None);
         if machine.local_time > now {
@@ -76,6 +80,10 @@ impl<'c, 'a> Context<'c, 'a> {
         }
         if eventful && machine.power == Power::Running {
             self.world.catch_up(self.node, self.task, boundary);
+        }
+        if self.world.sites.any_hostless {
+            let is_alive = self.world.machines[self.node.index()].power == Power::Running;
+            self.world.collect_hostless(self.node, self.task, is_alive);
         }
         self.world.machines[self.node.index()].power == Power::Running
     }
@@ -153,9 +161,11 @@ impl<'c, 'a> Context<'c, 'a> {
 
     #[inline]
     fn observe(&mut self, seen: Observation<'_>) {
+        let hostless = self.world.suspend_hostless();
         if let Err(violation) = self.world.reported(self.checks.observe(self.world, seen)) {
             self.stop(violation);
         }
+        self.world.resume_hostless(hostless);
     }
 
     /// Ends the run here. The handler is left by unwinding, as in production, so that nothing it
@@ -163,6 +173,7 @@ impl<'c, 'a> Context<'c, 'a> {
     #[cold]
     fn stop(&mut self, violation: Violation) {
         self.world.fail(violation);
+        self.world.suspend_hostless();
         self.world.machine(self.node).power = Power::Doomed;
         self.world.machine(self.node).mount.drive().cut();
         if cfg!(panic = "unwind") {
@@ -235,9 +246,11 @@ impl Host for Context<'_, '_> {
         assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
         let (digest, kind) = (hash_bytes(bytes), world.vocabulary.kind_of(bytes));
         world.recorder.digest.add(digest ^ u64::from(to.0));
+        let hostless = world.suspend_hostless();
         world.recorder.sent(Actor::Node(to), bytes, || {
             (world.vocabulary.label(kind), (world.vocabulary.describe_message)(bytes))
         });
+        world.resume_hostless(hostless);
         self.observe(Observation::Sent { from, to, bytes });
         if !self.postpone(Outgoing::Message(to), digest, bytes) {
             let cause = self.world.recorder.current();
@@ -276,7 +289,9 @@ impl Host for Context<'_, '_> {
         }
         if let Some(client) = self.world.client_of(conn.0, self.node) {
             let digest = hash_bytes(bytes);
+            let hostless = self.world.suspend_hostless();
             self.world.note_stream(Actor::Client(client), conn, digest, bytes);
+            self.world.resume_hostless(hostless);
             self.send_to_client(conn, Flow::Bytes, digest, bytes);
         } else if let Some(socket) = self.own_socket(conn) {
             self.world.write_traced(socket, bytes);
@@ -328,10 +343,12 @@ impl Host for Context<'_, '_> {
             return;
         }
         let Err(error) = written else { return self.begin_sync(file, token) };
-        assert_eq!(error, DiskError::Full, "a simulated write fails in no other way");
+        let is_full = error == DiskError::Full;
         let (node, life) = (self.node, self.world.machine(self.node).life);
-        self.world
-            .schedule(self.local_time(), Due::Inbound(node, Input::Unwritten { life, token }));
+        self.world.schedule(
+            self.local_time(),
+            Due::Inbound(node, Input::Unwritten { life, token, is_full }),
+        );
     }
 
     fn spawn(&mut self, work: Job) {

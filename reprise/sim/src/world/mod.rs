@@ -10,6 +10,7 @@ mod due;
 mod faults;
 mod host;
 mod host_machine;
+mod hostless;
 mod inspector;
 mod machine;
 mod network;

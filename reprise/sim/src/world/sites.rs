@@ -16,6 +16,8 @@ pub(crate) struct Sites {
     numbers: Vec<usize>,
     pub probes: Vec<Probe>,
     buggify: Vec<Buggify>,
+    /// Whether the system has a site that is reached without a host.
+    pub(super) any_hostless: bool,
 }
 
 pub(crate) struct Probe {
@@ -55,6 +57,7 @@ impl Sites {
             numbers: sites().iter().chain(more).map(number).collect(),
             probes: catalog.probes.iter().map(probe).collect(),
             buggify,
+            any_hostless: !reprise_host::private::HOSTLESS_SITES.is_empty(),
         }
     }
 
@@ -75,6 +78,14 @@ impl Sites {
 
     fn in_force(&mut self, site: Option<usize>, node: NodeId) -> &mut Vec<usize> {
         &mut self.buggify[site.expect("a buggify fault has a site")].nodes[node.index()].1
+    }
+
+    /// The buggify faults in force on a node, each with the hash of its site's name.
+    pub(super) fn in_force_on(&self, node: NodeId) -> impl Iterator<Item = (u64, usize)> {
+        self.buggify.iter().flat_map(move |site| {
+            let faults = site.nodes.get(node.index()).into_iter().flat_map(|(_, faults)| faults);
+            faults.map(|&fault| (site.name_hash, fault))
+        })
     }
 
     pub(super) fn disarm(&mut self) {

@@ -114,7 +114,12 @@ fn plainer_actions(struck: &Struck<'_>) -> Vec<Fault> {
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
         Action::Upgrade | Action::Downgrade => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } => vec![Action::Crash, Action::PowerLoss],
-        Action::SyncFailure | Action::DiskFull | Action::BitRot | Action::MisdirectedWrite => {
+        Action::SyncFailure
+        | Action::ReadError
+        | Action::WriteError
+        | Action::DiskFull
+        | Action::BitRot
+        | Action::MisdirectedWrite => {
             vec![Action::Crash]
         }
         Action::Suspend | Action::DiskStall => vec![Action::Crash, partition, Action::Pause],

@@ -348,6 +348,8 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
             skip_operations: Vec::new(),
             keys: 10,
             key_skew: 1,
+            zipf: false,
+            hot_keys_move_every: Span::ZERO,
             value_bytes_min: 1,
             value_bytes_max: 8,
             rate: 50,

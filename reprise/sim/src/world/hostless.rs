@@ -1,0 +1,83 @@
+//! Probes and buggify sites that are reached with no `Host` at hand, as deep inside a library.
+//!
+//! Such a site cannot reach the world. So a handler begins by leaving here the buggify faults that
+//! are in force, and what it hits is collected at its next host call, or at its end.
+
+use super::{Task, World};
+use crate::Dice;
+use crate::digest::hash_bytes;
+use crate::luck::{Purpose, mix};
+use reprise_host::private::{HOSTLESS_HOOK, linkme};
+use reprise_host::{NodeId, Site, SiteKind};
+use reprise_plan::Action;
+use std::cell::RefCell;
+
+/// What one handler's sites need, and what they did.
+pub(super) struct Hostless {
+    /// For each buggify fault in force: its site's name's hash, its index, its chance and its dice.
+    in_force: Vec<(u64, usize, u32, Dice)>,
+    /// Each site that was reached, and the fault that made it fire.
+    reached: Vec<(&'static Site, Option<usize>)>,
+}
+
+thread_local! {
+    /// Present only while a node's own code runs, so that checks and tracing hit no site.
+    static CURRENT: RefCell<Option<Hostless>> = const { RefCell::new(None) };
+}
+
+#[linkme::distributed_slice(HOSTLESS_HOOK)]
+#[linkme(crate = linkme)]
+static HOOK: fn(&'static Site) -> bool = reach;
+
+fn reach(site: &'static Site) -> bool {
+    CURRENT.with_borrow_mut(|current| {
+        let Some(Hostless { in_force, reached }) = current else { return false };
+        let name = (site.kind == SiteKind::Buggify).then(|| hash_bytes(site.name.as_bytes()));
+        let mut faults = in_force.iter_mut().filter(|(hash, ..)| Some(*hash) == name);
+        let fired =
+            faults.find_map(|(_, fault, chance, dice)| dice.per_million(*chance).then_some(*fault));
+        reached.push((site, fired));
+        fired.is_some()
+    })
+}
+
+impl World<'_> {
+    #[cold]
+    pub(super) fn begin_hostless(&mut self, node: NodeId) {
+        let (now, key) = (self.now, self.key(Purpose::Buggify, node.0.into()));
+        let in_force = self.sites.in_force_on(node).filter_map(|(name, index)| {
+            let state = &self.faults[index];
+            let Action::Buggify { per_million, .. } = state.fault.action else { return None };
+            (now < state.until).then(|| (name, index, per_million.0, state.dice_for(mix(key, now))))
+        });
+        CURRENT.set(Some(Hostless { in_force: in_force.collect(), reached: Vec::new() }));
+    }
+
+    /// Counts the sites that were reached since the last host call, unless the process is dead.
+    #[cold]
+    pub(super) fn collect_hostless(&mut self, node: NodeId, task: Task, is_alive: bool) {
+        let take =
+            |it: &mut Option<Hostless>| it.as_mut().map(|it| std::mem::take(&mut it.reached));
+        for (site, fired) in CURRENT.with_borrow_mut(take).filter(|_| is_alive).unwrap_or_default()
+        {
+            match (site.kind, fired) {
+                (SiteKind::Probe, _) => self.hit_probe(site, node, task),
+                (_, Some(fault)) => self.took_effect(fault, || format!("{} fired", site.name)),
+                (_, None) => {}
+            }
+        }
+    }
+
+    /// Switches the sites off, and gives what [`World::resume_hostless`] needs.
+    #[inline]
+    pub(super) fn suspend_hostless(&self) -> Option<Hostless> {
+        self.sites.any_hostless.then(|| CURRENT.take()).flatten()
+    }
+
+    #[inline]
+    pub(super) fn resume_hostless(&self, suspended: Option<Hostless>) {
+        if suspended.is_some() {
+            CURRENT.set(suspended);
+        }
+    }
+}
