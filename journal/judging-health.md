@@ -26,7 +26,7 @@ checkpoint steps. Each node judges itself and says so in its heartbeats, so the 
 | Time round trips by echoing clocks in heartbeats | Pings would add about a quarter to an idle cluster's messages, and so to every seed's cost. |
 | Take a node's second longest round trip | The longest blames everyone for one bad peer. The second shortest misses loss, which delays only the busy connections. The price is that two bad links hide each other. |
 | Use the latest round trip, unsmoothed | A moving average would turn one pause of a second into four slow seconds. |
-| Sync an empty batch to test an idle or doubtful disk | Timing lookups cannot separate much work from a stuck disk. The price is that a disk which is slow only to read goes unnoticed. |
+| Sync an empty batch to test an idle or doubtful disk | Timing lookups cannot separate much work from a stuck disk. The price is that a disk which is slow only to read went unnoticed, until `6c12ccd` compared the members' lookups for writes too. |
 | Compare a checkpoint's stopped step with the others' longest | Comparing who is congested blames whoever is a little slower in a bulk load. |
 
 These alternatives were rejected by reasoning, and were not built.
