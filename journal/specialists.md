@@ -23,6 +23,9 @@ A cost is all the CPU time of a bug's trials over its finds. In the means, a bug
 time spent. With four trials, a gap under threefold on one bug may be noise. Five trials of 40ec001 had not ended, and are
 left out.
 
+Seven development bugs are left out. One is invisible to clients by design. Six were planted in the `raft` crate later, and some of
+them may be invisible too; the search found one at once, two rarely, and three never.
+
 The evaluation half was never used to shape a specialist that was kept. But its patches had been read, and its ablation
 decided what to remove and the final shares. The previous search had been developed on many of its chainkv bugs.
 
@@ -120,7 +123,8 @@ a twentieth of the CPU, which matters to one bug in twenty, cannot show here. So
 | Repeated crashes at one probe | 1.3 | 1.6 | 1.0 | **removed** |
 | A specialist that struck at the rare moment itself | 0.8 | 1.5 | 1.4 | **removed** |
 
-So only four things clearly pay on these bugs: guidance on raft, reads after writes, quorum shifts and settings at their limits.
+Only two effects are beyond the noise: guidance on raft, and quorum shifts. Reads after writes, settings at their limits and
+`counter_order` were missed in all three columns, but slightly. On chainkv, guidance was no better than random plans.
 Removing the three signals together, with either `sequences` or `counter_order`, changed nothing (0.99 and 1.03, against 0.98, in about 75 finds each).
 The stale-view and same-probe signals were made for `only-members-confirm`, which takes a core-hour a trial and was not measured again.
 
