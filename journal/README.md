@@ -10,6 +10,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Pausing a handler that cannot be paused](pauses-inside-handlers.md)
 - [Catching a leak, and saying where it is](locating-leaks.md)
 - [Answering reaches for entropy and the time](answered-reaches.md)
+- [Playing the kernel for an unmodified program](playing-the-kernel.md): preemption, deadlocks, shared mappings, and a missed speed target
 - [Executables in the same world as handlers](executables-in-one-world.md): TCP, directories, and builds that hold their programs
 
 ## The cost of a seed

@@ -112,14 +112,17 @@ impl Coverage {
             Firings { name: name.into(), location, seeds, share, total }
         };
         let site = |site: &SiteInfo, count| firings(&site.name, Some(&site.location), count);
+        // Most systems cannot have these, so they are listed only if they struck.
+        const FOR_EXECUTABLES: [&str; 5] =
+            ["upgrade", "downgrade", "terminate", "preempt", "thread_stall"];
         let buggify = |info: &SiteInfo| totals.faults.get(&format!("buggify:{}", info.name));
         Coverage {
-            faults: (Action::KINDS.into_iter().filter(|kind| {
-                !["buggify", "upgrade", "downgrade", "terminate", "preempt", "thread_stall"]
-                    .contains(kind)
-            }))
-            .map(|kind| firings(kind, None, totals.faults.get(kind)))
-            .collect(),
+            faults: (Action::KINDS.into_iter().filter(|&kind| kind != "buggify"))
+                .filter(|&kind| {
+                    !FOR_EXECUTABLES.contains(&kind) || totals.faults.contains_key(kind)
+                })
+                .map(|kind| firings(kind, None, totals.faults.get(kind)))
+                .collect(),
             buggify_sites: (catalog.buggify_sites.iter())
                 .map(|info| site(info, buggify(info)))
                 .collect(),
