@@ -245,9 +245,10 @@ impl Kernel {
         }
         self.io.watches_pages = any_is_watched;
         for (file, inode, start, mut bytes) in changes {
-            // A store beyond the end of the file is lost. One within it needs no room, so cannot fail.
+            // A store beyond the end of the file is lost. One within it cannot fail, since it only
+            // reaches the page cache, so a `write_error` fault that meets it is spent in vain.
             bytes.truncate(size_of(&*file).saturating_sub(start) as usize);
-            if !bytes.is_empty() && file.write(start, &bytes).is_ok() {
+            if !bytes.is_empty() && (0..2).any(|_| file.write(start, &bytes).is_ok()) {
                 self.update_mappings(inode, start, &bytes);
             }
         }
