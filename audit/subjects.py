@@ -24,7 +24,7 @@ TICKETS = {
             "src/system.rs",
             "    type Node = Counter;\n",
             "    type Node = Counter;\n"
-            "    const REACHES: reprise_kit::Reaches = reprise_kit::Reaches::Answered;\n",
+            "    const REACHES: reprise::Reaches = reprise::Reaches::Answered;\n",
         )
     ],
     "hostile": [

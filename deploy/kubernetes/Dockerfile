@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS compile
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked --package reprise
+RUN cargo build --release --locked --package reprise-cli
 
 # Builds are static and arrive from the farm, so neither a coordinator nor a worker needs a compiler.
 FROM debian:bookworm-slim

@@ -20,7 +20,7 @@ impl Choice {
             Some(path) => path.clone(),
             None => {
                 let mut cargo = Command::new("cargo");
-                cargo.args(["build", "--release", "--quiet", "--package", "reprise"]);
+                cargo.args(["build", "--release", "--quiet", "--package", "reprise-cli"]);
                 ensure!(cargo.status()?.success(), "the driver does not compile");
                 "target/release/reprise".into()
             }

@@ -7,6 +7,4 @@ mod mistakes;
 mod node;
 mod system;
 
-fn main() {
-    reprise_kit::main::<system::Tickets>()
-}
+reprise::main!(system::Tickets);

@@ -1,6 +1,6 @@
 //! Ways to leak or to die. Each is a setting, so that one build serves for all of them.
 
-use reprise_kit::Setup;
+use reprise::Setup;
 use std::hash::{BuildHasher, RandomState};
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering};

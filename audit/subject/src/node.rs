@@ -1,7 +1,7 @@
 //! Node N hands out the tickets N, N + 3, N + 6 and so on, and reserves them on disk in blocks.
 
 use crate::mistakes::Mistake;
-use reprise_kit::{
+use reprise::{
     DiskError, Event, Host, Inbox, Level, Node, NodeId, Span, TimerId, decode, encode, sometimes,
 };
 

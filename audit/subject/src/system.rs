@@ -2,7 +2,7 @@
 
 use crate::mistakes::{self, Mistake};
 use crate::node::{Counter, NODES};
-use reprise_kit::{
+use reprise::{
     Calls, ClientEvent, Clients, Host, Inspector, NodeId, PlanError, Setting, Setup, Span, Spec,
     System, Violation, decode, encode,
 };

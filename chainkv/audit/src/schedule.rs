@@ -69,7 +69,8 @@ pub struct Schedule {
 
 /// Dealt in random order, so that a long audit meets every one.
 const DECK: [(Fault, Target); 22] = {
-    use {Fault::*, Target::*};
+    use Fault::*;
+    use Target::*;
     [
         (Kill, Head),
         (Kill, Middle),

@@ -88,4 +88,5 @@ macro_rules! warning {
     };
 }
 
-pub(crate) use {info, warning};
+pub(crate) use info;
+pub(crate) use warning;

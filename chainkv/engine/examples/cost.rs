@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
-use reprise_sim::Dice;
+use reprise::Dice;
 use std::time::Instant;
 
 #[allow(dead_code, reason = "the tests use the rest")]

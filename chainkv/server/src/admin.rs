@@ -37,7 +37,7 @@ impl Nodes {
         let (mut tls, mut login) = (None, None);
         if let Some(folder) = &self.credentials {
             let present = |name| Some(folder.join(name)).filter(|path| path.exists());
-            tls = present(AUTHORITY).map(|path| reprise_real::trusting(&path)).transpose()?;
+            tls = present(AUTHORITY).map(|path| reprise_host::os::trusting(&path)).transpose()?;
             let users = [("operator", OPERATOR_PASSWORD), ("default", PASSWORD)];
             if let Some((user, path)) = users.iter().find_map(|it| Some((it.0, present(it.1)?))) {
                 login = Some((user, credentials::read_secret(&path)?));
@@ -134,7 +134,7 @@ pub fn can_read(address: &Address) -> bool {
 
 fn call(address: &Address, command: &str) -> Result<String> {
     let at = config::resolve(&address.name)?;
-    let stream = reprise_real::connect(at, TIMEOUT)?;
+    let stream = reprise_host::os::connect(at, TIMEOUT)?;
     let Some(tls) = address.tls.clone() else {
         let is_exposed = address.login.is_some() && !at.ip().is_loopback();
         ensure!(!is_exposed, "the password stays here, since there is no `{AUTHORITY}` for TLS");

@@ -4,7 +4,7 @@ use crate::credentials;
 use anyhow::{Context, Result, anyhow, ensure};
 use chainkv_core::{Config, NODES, Secrets, SettingError, Settings};
 use reprise_host::NodeId;
-use reprise_real::{Addresses, Setup, Tls};
+use reprise_host::os::{Addresses, Setup, Tls};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};

@@ -1,6 +1,6 @@
 //! How much damage chainkv claims to survive.
 
-use reprise_sim::{Damage, DamageKind, Survival};
+use reprise::{Damage, DamageKind, Survival};
 
 /// Every chain has at least three members, so two damaged nodes always leave one intact. Counting
 /// those that were ever damaged is cautious, but needs no word from the store on which have healed.
@@ -19,7 +19,7 @@ pub fn survives(damage: &[Damage]) -> Survival {
 mod tests {
     use super::*;
     use DamageKind::{Corruption, Rollback, Wipe};
-    use reprise_host::{NodeId, Span};
+    use reprise::{NodeId, Span};
 
     fn after(harms: &[(u8, DamageKind)]) -> Survival {
         let damage = |&(node, kind)| Damage { node: NodeId(node), kind, at: Span::ZERO };

@@ -1,4 +1,4 @@
-//! chainkv as a [`System`](reprise_sim::System) for the simulator.
+//! chainkv as a [`System`](reprise::System) for the simulator.
 //!
 //! - `model` says what each command means, apart from the store's own code;
 //! - `workload` is the clients, which speak the Redis protocol to any node;

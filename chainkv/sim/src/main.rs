@@ -1,5 +1,3 @@
 //! The build that `reprise` makes and supervises.
 
-fn main() {
-    reprise_build::main::<chainkv_sim::ChainKv>()
-}
+reprise::main!(chainkv_sim::ChainKv);

@@ -2,10 +2,9 @@
 
 use crate::model::{Command, KeyValue, Reply};
 use chainkv_core::{Fact, ReadMode, RequestId};
-use reprise_host::{ConnId, NodeId, Span};
-use reprise_linearizability::{History, OpId, Outcome};
-use reprise_plan::Violation;
-use reprise_sim::Inspector;
+use reprise::linearizability::{History, OpId, Outcome};
+use reprise::plan::Violation;
+use reprise::{ConnId, Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
 
 /// Clients from this number on belong to the checks, not to the plan's workload.

@@ -2,8 +2,8 @@
 
 use crate::record::{FIRST_OWN_CLIENT, Hint, Record};
 use chainkv_core::Fact;
-use reprise_host::Span;
-use reprise_linearizability::OpId;
+use reprise::Span;
+use reprise::linearizability::OpId;
 use std::collections::BTreeMap;
 
 /// An operation that takes longer does not count towards a second's throughput.

@@ -7,11 +7,11 @@ use crate::stats::Stats;
 use crate::workload::{Manners, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
 use crate::{describe, guard};
 use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Secrets, Settings, Timer};
-use reprise_host::{Host, NodeId, Span, TimerId};
-use reprise_linearizability::History;
-use reprise_plan::{PlanError, Setting, Violation};
-use reprise_sim::{
-    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System,
+use reprise::linearizability::History;
+use reprise::plan::{PlanError, Setting, Violation};
+use reprise::{
+    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, Setup, Span, Spec,
+    Survival, System, TimerId,
 };
 use std::collections::BTreeMap;
 

@@ -5,6 +5,4 @@ mod session;
 mod storage;
 mod system;
 
-fn main() {
-    reprise_kit::main::<system::Store>()
-}
+reprise::main!(system::Store);

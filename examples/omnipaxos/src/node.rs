@@ -4,8 +4,8 @@ use crate::session::{Delivery, Envelope, Sessions};
 use crate::storage::{Command, Journal, Memory};
 use omnipaxos::util::LogEntry;
 use omnipaxos::{ClusterConfig, OmniPaxos, ServerConfig};
-use reprise_kit::registers::{Reply, Request, Value};
-use reprise_kit::{
+use reprise::registers::{Reply, Request, Value};
+use reprise::{
     ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, announce, decode, encode,
     sometimes,
 };

@@ -8,7 +8,7 @@ use crate::storage::Command;
 use omnipaxos::messages::Message;
 use omnipaxos::messages::ballot_leader_election::HeartbeatMsg;
 use omnipaxos::messages::sequence_paxos::PaxosMsg;
-use reprise_kit::NodeId;
+use reprise::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The kinds of message, at which faults can be aimed.

@@ -5,8 +5,8 @@
 
 use omnipaxos::ballot_leader_election::Ballot;
 use omnipaxos::storage::{Entry, NoSnapshot, StopSign, Storage, StorageOp, StorageResult};
-use reprise_kit::registers::Request;
-use reprise_kit::{Disk, DiskError, File, decode_next, encode};
+use reprise::registers::Request;
+use reprise::{Disk, DiskError, File, decode_next, encode};
 use serde::{Deserialize, Serialize};
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;

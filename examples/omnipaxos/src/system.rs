@@ -2,8 +2,8 @@
 
 use crate::node::{Applied, Decided, NODES, Replica};
 use crate::session::{Envelope, KINDS};
-use reprise_kit::registers::{self, RegisterClients, Request};
-use reprise_kit::{
+use reprise::registers::{self, RegisterClients, Request};
+use reprise::{
     Agreement, ClientEvent, Clients, Host, Inspector, NodeId, Observation, PlanError, Reaches,
     Setting, Setup, Spec, System, TimerId, Violation, decode,
 };

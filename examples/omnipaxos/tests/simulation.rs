@@ -1,6 +1,6 @@
 //! The store under `cargo test`. Every property is checked throughout each run.
 
-use reprise_test::Simulation;
+use reprise::test::Simulation;
 
 #[test]
 fn random_faults_break_nothing() {

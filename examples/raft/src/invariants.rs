@@ -4,8 +4,8 @@
 use crate::message::unpack;
 use crate::node::NODES;
 use raft::prelude::MessageType;
-use reprise_kit::registers::Request;
-use reprise_kit::{Agreement, Inspector, NodeId, Observation, Violation, decode};
+use reprise::registers::Request;
+use reprise::{Agreement, Inspector, NodeId, Observation, Violation, decode};
 
 /// A node has applied this entry.
 pub struct Applied {

@@ -3,7 +3,7 @@
 use crate::node::NODES;
 use raft::prelude::{ConfState, Entry, HardState, RaftState, Snapshot};
 use raft::{GetEntriesContext, Storage, StorageError};
-use reprise_kit::{Disk, DiskError, File, decode_next, encode};
+use reprise::{Disk, DiskError, File, decode_next, encode};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 

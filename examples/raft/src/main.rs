@@ -6,6 +6,4 @@ mod message;
 mod node;
 mod system;
 
-fn main() {
-    reprise_kit::main::<system::Store>()
-}
+reprise::main!(system::Store);

@@ -2,7 +2,7 @@
 
 use protobuf::Message as _;
 use raft::prelude::Message;
-use reprise_kit::{NodeId, decode, encode};
+use reprise::{NodeId, decode, encode};
 
 /// In the order of raft's `MessageType`.
 #[rustfmt::skip]

@@ -5,8 +5,8 @@ use crate::log::{Item, Log};
 use crate::message::{node_id, pack, raft_id, unpack};
 use raft::prelude::{Entry, Message, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole, Storage};
-use reprise_kit::registers::{Op, Reply, Request, Value};
-use reprise_kit::{
+use reprise::registers::{Op, Reply, Request, Value};
+use reprise::{
     ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, announce, decode, encode,
     sometimes,
 };

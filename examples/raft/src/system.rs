@@ -4,8 +4,8 @@ use crate::invariants::Invariants;
 use crate::message;
 use crate::node::{NODES, Replica};
 use raft::{Config, StateRole};
-use reprise_kit::registers::{self, RegisterClients};
-use reprise_kit::{
+use reprise::registers::{self, RegisterClients};
+use reprise::{
     ClientEvent, Clients, Host, Inspector, NodeId, Observation, PlanError, Reaches, Setting, Setup,
     Spec, System, TimerId, Violation,
 };

@@ -1,6 +1,6 @@
 //! The store under `cargo test`. Every property is checked throughout each run.
 
-use reprise_test::{Simulation, Story, Target};
+use reprise::test::{Simulation, Story, Target};
 
 #[test]
 fn random_faults_break_nothing() {

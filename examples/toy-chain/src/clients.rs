@@ -2,9 +2,11 @@
 
 use crate::message::{Kind, Message, Streams};
 use crate::node::{HEAD, Link, NODES, TAIL};
-use reprise_host::{ConnId, Host, NodeId, Span};
-use reprise_plan::{PlanError, Violation};
-use reprise_sim::{ClientEvent, Clients, Dice, Inspector, Observation, Setup, Spec, System};
+use reprise::plan::{PlanError, Violation};
+use reprise::{
+    ClientEvent, Clients, ConnId, Dice, Host, Inspector, NodeId, Observation, Setup, Span, Spec,
+    System,
+};
 use std::collections::BTreeMap;
 
 const CLIENTS: u32 = 10;

@@ -10,6 +10,4 @@ mod clients;
 mod message;
 mod node;
 
-fn main() {
-    reprise_build::main::<clients::ToyChain>()
-}
+reprise::main!(clients::ToyChain);

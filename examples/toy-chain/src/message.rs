@@ -47,7 +47,7 @@ impl Message {
 pub struct Streams(Vec<Vec<u8>>);
 
 impl Streams {
-    pub fn feed(&mut self, conn: reprise_host::ConnId, bytes: &[u8], each: impl FnMut(Message)) {
+    pub fn feed(&mut self, conn: reprise::ConnId, bytes: &[u8], each: impl FnMut(Message)) {
         let index = conn.0 as usize;
         self.0.resize_with(self.0.len().max(index + 1), Vec::new);
         let stream = &mut self.0[index];

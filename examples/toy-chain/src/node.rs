@@ -1,7 +1,7 @@
 //! One link of the chain.
 
 use crate::message::{Kind, Message, SIZE, Streams};
-use reprise_host::{ConnId, Event, File, Host, Node, NodeId, Span, TimerId};
+use reprise::{ConnId, Event, File, Host, Node, NodeId, Span, TimerId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -36,7 +36,7 @@ def pack(args):
     kit = args.kit
     for folder in [kit.tls, kit.bugs]:
         folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run("cargo build --quiet --release -p reprise -p reprise-farm-audit".split(), cwd=ROOT, check=True)
+    subprocess.run("cargo build --quiet --release -p reprise-cli -p reprise-farm-audit".split(), cwd=ROOT, check=True)
     for program in [kit.program, kit.audit]:
         subprocess.run(["objcopy", "--strip-debug", ROOT / "target/release" / program.name, program], check=True)
     builds = {kit.clean: [], kit.flood: args.bugs} | {kit.bugs / bug: [bug] for bug in args.bugs}

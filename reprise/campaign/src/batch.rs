@@ -2,9 +2,9 @@
 
 use crate::{Recheck, Tally};
 use rangemap::RangeSet;
+use reprise_driver::runner::{Run, RunHash};
+use reprise_driver::triage::{Class, ShrunkFailure, Signature};
 use reprise_plan::{Catalog, Failure, Plan, Seed};
-use reprise_runner::{Run, RunHash};
-use reprise_triage::{Class, ShrunkFailure, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -1,9 +1,9 @@
 //! What a campaign sets out to do.
 
 use crate::{IgnoredFinding, SeedRange};
+use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
+use reprise_driver::triage::Class;
 use reprise_plan::{Catalog, Plan, Seed};
-use reprise_runner::{BuildId, Input, Run, RunError, Runner};
-use reprise_triage::Class;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;

@@ -1,8 +1,8 @@
 //! Why a campaign could not go on.
 
 use crate::CampaignId;
+use reprise_driver::runner::RunError;
 use reprise_plan::Seed;
-use reprise_runner::RunError;
 use std::path::PathBuf;
 
 /// A failure of the tester, as opposed to one of the system under test.

@@ -1,9 +1,9 @@
 //! Findings, as they are recorded.
 
 use crate::{CampaignId, Profile};
+use reprise_driver::runner::{BuildId, RunHash};
+use reprise_driver::triage::{Class, FindingId, Variations};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{BuildId, RunHash};
-use reprise_triage::{Class, FindingId, Variations};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::PathBuf;

@@ -8,9 +8,9 @@
 use crate::{
     Batch, EarlierFinding, Example, Finding, Goal, IgnoredFinding, Label, Presence, Recheck,
 };
+use reprise_driver::runner::BuildId;
+use reprise_driver::triage::{Class, FindingId, Marks, ShrunkFailure, varied_sample};
 use reprise_plan::{FailureKind, Plan, Seed};
-use reprise_runner::BuildId;
-use reprise_triage::{Class, FindingId, Marks, ShrunkFailure, varied_sample};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -5,7 +5,7 @@
 //! so it is the same during a hunt, after it, and after it was killed.
 //!
 //! This crate prints nothing and knows nothing of the command line. [`Grouping`] says what makes
-//! two failures one finding, and `reprise-triage` shrinks them.
+//! two failures one finding, and the driver's `triage` shrinks them.
 
 mod batch;
 mod campaign;

@@ -6,9 +6,9 @@
 
 use crate::figures::{counted, grouped};
 use crate::{Finding, Label, Profile};
+use reprise_driver::runner::{Input, Run, RunError, Runner};
+use reprise_driver::triage::{Class, FindingId, SAMPLE_MAX};
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
-use reprise_runner::{Input, Run, RunError, Runner};
-use reprise_triage::{Class, FindingId, SAMPLE_MAX};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

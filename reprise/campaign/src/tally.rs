@@ -1,7 +1,7 @@
 //! Statistics over many seeds. Tallies add up, so they can be gathered anywhere, in any order.
 
+use reprise_driver::runner::Run;
 use reprise_plan::{GuidedRun, Outcome, Seed};
-use reprise_runner::Run;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;

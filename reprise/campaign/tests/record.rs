@@ -1,8 +1,8 @@
 //! The record's own guarantees, whoever writes to it.
 
 use reprise_campaign::{Batch, CampaignId, Error, Goal, State};
+use reprise_driver::runner::Run;
 use reprise_plan::{Catalog, Seed, Span, TraceHash, Violation};
-use reprise_runner::Run;
 use std::time::Duration;
 
 fn catalog() -> Catalog {

@@ -2,7 +2,7 @@
 
 use crate::Context;
 use anyhow::{Context as _, Result, ensure};
-use reprise_runner::{Build, Mode, Source};
+use reprise_driver::runner::{Build, Mode, Source};
 use std::path::PathBuf;
 
 /// The working tree, a patched copy of it, a system of executables, or a build made earlier.

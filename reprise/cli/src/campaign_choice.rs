@@ -4,7 +4,7 @@ use crate::Context;
 use crate::farm::FarmChoice;
 use anyhow::{Context as _, Result};
 use reprise_campaign::{Campaign, CampaignId, ParseCampaignError, State};
-use reprise_farm_api::FarmId;
+use reprise_farm::api::FarmId;
 
 /// A campaign in the state directory, or on a farm.
 #[derive(Clone, Debug, clap::Args)]

@@ -3,7 +3,7 @@
 use crate::show::quoted;
 use anyhow::Context as _;
 use reprise_campaign::State;
-use reprise_runner::{BuildCache, DEFAULT_STATE};
+use reprise_driver::runner::{BuildCache, DEFAULT_STATE};
 use std::path::{Path, PathBuf};
 
 /// Where state is kept, and how to answer.
@@ -47,7 +47,7 @@ impl Context {
     /// A command for the user to paste, given all that follows `reprise`.
     pub fn command(&self, rest: impl std::fmt::Display) -> String {
         // Under the alias, there may be no `reprise` on the path.
-        let aliased = std::env::var_os("CARGO_PKG_NAME").is_some_and(|name| name == "reprise");
+        let aliased = std::env::var_os("CARGO_PKG_NAME").is_some_and(|name| name == "reprise-cli");
         let mut command = format!("{}reprise {rest}", if aliased { "cargo " } else { "" });
         if self.state != Path::new(DEFAULT_STATE) {
             command += &format!(" --state {}", quoted(&self.state));

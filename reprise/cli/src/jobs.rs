@@ -1,8 +1,8 @@
 //! How many cores a command uses, and how it is stopped.
 
 use anyhow::Result;
-use reprise_runner::Build;
-use reprise_triage::BuildOracle;
+use reprise_driver::runner::Build;
+use reprise_driver::triage::BuildOracle;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::num::NonZero;
 use std::sync::Arc;

@@ -46,7 +46,7 @@ const INCONCLUSIVE: u8 = 3;
 const BISECT_SKIP: u8 = 125;
 
 fn main() -> ExitCode {
-    reprise_farm_worker::assist_if_asked();
+    reprise_farm::worker::assist_if_asked();
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return refuse_arguments(&error),

@@ -2,8 +2,8 @@
 
 use anyhow::{Context as _, Result};
 use reprise_campaign::Profile;
+use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_plan::{Plan, Seed};
-use reprise_runner::{Build, RunError, Runner};
 use std::path::{Path, PathBuf};
 
 /// What gives seeds their meaning.

@@ -6,8 +6,8 @@ use crate::profile::{self, ProfileChoice};
 use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, Sighting};
+use reprise_driver::runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
 use reprise_plan::{Failure, Plan, Seed};
-use reprise_runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
 use std::path::{Path, PathBuf};
 
 /// The arguments of a command that is about one run.

@@ -6,7 +6,7 @@
 use crate::Context;
 use crate::commands::find_checkout;
 use anyhow::{Context as _, Result, bail};
-use reprise_runner::{Build, Mode, Source};
+use reprise_driver::runner::{Build, Mode, Source};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 

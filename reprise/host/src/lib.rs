@@ -7,7 +7,7 @@
 //! The crate is `no_std` so that a system written against it can be too: there, a wall-clock
 //! read, a thread or a randomly keyed map does not compile.
 
-#![no_std]
+#![cfg_attr(not(feature = "os"), no_std)]
 
 extern crate alloc;
 
@@ -15,9 +15,13 @@ mod disk;
 mod host;
 mod machine;
 mod node;
+#[cfg(feature = "os")]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "this is the real world")]
+pub mod os;
 mod scheduling;
 mod site;
 mod time;
+pub mod wire;
 
 pub use disk::{Disk, DiskError, File};
 pub use host::{Host, Instruments, Job, JobHost, Level};

@@ -3,9 +3,9 @@
 use crate::bundle::Bundle;
 use crate::description::{Description, Machine};
 use crate::pack::PackError;
+use reprise::InitialEntry;
 use reprise_host::{Site, SiteKind};
 use reprise_linux::Image;
-use reprise_sim::InitialEntry;
 use std::sync::OnceLock;
 
 /// Nothing listens here, so a client that is sent to a node which it must not use is refused.

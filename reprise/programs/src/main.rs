@@ -25,6 +25,9 @@ This is reprise's runtime for unmodified executables. `reprise --system FILE` ru
 
     reprise-programs pack FILE BUILD CACHE_DIRECTORY";
 
+#[global_allocator]
+static ALLOCATOR: reprise::Allocator = reprise::Allocator;
+
 fn main() {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let result = match (bundle::own(), &arguments[..]) {
@@ -36,7 +39,7 @@ fn main() {
             loaded::load(bundle).and_then(|()| pack::trial::run_and_print())
         }
         (Some(bundle), _) => {
-            let Err(error) = loaded::load(bundle) else { reprise_kit::main::<system::Programs>() };
+            let Err(error) = loaded::load(bundle) else { reprise::main::<system::Programs>() };
             // The driver quotes what a build that cannot start says here.
             eprintln!("{error}");
             exit(2)

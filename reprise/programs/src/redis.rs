@@ -2,7 +2,7 @@
 
 use crate::description::{RedisClients, SwapCommand};
 use crate::loaded::loaded;
-use reprise_kit::registers::{OPERATIONS, Op, Reply, Request, Value};
+use reprise::registers::{OPERATIONS, Op, Reply, Request, Value};
 
 const SWAP_SCRIPT: &str = "local old = redis.call('GET', KEYS[1]) \
     if (old or '') == ARGV[1] then redis.call('SET', KEYS[1], ARGV[2]) end return old";

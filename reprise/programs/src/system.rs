@@ -7,13 +7,12 @@ use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
 use crate::pack::trial;
 use crate::redis;
-use reprise_kit::registers::{LINEARIZABILITY, RegisterClients};
-use reprise_kit::{
-    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, PlanError, Setting, Setup,
-    Spec, Survival, System, Violation,
+use reprise::registers::{LINEARIZABILITY, RegisterClients};
+use reprise::{
+    ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation, PlanError,
+    Setting, Setup, Spec, Survival, System, Violation,
 };
 use reprise_linux::{Report, Stream};
-use reprise_sim::Machines;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;

@@ -6,7 +6,8 @@ use super::session::Nodes;
 use crate::record::Reply;
 use crate::resp::{Connection, words};
 use anyhow::{Context, Result, bail, ensure};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 

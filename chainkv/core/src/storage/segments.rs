@@ -7,10 +7,9 @@ use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;
-use alloc::format;
 use alloc::sync::Arc;
-use alloc::vec;
 use alloc::vec::Vec;
+use alloc::{format, vec};
 use reprise_host::{Disk, DiskError, File, Host, Instruments, JobHost, buggify, sometimes};
 
 pub(crate) struct Segment {

@@ -3,7 +3,7 @@
 use crate::device::Mishap;
 use super::model::{Contents, SMALL_CACHE, open, used_device};
 use chainkv_core::engine::StorageError;
-use reprise_sim::Dice;
+use reprise::Dice;
 
 #[test]
 fn a_checkpoint_cut_short_at_any_call_is_all_or_nothing() {

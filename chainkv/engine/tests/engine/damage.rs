@@ -3,7 +3,7 @@
 use crate::device::{Device, Mishap};
 use super::model::{Contents, SMALL_CACHE, open, used_device};
 use chainkv_core::engine::StorageError;
-use reprise_sim::Dice;
+use reprise::Dice;
 use std::sync::Arc;
 
 const PAGE: usize = 4096;

@@ -1,7 +1,7 @@
 //! A file in memory that can fail at a chosen call, which lets tests try every call in turn.
 
+use reprise::Dice;
 use reprise_host::{DiskError, File};
-use reprise_sim::Dice;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// What happens at the chosen write or sync.

@@ -3,7 +3,7 @@
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::engine::{Change, Engine, StorageError, View};
-use reprise_sim::Dice;
+use reprise::Dice;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

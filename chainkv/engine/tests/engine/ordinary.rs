@@ -6,7 +6,7 @@ use crate::device::Device;
 use super::model::{Contents, SMALL_CACHE, open, used_device};
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
-use reprise_sim::Dice;
+use reprise::Dice;
 
 fn kilobyte_values(keys: std::ops::Range<u32>) -> Vec<Change> {
     let value = |key: u32| Bytes::from(key.to_le_bytes().repeat(256));

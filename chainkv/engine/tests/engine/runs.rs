@@ -4,7 +4,7 @@ use super::model::{Contents, SMALL_CACHE, open};
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::engine::Change;
-use reprise_sim::Dice;
+use reprise::Dice;
 use std::collections::BTreeMap;
 
 const KEYS: u64 = 40_000;

@@ -7,7 +7,7 @@ use super::LARGE_BYTES;
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::engine::{Change, View};
-use reprise_sim::Dice;
+use reprise::Dice;
 use std::sync::{Arc, RwLock};
 use std::thread;
 

@@ -2,7 +2,7 @@
 
 use crate::config::NodeFile;
 use anyhow::{Context, Result, ensure};
-use reprise_real::Directory;
+use reprise_host::os::Directory;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;

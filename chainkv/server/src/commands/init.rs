@@ -1,9 +1,9 @@
 //! `chainkv init`.
 
 use crate::config::{self, DEFAULT_PORT, NodeFile, TlsFiles};
-use crate::credentials::{self, Authority, write_private};
 use crate::credentials::{
-    AUTHORITY, AUTHORITY_KEY, CERTIFICATE, KEY, METRICS_TOKEN, OPERATOR_PASSWORD, PASSWORD,
+    self, AUTHORITY, AUTHORITY_KEY, Authority, CERTIFICATE, KEY, METRICS_TOKEN, OPERATOR_PASSWORD,
+    PASSWORD, write_private,
 };
 use anyhow::{Context, Result, ensure};
 use chainkv_core::NODES;

@@ -5,8 +5,8 @@ use crate::config::NodeFile;
 use anyhow::{Result, ensure};
 use chainkv_core::Replica;
 use chainkv_core::engine::StorageError;
+use reprise_host::os::{Log, Setup};
 use reprise_host::{Event, Host, Level, Node, NodeId};
-use reprise_real::{Log, Setup};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::consts::SIGTERM;
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let is_terminated = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register_conditional_default(SIGTERM, is_terminated.clone())?;
     signal_hook::flag::register(SIGTERM, is_terminated.clone())?;
-    let Err(error) = reprise_real::run(&setup, |host| match Replica::try_boot(host, config) {
+    let Err(error) = reprise_host::os::run(&setup, |host| match Replica::try_boot(host, config) {
         Ok(replica) => Some(Server { replica, is_terminated }),
         // A restart would not help, so the usual exit status would mislead.
         Err(StorageError::Foreign(why)) => {

@@ -10,9 +10,8 @@ use crate::describe;
 use crate::record::Moment;
 use bytes::Bytes;
 use chainkv_core::{Recovered, RequestId};
-use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
-use reprise_sim::Inspector;
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 

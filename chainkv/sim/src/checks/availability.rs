@@ -7,10 +7,9 @@
 use super::View;
 use super::excuses::{Nodes, steadily_untouched, steady_slowness};
 use chainkv_core::{Member, NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
-use reprise_sim::Survival;
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
+use reprise::{NodeId, Span, Survival};
 
 pub const PROPERTY: (&str, &str) = (
     "availability",

@@ -3,9 +3,8 @@
 
 use super::durability::PROPERTY;
 use chainkv_core::{BackupError, Config, back_up, recover, restore};
-use reprise_host::{Disk, DiskError};
-use reprise_plan::Violation;
-use reprise_sim::{Dice, Inspector};
+use reprise::plan::Violation;
+use reprise::{Dice, Disk, DiskError, Inspector};
 use std::sync::Arc;
 
 pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {

@@ -6,8 +6,7 @@
 
 use crate::record::Moment;
 use chainkv_core::{BootId, Chain, Epoch, Fact, Member, NODES};
-use reprise_host::{NodeId, Span};
-use reprise_sim::{Damage, DamageKind, Inspector};
+use reprise::{Damage, DamageKind, Inspector, NodeId, Span};
 
 #[derive(Default)]
 pub struct Chains {

@@ -8,8 +8,8 @@ use super::View;
 use super::efficiency::PROPERTY;
 use super::excuses::{Nodes, faults_since, steadily_untouched, steady_slowness, untouched};
 use chainkv_core::{Chain, Member, NODES, Settings};
-use reprise_host::Span;
-use reprise_plan::Violation;
+use reprise::Span;
+use reprise::plan::Violation;
 
 /// Of each kind, in one run.
 const ACCIDENTS_MAX: usize = 3;

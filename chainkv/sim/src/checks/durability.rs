@@ -11,10 +11,9 @@ use super::Chains;
 use super::durable_log::{DurableLogs, Fingerprint};
 use crate::record::{Hint, Record};
 use chainkv_core::{Config, NODES, Recovered};
-use reprise_host::{NodeId, Span};
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
-use reprise_sim::{Dice, Inspector};
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
+use reprise::{Dice, Inspector, NodeId, Span};
 
 pub const PROPERTY: (&str, &str) =
     ("durability", "An acknowledged write is in the synced bytes of every intact replica.");

@@ -4,8 +4,7 @@
 use super::seen_requests::SeenRequests;
 use crate::model::{Command, Condition, GROUP, Key, Keys, TransferId, Value, parse_integer};
 use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
-use reprise_host::NodeId;
-use reprise_sim::Inspector;
+use reprise::{Inspector, NodeId};
 use std::collections::VecDeque;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;

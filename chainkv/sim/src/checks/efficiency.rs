@@ -8,10 +8,9 @@
 use super::Chains;
 use crate::record::Record;
 use chainkv_core::NODES;
-use reprise_host::Span;
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
-use reprise_sim::{Inspector, Setup};
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
+use reprise::{Inspector, Setup, Span};
 
 pub const PROPERTY: (&str, &str) = (
     "efficiency",

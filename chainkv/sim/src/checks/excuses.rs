@@ -1,9 +1,8 @@
 //! What the injected faults excuse. Asking is slow, so a check asks only once it has a suspicion.
 
 use chainkv_core::{NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_plan::Action;
-use reprise_sim::{Inspector, Setup, Strike};
+use reprise::plan::Action;
+use reprise::{Inspector, NodeId, Setup, Span, Strike};
 
 /// Sites that change how something is done, but hold nothing up. Any other site excuses a delay.
 const HARMLESS_SITES: [&str; 14] = [

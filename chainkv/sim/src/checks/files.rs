@@ -8,8 +8,8 @@ use super::View;
 use super::excuses::has_fired;
 use crate::model::{Command, Condition};
 use chainkv_core::{Entry, NODES, Recovered, Settings, segment_number};
-use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
+use reprise::plan::Violation;
+use reprise::{NodeId, Span};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 

@@ -6,9 +6,8 @@
 use super::efficiency::PROPERTY;
 use super::excuses::has_fired;
 use chainkv_core::NODES;
-use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
-use reprise_sim::{Inspector, Setup};
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId, Setup, Span};
 
 /// A process marks damage as it ends, and may look a key up itself as a last resort.
 const CALLS_MAX: u32 = 10;

@@ -12,10 +12,9 @@ use super::Chains;
 use super::rising_map::RisingMap;
 use crate::record::{Hint, Moment, Record};
 use chainkv_core::{Chain, Epoch, Message, NODES, ReadId, ReadMode};
-use reprise_host::{NodeId, Span};
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
-use reprise_sim::Inspector;
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 

@@ -5,10 +5,10 @@
 //! It leaves alone how long operations take, and whether the store's hints were right.
 
 use crate::record::{Hint, Record};
-use reprise_linearizability::{
+use reprise::linearizability::{
     Contradiction, DEFAULT_BUDGET, OpId, Symptom, Verdict, hinted_output,
 };
-use reprise_plan::Violation;
+use reprise::plan::Violation;
 
 pub const PROPERTY: (&str, &str) = (
     "linearizability",
@@ -16,7 +16,7 @@ pub const PROPERTY: (&str, &str) = (
 );
 
 pub fn check(record: &Record) -> Result<(), Violation> {
-    match reprise_linearizability::check(&record.history, DEFAULT_BUDGET) {
+    match reprise::linearizability::check(&record.history, DEFAULT_BUDGET) {
         Verdict::Linearizable => Ok(()),
         Verdict::Violated(found) => {
             Err(violation(record, &found, "no order of the operations explains"))

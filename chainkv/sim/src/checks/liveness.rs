@@ -11,10 +11,9 @@ use super::Chains;
 use crate::record::Record;
 use crate::workload::{Goal, Workload};
 use chainkv_core::{NODES, ReadMode};
-use reprise_host::Span;
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
-use reprise_sim::{Inspector, Survival};
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
+use reprise::{Inspector, Span, Survival};
 use std::mem::discriminant;
 
 pub const PROPERTY: (&str, &str) =

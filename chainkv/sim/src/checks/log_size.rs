@@ -7,8 +7,8 @@
 use super::View;
 use super::files::PROPERTY;
 use chainkv_core::{NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
+use reprise::plan::Violation;
+use reprise::{NodeId, Span};
 
 /// A node cannot know at once that a rebuild has ended, and may be paused or cut off meanwhile.
 const PINNED_FOR: Span = Span::secs(180);

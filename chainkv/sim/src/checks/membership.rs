@@ -7,9 +7,8 @@
 use super::Chains;
 use crate::record::Moment;
 use chainkv_core::{Epoch, NODES};
-use reprise_host::NodeId;
-use reprise_plan::Violation;
-use reprise_sim::Inspector;
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId};
 
 pub const PROPERTY: (&str, &str) = (
     "membership",

@@ -8,9 +8,9 @@ use super::agreement::Contents;
 use crate::model::{Command, Key, Reply, Space, Value};
 use crate::record::Record;
 use crate::workload::FUNDS;
-use reprise_host::NodeId;
-use reprise_linearizability::OpId;
-use reprise_plan::Violation;
+use reprise::NodeId;
+use reprise::linearizability::OpId;
+use reprise::plan::Violation;
 use std::collections::BTreeMap;
 
 pub const PROPERTY: (&str, &str) =

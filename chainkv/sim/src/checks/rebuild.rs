@@ -8,9 +8,8 @@ use super::Chains;
 use super::efficiency::PROPERTY;
 use super::excuses::faults_since;
 use chainkv_core::{NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_plan::{Action, Violation};
-use reprise_sim::Inspector;
+use reprise::plan::{Action, Violation};
+use reprise::{Inspector, NodeId, Span};
 use std::collections::BTreeSet;
 
 /// No run writes this much log.

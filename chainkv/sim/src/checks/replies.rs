@@ -11,9 +11,9 @@ use crate::model::{Command, Reply, Value};
 use crate::record::Record;
 use crate::workload::resp::Frame;
 use chainkv_core::ReadMode;
-use reprise_host::NodeId;
-use reprise_linearizability::{OpId, Outcome};
-use reprise_plan::Violation;
+use reprise::NodeId;
+use reprise::linearizability::{OpId, Outcome};
+use reprise::plan::Violation;
 
 pub const PROPERTY: (&str, &str) = ("replies", "Each command gets one well-formed reply.");
 

@@ -42,7 +42,7 @@ impl<V> RisingMap<V> {
 #[cfg(test)]
 mod tests {
     use super::RisingMap;
-    use reprise_sim::Dice;
+    use reprise::Dice;
     use std::collections::BTreeMap;
 
     #[test]

@@ -6,9 +6,8 @@
 use super::availability::PROPERTY;
 use super::excuses::has_fired;
 use chainkv_core::{NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_plan::{Action, Violation};
-use reprise_sim::{Inspector, Strike};
+use reprise::plan::{Action, Violation};
+use reprise::{Inspector, NodeId, Span, Strike};
 
 /// Timers may be a little late.
 const SLACK: Span = Span::millis(250);

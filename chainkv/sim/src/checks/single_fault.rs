@@ -8,10 +8,9 @@ use super::View;
 use super::availability::PROPERTY;
 use super::excuses::faults_since;
 use chainkv_core::{NODES, Settings};
-use reprise_host::{NodeId, Span};
-use reprise_linearizability::OpId;
-use reprise_plan::{Action, Chance, Pick, Violation};
-use reprise_sim::Strike;
+use reprise::linearizability::OpId;
+use reprise::plan::{Action, Chance, Pick, Violation};
+use reprise::{NodeId, Span, Strike};
 
 const STOP_MAX: Span = Span::secs(4);
 const EVICTION_MAX: Span = Span::secs(5);

@@ -5,9 +5,8 @@
 use super::efficiency::PROPERTY;
 use super::excuses::is_disturbed;
 use chainkv_core::{Message, NODES};
-use reprise_host::{NodeId, Span};
-use reprise_plan::Violation;
-use reprise_sim::Inspector;
+use reprise::plan::Violation;
+use reprise::{Inspector, NodeId, Span};
 
 /// In a second. Even a hurried tick comes only sixteen times.
 const REPEATS_MAX: u32 = 100;

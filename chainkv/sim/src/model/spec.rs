@@ -1,7 +1,7 @@
 //! The meaning of each command.
 
 use super::{Command, Condition, Key, Reply, Value};
-use reprise_linearizability::{Access, Cells, Leaves, Model};
+use reprise::linearizability::{Access, Cells, Leaves, Model};
 
 /// An ID's cell holds four times the amount, plus the place of its first reply in this list.
 const TRANSFER_REPLIES: [Reply; 4] =

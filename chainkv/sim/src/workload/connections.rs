@@ -6,10 +6,9 @@ use crate::checks::{liveness, replies};
 use crate::model::Command;
 use crate::record::{Details, Moment, Record};
 use chainkv_core::{NODES, ReadMode};
-use reprise_host::{ConnId, NodeId, Span};
-use reprise_linearizability::{OpId, Outcome};
-use reprise_plan::Violation;
-use reprise_sim::Clients;
+use reprise::linearizability::{OpId, Outcome};
+use reprise::plan::Violation;
+use reprise::{Clients, ConnId, NodeId, Span};
 use rustc_hash::FxHashMap;
 
 /// A client moves to its next home this often, and forgets which nodes failed it. So a fault's

@@ -5,8 +5,8 @@ use super::generator::Generator;
 use crate::model::{Command, Condition, GROUP, Key, Space};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::ReadMode;
-use reprise_linearizability::OpId;
-use reprise_sim::{Answer, Clients, Dice, Directed};
+use reprise::linearizability::OpId;
+use reprise::{Answer, Clients, Dice, Directed};
 use std::collections::BTreeMap;
 
 /// Each node has so many clients for these operations. They come after the recovery clients.

@@ -6,9 +6,8 @@
 use crate::model::{
     Command, Condition, GROUP, Key, Keys, Reply, Space, TransferId, UNIQUE_BYTES, Value,
 };
-use reprise_plan::Span;
-use reprise_plan::{PlanError, Workload};
-use reprise_sim::{Dice, KeyDistribution};
+use reprise::plan::{PlanError, Span, Workload};
+use reprise::{Dice, KeyDistribution};
 
 /// The kinds of operation, as profiles name them.
 pub const OPERATIONS: &[&str] = &[

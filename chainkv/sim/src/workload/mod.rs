@@ -20,10 +20,9 @@ use connections::{Connections, Lane};
 use directed::DirectedClients;
 use generator::Generator;
 use operator::Operator;
-use reprise_host::Span;
-use reprise_linearizability::OpId;
-use reprise_plan::{PlanError, Violation};
-use reprise_sim::{Arrival, ClientEvent, Clients, Setup};
+use reprise::linearizability::OpId;
+use reprise::plan::{PlanError, Violation};
+use reprise::{Arrival, ClientEvent, Clients, Setup, Span};
 use scanner::Scanner;
 use visitor::Visitor;
 

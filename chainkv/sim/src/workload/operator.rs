@@ -12,9 +12,8 @@ use super::resp::{Frame, Frames, NoFrame, say};
 use crate::checks::replies;
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
-use reprise_host::{ConnId, NodeId, Span};
-use reprise_plan::Violation;
-use reprise_sim::{Clients, Survival};
+use reprise::plan::Violation;
+use reprise::{Clients, ConnId, NodeId, Span, Survival};
 
 /// Nodes ask operators for this whenever they ask clients for a password.
 pub const OPERATOR_PASSWORD: &str = "abracadabra";

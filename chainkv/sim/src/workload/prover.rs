@@ -7,9 +7,8 @@ use super::generator::Generator;
 use crate::model::{Command, Condition, Key, Keys, Space, UNIQUE_BYTES, Value};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
-use reprise_host::{NodeId, Span};
-use reprise_linearizability::OpId;
-use reprise_sim::Clients;
+use reprise::linearizability::OpId;
+use reprise::{Clients, NodeId, Span};
 
 /// Clients from this number on send the trickle.
 pub const RESTING_CLIENTS: u32 = FIRST_OWN_CLIENT + 100;

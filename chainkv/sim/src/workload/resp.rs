@@ -1,8 +1,7 @@
 //! The client's half of the Redis protocol, written apart from the store's.
 
 use crate::model::{Command, Value, Word, parse_integer, push_integer};
-use reprise_host::ConnId;
-use reprise_sim::Clients;
+use reprise::{Clients, ConnId};
 
 /// Appends a command.
 pub fn encode(command: &Command, into: &mut Vec<u8>) {

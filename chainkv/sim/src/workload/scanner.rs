@@ -10,10 +10,9 @@ use crate::checks::replies;
 use crate::model::{Command, Key, Keys, Reply, parse_integer};
 use crate::record::{Details, FIRST_OWN_CLIENT, Moment, Record};
 use chainkv_core::{NODES, ReadMode};
-use reprise_host::{ConnId, NodeId};
-use reprise_linearizability::{OpId, Outcome};
-use reprise_plan::Violation;
-use reprise_sim::Clients;
+use reprise::linearizability::{OpId, Outcome};
+use reprise::plan::Violation;
+use reprise::{Clients, ConnId, NodeId};
 
 const CLIENT: u32 = FIRST_OWN_CLIENT + 50;
 

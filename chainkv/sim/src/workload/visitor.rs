@@ -6,9 +6,8 @@ use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{Chains, replies};
 use crate::record::FIRST_OWN_CLIENT;
 use chainkv_core::NODES;
-use reprise_host::{ConnId, NodeId};
-use reprise_plan::Violation;
-use reprise_sim::Clients;
+use reprise::plan::Violation;
+use reprise::{Clients, ConnId, NodeId};
 
 /// Even at rest the chain may happen to be changing, so only this many bad visits to one node in a
 /// row count.

@@ -3,7 +3,7 @@
 use crate::saboteur::{Sabotage, Sabotaged};
 use crate::{run, slow_copies};
 use chainkv_core::Fact;
-use reprise_host::{Disk, NodeId, Span};
+use reprise::{Disk, NodeId, Span};
 use serde_json::{Value, json};
 use std::sync::Mutex;
 

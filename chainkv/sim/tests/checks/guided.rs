@@ -1,8 +1,8 @@
 //! The guided search's signals, on the store.
 
 use chainkv_sim::ChainKv;
-use reprise_plan::{Plan, SearchStep, Seed};
-use reprise_sim::{Attempt, Profile, Search};
+use reprise::plan::{Plan, SearchStep, Seed};
+use reprise::{Attempt, Profile, Search};
 
 /// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {

@@ -4,7 +4,7 @@ use crate::firing::{CachesReads, SkipsSync};
 use crate::saboteur::{Sabotage, Sabotaged};
 use crate::{plan, run};
 use chainkv_core::{Fact, Message};
-use reprise_host::{Disk, File, Host, NodeId};
+use reprise::{Disk, File, Host, NodeId};
 use serde_json::json;
 use std::sync::Arc;
 

@@ -14,8 +14,8 @@ mod space;
 mod stories;
 mod stuck_disks;
 
-use reprise_plan::{Outcome, Plan};
-use reprise_sim::System;
+use reprise::System;
+use reprise::plan::{Outcome, Plan};
 use serde_json::{Value, json};
 
 /// Twenty seconds of every kind of operation on a few keys, with these faults.
@@ -33,11 +33,11 @@ fn plan(faults: Value) -> Plan {
 }
 
 fn run<S: System>(plan: &Plan) -> Outcome {
-    reprise_sim::run::<S>(plan, &mut ()).unwrap()
+    reprise::run::<S>(plan, &mut ()).unwrap()
 }
 
 /// A plan in which a returning node needs a snapshot, and copying it outlasts many checkpoints.
-fn slow_copies(faults: Value, calm_at: reprise_host::Span) -> Plan {
+fn slow_copies(faults: Value, calm_at: reprise::Span) -> Plan {
     let mut plan = plan(faults);
     plan.calm_at = calm_at;
     (plan.workload.keys, plan.workload.key_skew, plan.workload.value_bytes_max) = (2_000, 1, 200);

@@ -1,6 +1,6 @@
 //! What clients see when checkpoints cannot keep up, on one node or on all.
 
-use reprise_test::{Action, Outcome, Simulation, Story, Target};
+use reprise::test::{Action, Outcome, Simulation, Story, Target};
 
 /// Machines that are quick at all but their jobs, and clients of the usual patience.
 const QUICK: &str = "

@@ -8,9 +8,9 @@ use chainkv_core::Message;
 use chainkv_sim::ChainKv;
 use chainkv_sim::model::{Command, Key, KeyValue, Reply, Value};
 use porcupine_rs::Operation;
-use reprise_host::{Host, NodeId, Span};
-use reprise_linearizability::{Cells, Model, Outcome};
-use reprise_plan::{Seed, Violation};
+use reprise::linearizability::{Cells, Model, Outcome};
+use reprise::plan::{Seed, Violation};
+use reprise::{Host, NodeId, Span};
 use serde_json::json;
 use std::collections::BTreeMap;
 

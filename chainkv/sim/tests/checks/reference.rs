@@ -2,9 +2,8 @@
 
 use crate::{plan, run};
 use chainkv_sim::ChainKv;
-use reprise_host::Span;
-use reprise_plan::{Outcome, Seed};
-use reprise_sim::{Profile, expand};
+use reprise::plan::{Outcome, Seed};
+use reprise::{Profile, Span, expand};
 use serde_json::json;
 
 #[test]

@@ -2,5 +2,5 @@
 
 #[test]
 fn every_bug_that_was_found_stays_fixed() {
-    assert!(reprise_test::Simulation::new().check_regressions("regressions") > 0);
+    assert!(reprise::test::Simulation::new().check_regressions("regressions") > 0);
 }

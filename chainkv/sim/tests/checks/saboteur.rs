@@ -2,13 +2,11 @@
 
 use chainkv_core::{Fact, Message, Replica};
 use chainkv_sim::ChainKv;
-use reprise_host::{
-    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, Level, Node, NodeId, Site, Span,
-    TimerId, WallTime,
-};
-use reprise_plan::{PlanError, Violation};
-use reprise_sim::{
-    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System,
+use reprise::plan::{PlanError, Violation};
+use reprise::{
+    ClientEvent, Clients, ConnId, Damage, Disk, Event, File, Host, Inspector, Instant, Instruments,
+    Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Survival, System, TimerId,
+    WallTime,
 };
 use std::any::Any;
 use std::collections::BTreeMap;

@@ -1,8 +1,8 @@
 //! What clients see when disks or links are slow, on one node or on all.
 
-use reprise_host::Span;
-use reprise_plan::{Chance, Pick};
-use reprise_test::{Action, Outcome, Simulation, Story, Target};
+use reprise::Span;
+use reprise::plan::{Chance, Pick};
+use reprise::test::{Action, Outcome, Simulation, Story, Target};
 
 /// The store as it is shipped, on machines that are otherwise quick.
 const AS_SHIPPED: &str = "

@@ -3,9 +3,10 @@
 use crate::saboteur::{Sabotage, Sabotaged};
 use crate::{run, slow_copies};
 use chainkv_core::Message;
-use reprise_host::{Host, NodeId};
+use reprise::{Host, NodeId};
 use serde_json::json;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The size of the sender's file at the first request for a chunk, and at the last.
 static SIZES: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
@@ -35,7 +36,7 @@ impl Sabotage for Weighs {
 /// The percentage by which the sender's file grows, over a rebuild that outlasts many checkpoints.
 fn growth() -> u64 {
     let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
-    let plan = slow_copies(json!([wipe]), reprise_host::Span::secs(120));
+    let plan = slow_copies(json!([wipe]), reprise::Span::secs(120));
     assert_eq!(run::<Sabotaged<Weighs>>(&plan).violation, None);
     let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
     println!("the sender's file went from {first} to {last} bytes");

@@ -1,6 +1,6 @@
 //! What an operator would ask about first. Every property is checked throughout each story.
 
-use reprise_test::{Action, Simulation, Story, Target};
+use reprise::test::{Action, Simulation, Story, Target};
 
 fn play(story: Story) {
     for outcome in Simulation::new().check_story(&story, 0..8) {

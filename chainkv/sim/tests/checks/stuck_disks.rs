@@ -1,6 +1,6 @@
 //! What clients see when a disk stops altogether. `liveness` meanwhile wants every heartbeat.
 
-use reprise_test::{Action, Outcome, Simulation, Story, Target, Who};
+use reprise::test::{Action, Outcome, Simulation, Story, Target, Who};
 
 /// Quick machines whose data far outgrows their memory, and whose writes meet a stall too.
 const COLD: &str = "

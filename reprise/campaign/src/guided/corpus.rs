@@ -2,8 +2,8 @@
 //! features. It lives in the driver, so it outlasts a build's process and is shared between cores.
 
 use fastrand::Rng;
+use reprise_driver::runner::BuildId;
 use reprise_plan::{Fingerprint, GuidedRun, RunPoint, Shares, TraceHash};
-use reprise_runner::BuildId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BinaryHeap, HashSet};

@@ -4,13 +4,13 @@ use super::corpus::{Change, Corpus, Entry, EntryId};
 use super::schedule::{Schedule, Source};
 use crate::{Batch, Goal, Mode, Profile};
 use fastrand::Rng;
+use reprise_driver::runner::{
+    BuildId, Input, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
+};
+use reprise_driver::triage::Class;
 use reprise_plan::{
     Catalog, Failure, GuidedRun, NodeId, Plan, RunPoint, SearchStep, Seed, TraceHash,
 };
-use reprise_runner::{
-    BuildId, Input, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
-};
-use reprise_triage::Class;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

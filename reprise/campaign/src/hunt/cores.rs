@@ -59,7 +59,8 @@ impl Drop for Core<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::SeqCst;
 
     #[test]
     fn every_taker_is_served_and_never_more_at_once_than_there_are_cores() {

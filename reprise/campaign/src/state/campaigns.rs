@@ -3,8 +3,8 @@
 use super::column::{Json, json};
 use super::{State, replace_file};
 use crate::{Campaign, CampaignId, Error, Goal, Lock, Totals};
+use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
-use reprise_runner::BuildId;
 use rusqlite::Row;
 use std::fs;
 use std::path::PathBuf;

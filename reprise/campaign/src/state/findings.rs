@@ -5,8 +5,8 @@ use super::{State, replace_file};
 use crate::{
     Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, Recheck, RecheckTask, Sighting,
 };
+use reprise_driver::triage::FindingId;
 use reprise_plan::Seed;
-use reprise_triage::FindingId;
 use rusqlite::Params;
 use std::fs;
 use std::path::PathBuf;

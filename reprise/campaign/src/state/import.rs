@@ -5,9 +5,9 @@ use super::{State, replace_file};
 use crate::{
     Batch, Campaign, CampaignId, Error, Example, Finding, Goal, Recheck, SeedRange, Tally, Totals,
 };
+use reprise_driver::runner::BuildId;
+use reprise_driver::triage::{Marks, Signature};
 use reprise_plan::{Catalog, Plan, Seed};
-use reprise_runner::BuildId;
-use reprise_triage::{Marks, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};

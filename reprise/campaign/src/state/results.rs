@@ -4,8 +4,8 @@ use super::State;
 use super::column::{Json, Wide, json, wide};
 use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
 use rangemap::RangeSet;
+use reprise_driver::triage::{Class, Signature};
 use reprise_plan::{Plan, Seed};
-use reprise_triage::{Class, Signature};
 use rusqlite::Params;
 use std::collections::BTreeMap;
 

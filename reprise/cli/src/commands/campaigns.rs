@@ -3,7 +3,7 @@
 use crate::farm::FarmChoice;
 use crate::show::{self, Table, grouped};
 use crate::{Answer, Context};
-use reprise_farm_api::Client;
+use reprise_farm::api::Client;
 use serde_json::json;
 
 #[derive(clap::Args)]

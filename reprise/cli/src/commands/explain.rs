@@ -6,10 +6,10 @@ use crate::show::{counted, quoted, spinner, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
-use reprise_explain::{BuildReplayer, Case, Length, Options, explain};
+use reprise_driver::explain::{BuildReplayer, Case, Length, Options, explain};
+use reprise_driver::runner::{Input, Run, Runner};
+use reprise_driver::triage::{odds, shrink};
 use reprise_plan::FailureKind;
-use reprise_runner::{Input, Run, Runner};
-use reprise_triage::{odds, shrink};
 use serde_json::json;
 use std::path::PathBuf;
 

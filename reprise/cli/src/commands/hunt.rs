@@ -12,9 +12,9 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{
     Campaign, Finding, Goal, IgnoredFinding, Origin, Report, Resources, SeedRange, State,
 };
-use reprise_farm_api::{Client, Key, Priority, Submission};
+use reprise_driver::runner::{Build, Runner};
+use reprise_farm::api::{Client, Key, Priority, Submission};
 use reprise_plan::{Catalog, IgnoredSymptom, Seed};
-use reprise_runner::{Build, Runner};
 use std::time::Duration;
 
 /// With a compilation before it and some shrinking after, this makes about a minute.

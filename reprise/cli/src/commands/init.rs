@@ -3,7 +3,7 @@
 use crate::show::{note, quoted};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, ensure};
-use reprise_runner::DEFAULT_STATE;
+use reprise_driver::runner::DEFAULT_STATE;
 use serde_json::json;
 use std::fs;
 use std::io::Write;
@@ -117,7 +117,7 @@ pub fn find_checkout(given: Option<&Path>) -> Result<PathBuf> {
     let own = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2);
     let path = given.or(own).unwrap_or(Path::new("."));
     let checkout = fs::canonicalize(path).ok();
-    checkout.filter(|it| it.join("reprise/kit/Cargo.toml").is_file()).with_context(|| {
+    checkout.filter(|it| it.join("reprise/sim/Cargo.toml").is_file()).with_context(|| {
         format!("{} is not a checkout of reprise; name one with --checkout", quoted(path))
     })
 }

@@ -4,7 +4,7 @@ use crate::campaign_choice::CampaignChoice;
 use crate::show::{campaign_name, note, quoted};
 use crate::{Answer, Context};
 use anyhow::{Context as _, ensure};
-use reprise_triage::FindingId;
+use reprise_driver::triage::FindingId;
 use serde_json::json;
 
 #[derive(clap::Args)]

@@ -6,9 +6,9 @@ use crate::subject::{Subject, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
+use reprise_driver::runner::{Input, Runner};
+use reprise_driver::triage::{Hardened, TriageError, harden, shrink};
 use reprise_plan::Plan;
-use reprise_runner::{Input, Runner};
-use reprise_triage::{Hardened, TriageError, harden, shrink};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 

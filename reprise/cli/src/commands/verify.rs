@@ -9,12 +9,12 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use reprise_campaign::{Profile, RecheckTask, Sighting};
-use reprise_plan::{Failure, FailureKind, Plan, Seed};
-use reprise_runner::{Build, Input, Runner};
-use reprise_triage::{
+use reprise_driver::runner::{Build, Input, Runner};
+use reprise_driver::triage::{
     BuildOracle, Class, Counterexample, Difference, Hardened, Oracle, OtherBug, Source, Tally,
     TriageError, Verdict, Verification, harden, verify,
 };
+use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 

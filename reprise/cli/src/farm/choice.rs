@@ -2,7 +2,7 @@
 
 use super::Farm;
 use anyhow::{Context as _, Result, ensure};
-use reprise_farm_api::Client;
+use reprise_farm::api::Client;
 use std::path::PathBuf;
 
 /// The options that name a farm.

@@ -6,11 +6,12 @@ use crate::show::{note, spinner};
 use anyhow::{Context as _, Result};
 use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, Origin, State};
-use reprise_farm_api::{Client, Ending, Error, Status};
-use reprise_runner::Build;
+use reprise_driver::runner::Build;
+use reprise_farm::api::{Client, Ending, Error, Status};
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// A farm that has never answered is most likely not there.
@@ -84,7 +85,7 @@ impl Farm {
     }
 
     /// Gives the farm a build, unless it has it.
-    pub fn upload(&self, build: &Build) -> Result<reprise_runner::BuildId> {
+    pub fn upload(&self, build: &Build) -> Result<reprise_driver::runner::BuildId> {
         let executable = std::fs::read(build.path()).context("cannot read the build")?;
         let _spinner = spinner("Uploading", format!("build {}", build.id().short()));
         Ok(self.ask(|client| client.upload(&executable))?)

@@ -6,8 +6,8 @@ use super::Farm;
 use crate::show::note;
 use anyhow::Result;
 use reprise_campaign::guided::{Corpus, CorpusFile};
-use reprise_farm_api::{CORPUS_PART_ENTRIES_MAX, CorpusPart};
-use reprise_runner::BuildId;
+use reprise_driver::runner::BuildId;
+use reprise_farm::api::{CORPUS_PART_ENTRIES_MAX, CorpusPart};
 use std::path::Path;
 
 /// Gives the farm the directory's plans, if there is a directory. Either way the farm loads its

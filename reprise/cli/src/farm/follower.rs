@@ -5,7 +5,7 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{News, Progress, Report, State};
-use reprise_farm_api::{Client, Ending, Error, FarmId, Status};
+use reprise_farm::api::{Client, Ending, Error, FarmId, Status};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);

@@ -4,7 +4,7 @@ use super::{Table, ago, grouped, label, profile_name};
 use crate::farm::standing;
 use crate::{Answer, Context};
 use console::style;
-use reprise_farm_api::{Priority, Standing, Status};
+use reprise_farm::api::{Priority, Standing, Status};
 use serde_json::{Value, json};
 
 /// A campaign that has been left to run.

@@ -4,8 +4,8 @@ use super::words::{counted, grouped, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
 use reprise_campaign::{Finding, Label, Presence, Recheck, Report, Sighting, State};
+use reprise_driver::triage::Class;
 use reprise_plan::{Failure, FailureKind};
-use reprise_triage::Class;
 use serde_json::{Value, json};
 
 /// What went wrong, in a few words.

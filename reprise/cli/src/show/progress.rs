@@ -5,7 +5,7 @@ use super::{headline, note, profile_name};
 use console::style;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 use reprise_campaign::{Goal, News, Progress};
-use reprise_runner::BuildId;
+use reprise_driver::runner::BuildId;
 use std::time::Duration;
 
 const STEPS: u64 = 1_000;

@@ -1,6 +1,6 @@
 //! One number that outlasts a power cut.
 
-use reprise_kit::{Disk, DiskError};
+use reprise::{Disk, DiskError};
 
 /// The number that was last saved, or zero.
 pub fn load(disk: &dyn Disk) -> Result<u64, DiskError> {

@@ -6,6 +6,4 @@ mod disk;
 mod node;
 mod system;
 
-fn main() {
-    reprise_kit::main::<system::Service>()
-}
+reprise::main!(system::Service);

@@ -1,7 +1,7 @@
 //! The service. It reaches the network, the disk and the clock only through `host`.
 
 use crate::disk;
-use reprise_kit::{Event, Host, Inbox, Node, NodeId, encode, sometimes};
+use reprise::{Event, Host, Inbox, Node, NodeId, encode, sometimes};
 use serde::{Deserialize, Serialize};
 
 pub const NODES: u8 = 1;

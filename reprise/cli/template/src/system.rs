@@ -1,7 +1,7 @@
 //! The clients, and the checks on what they are told.
 
 use crate::node::{NODES, Request, Server};
-use reprise_kit::{
+use reprise::{
     Calls, ClientEvent, Clients, Host, Inspector, NodeId, PlanError, Setup, Span, Spec, System,
     Violation, decode, encode,
 };

@@ -1,6 +1,6 @@
 //! A test that fails prints the shrunk schedule, and a command that replays it.
 
-use reprise_test::{Simulation, Story, Target};
+use reprise::test::{Simulation, Story, Target};
 
 #[test]
 fn survives_random_faults() {

@@ -131,7 +131,7 @@ fn gdb_stops_in_the_chosen_events_handler() {
     let reply = desk.run(&format!("replay 1 --build CLEAN --debug-at {event}"));
     let session = reply.text(0) + &reply.errors();
     assert!(session.contains(&format!("About to run event {event},")), "{session}");
-    assert!(session.contains("handle () at reprise/testbed/src/"), "{session}");
+    assert!(session.contains("handle () at tests/testbed/src/"), "{session}");
 }
 
 #[test]

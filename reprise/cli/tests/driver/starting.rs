@@ -24,8 +24,8 @@ fn in_a_workspace_the_package_joins_it_and_nothing_is_lost() {
     assert!(desk.read("Cargo.toml").contains("\"crates/sim\""));
     assert_eq!(desk.read(".gitignore"), "mine\n.reprise/\n");
     let manifest: toml::Table = desk.read("crates/sim/Cargo.toml").parse().unwrap();
-    let kit = &manifest["dependencies"]["reprise-kit"]["path"];
-    assert_eq!(kit.as_str(), Some("../../vendor/reprise/reprise/kit"));
+    let kit = &manifest["dependencies"]["reprise"]["path"];
+    assert_eq!(kit.as_str(), Some("../../vendor/reprise/reprise/sim"));
     assert!(desk.read(".github/workflows/simulation.yml").contains("directory: \"crates/sim\""));
 }
 

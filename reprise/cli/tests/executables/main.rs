@@ -5,7 +5,7 @@
 mod desk;
 
 use desk::{Desk, REPRISE, Running, list, number, text};
-use reprise_farm_fixtures::own_address;
+use reprise_farm::fixtures::own_address;
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
 use std::path::Path;

@@ -4,9 +4,9 @@ use crate::desk::{BUGGY, list, text, wait_until};
 use crate::rig::Rig;
 use reprise_browser::Browser;
 use reprise_campaign::Goal;
-use reprise_farm_api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
+use reprise_driver::runner::{BuildCache, Runner};
+use reprise_farm::api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
 use reprise_plan::Seed;
-use reprise_runner::{BuildCache, Runner};
 
 on_both_databases! {
     a_reader_signs_in_and_follows_a_finding_to_its_diagram,

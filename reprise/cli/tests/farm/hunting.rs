@@ -3,7 +3,7 @@
 use crate::desk::{list, number, text, wait_until};
 use crate::rig::{ENDLESS, Rig, descendants, process_id};
 use nix::sys::signal::Signal::SIGINT;
-use reprise_farm_api::Client;
+use reprise_farm::api::Client;
 
 on_both_databases! {
     a_hunt_on_a_farm_ends_like_a_local_one,

@@ -2,7 +2,7 @@
 
 use crate::desk::wait_until;
 use crate::rig::Rig;
-use reprise_farm_fixtures::own_address;
+use reprise_farm::fixtures::own_address;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 

@@ -4,7 +4,7 @@ use crate::desk::{Desk, Running, list, number, text, wait_until};
 use crate::rig::{ENDLESS, descendants, is_alive, process_id, start_service};
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 use nix::unistd::Pid;
-use reprise_farm_fixtures::own_address;
+use reprise_farm::fixtures::own_address;
 use serde_json::Value;
 
 fn ask(desk: &Desk, farm: &Value, status: i32, words: &str) -> Value {

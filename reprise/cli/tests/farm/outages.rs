@@ -5,7 +5,7 @@ use crate::rig::{ENDLESS, Rig, descendants, is_alive, process_id};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
-use reprise_farm_fixtures::own_address;
+use reprise_farm::fixtures::own_address;
 use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;

@@ -1,7 +1,7 @@
 //! A farm of real processes, and a user at a desk beside it.
 
 use crate::desk::{Desk, Reply, Running, number, text, wait_until};
-use reprise_farm_fixtures::{Postgres, own_address};
+use reprise_farm::fixtures::{Postgres, own_address};
 use serde_json::Value;
 use std::fmt::Display;
 use std::fs::File;

@@ -2,9 +2,9 @@
 
 use crate::desk::{CLEAN, REPRISE};
 use crate::hostile;
-use reprise_farm_sandbox::{Patience, Sandbox};
+use reprise_driver::runner::{Build, BuildCache, BuildId, Input, Limits, Runner, Source};
+use reprise_farm::sandbox::{Patience, Sandbox};
 use reprise_plan::{Seed, TraceOptions};
-use reprise_runner::{Build, BuildCache, BuildId, Input, Limits, Runner, Source};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -143,7 +143,7 @@ fn traces_are_byte_identical_inside_and_outside() {
 fn every_leak_and_death_is_the_same_failure_inside_and_outside() {
     let source = Source {
         package: Some("reprise-testbed".into()),
-        patches: vec!["../runner/tests/patches/unsafe-mishaps.patch".into()],
+        patches: vec!["../driver/tests/patches/unsafe-mishaps.patch".into()],
         ..Source::new(".")
     };
     let cache = BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver"));

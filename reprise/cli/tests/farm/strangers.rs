@@ -4,8 +4,8 @@ use crate::desk::{CLEAN, list, text};
 use crate::hostile;
 use crate::rig::Rig;
 use reprise_campaign::Goal;
-use reprise_farm_api::{Client, Key, Priority, Submission};
-use reprise_runner::{BuildCache, Runner};
+use reprise_driver::runner::{BuildCache, Runner};
+use reprise_farm::api::{Client, Key, Priority, Submission};
 
 on_both_databases! {
     only_the_right_token_gets_anywhere,

@@ -1,7 +1,8 @@
 //! The two symbols through which gdb asks to stop in a program. They are `unsafe` only in having
 //! fixed names.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// gdb sets this at the event that the user chose.
 #[unsafe(no_mangle)]

@@ -9,7 +9,8 @@ use super::{GUEST_RANGE, is_guest_address};
 use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, ucontext_t};
 use std::cell::Cell;
 use std::sync::Once;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What the build's watchdog sends to a thread that has used up its CPU time.
 const SPINNING: c_int = libc::SIGUSR1;

@@ -1,9 +1,9 @@
 //! Compiles a program of `programs/`, and runs it on one simulated node or on this machine.
 
+use reprise::{ClientEvent, Clients, Inspector, Machines, Observation, Setup, Spec, System};
 use reprise_host::{Host, NodeId};
 use reprise_linux::{Command, Image, Process, Report, dependencies};
 use reprise_plan::{Outcome, Plan, PlanError, Violation};
-use reprise_sim::{ClientEvent, Clients, Inspector, Machines, Observation, Setup, Spec, System};
 use serde_json::{Value, json};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -81,7 +81,7 @@ impl Program {
         let simulate = || {
             STARTS.set(Some((self.image.clone(), command)));
             let outcome =
-                reprise_sim::run::<Lab>(&Plan::from_json(&plan.to_string()).unwrap(), &mut ());
+                reprise::run::<Lab>(&Plan::from_json(&plan.to_string()).unwrap(), &mut ());
             let (mut lines, mut reports) = (Vec::new(), Vec::new());
             for report in REPORTS.take() {
                 match report {
@@ -111,7 +111,7 @@ impl System for Lab {
     }
 
     fn machines() -> Machines {
-        let data = reprise_sim::InitialEntry { path: "/data".into(), contents: None };
+        let data = reprise::InitialEntry { path: "/data".into(), contents: None };
         Machines { initial_files: vec![vec![data]].leak(), ..Machines::default() }
     }
 

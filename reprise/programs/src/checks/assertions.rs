@@ -4,7 +4,7 @@
 //! more the first time that the assertion passes and the first time that it fails.
 
 use super::violation_on;
-use reprise_kit::{Inspector, NodeId, Violation};
+use reprise::{Inspector, NodeId, Violation};
 use serde::Deserialize;
 
 /// The SDKs write to the file that this variable names, and the simulator offers it as a device.

@@ -1,6 +1,6 @@
 //! What a finding takes for granted about disks, so that its reader can tell whether it applies.
 
-use reprise_kit::Inspector;
+use reprise::Inspector;
 use reprise_plan::Action;
 use std::collections::BTreeMap;
 

@@ -5,7 +5,7 @@
 //! supervisor starts it again, but it must stay up once the faults have stopped.
 
 use super::violation_on;
-use reprise_kit::{Inspector, NodeId, Setup, Span, Violation};
+use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Report, Stack};
 use reprise_plan::Action;
 use std::collections::VecDeque;
@@ -234,7 +234,7 @@ impl Exits {
 /// An empty or older disk is one that the program itself once left, so only corruption counts.
 fn is_damaged(world: &dyn Inspector, node: NodeId) -> bool {
     let mut damage = world.damage().iter();
-    damage.any(|damage| damage.node == node && damage.kind == reprise_kit::DamageKind::Corruption)
+    damage.any(|damage| damage.node == node && damage.kind == reprise::DamageKind::Corruption)
 }
 
 #[cfg(test)]

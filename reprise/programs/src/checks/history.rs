@@ -5,9 +5,9 @@
 
 use super::transactions::{NIL, Operation, Transactions, Value};
 use super::violation_on;
-use reprise_kit::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Verdict, check};
-use reprise_kit::registers::LINEARIZABILITY;
-use reprise_kit::{Inspector, NodeId, Setup, Span, Violation};
+use reprise::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Verdict, check};
+use reprise::registers::LINEARIZABILITY;
+use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Lines that start with this belong to the history.

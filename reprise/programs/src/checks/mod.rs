@@ -6,7 +6,7 @@ pub mod exits;
 pub mod history;
 mod transactions;
 
-use reprise_kit::{Inspector, NodeId, Violation};
+use reprise::{Inspector, NodeId, Violation};
 
 /// A violation that one machine shows in the present event.
 fn violation_on(world: &dyn Inspector, node: NodeId, violation: Violation) -> Violation {

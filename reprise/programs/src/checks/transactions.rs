@@ -1,6 +1,6 @@
 //! The model behind printed histories: atomic reads and writes of any number of keys.
 
-use reprise_kit::linearizability::{Access, Cells, Key, Leaves, Model};
+use reprise::linearizability::{Access, Cells, Key, Leaves, Model};
 
 /// The number given to a value's text.
 pub type Value = u32;

@@ -8,8 +8,8 @@ use super::PackError;
 use crate::checks::assertions::Assertion;
 use crate::checks::history;
 use crate::system::Programs;
+use reprise::Profile;
 use reprise_plan::{Seed, Violation};
-use reprise_sim::Profile;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -32,11 +32,11 @@ pub fn run_and_print() -> Result<(), PackError> {
         let problem = error.problem.trim_start_matches("in the reference profile: ");
         PackError::Invalid(format!("field `profile.{}`: {problem}", error.field))
     })?;
-    let mut plan = reprise_sim::expand::<Programs>(&profile, Seed(0));
+    let mut plan = reprise::expand::<Programs>(&profile, Seed(0));
     plan.faults.clear();
 
     *PROBES.lock().expect("no run has begun") = Some(BTreeMap::new());
-    let outcome = reprise_sim::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?;
+    let outcome = reprise::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?;
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }

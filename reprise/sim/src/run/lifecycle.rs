@@ -1,8 +1,7 @@
 //! Processes starting and dying, and damage to their disks.
 
 use super::Simulation;
-use crate::disk::Gravity;
-use crate::disk::PowerCut;
+use crate::disk::{Gravity, PowerCut};
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, Power, Task};
 use crate::{Damage, DamageKind, Dice, Observation, Survival};

@@ -6,11 +6,10 @@ use super::network::Letter;
 use super::tcp::{PEER_PORT, socket_of};
 use super::triggers::Boundary;
 use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
-use crate::Inspector as _;
 use crate::digest::hash_bytes;
 use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
-use crate::{Dice, Observation};
+use crate::{Dice, Inspector as _, Observation};
 use reprise_host::{
     ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
     NodeId, Party, Site, SocketId, Span, TimerId, WallTime,

@@ -8,11 +8,10 @@
 use super::timers::Timer;
 use super::triggers::Fuse;
 use super::{Due, Input, NEVER, Parcel, World};
-use crate::Dice;
-use crate::DiskWork;
 use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
+use crate::{Dice, DiskWork};
 use reprise_host::{Disk, Job, NodeId};
 use reprise_plan::Effect;
 use std::any::Any;

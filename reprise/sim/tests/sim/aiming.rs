@@ -2,9 +2,9 @@
 
 use crate::lab::{Story, Toy, ms, plan, tell};
 use crate::say;
+use reprise::{Answer, ClientEvent, Clients, Directed};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, sometimes};
 use reprise_plan::Actor;
-use reprise_sim::{Answer, ClientEvent, Clients, Directed};
 use serde_json::{Value, json};
 
 /// Node `n` leads from `n + 1` seconds on, and then replaces its file `state` without syncing it

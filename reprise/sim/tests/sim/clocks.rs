@@ -1,8 +1,8 @@
 use crate::lab::{Lab, Story, Toy, ms, one_fault, plan, tell};
 use crate::ticker::Ticker;
+use reprise::{Inspector, Observation, Profile, expand, run};
 use reprise_host::{Event, Host, Node, NodeId, Span, TimerId};
 use reprise_plan::{Seed, Violation};
-use reprise_sim::{Inspector, Observation, Profile, expand, run};
 use serde_json::json;
 
 /// By how many microseconds one of node 0's clocks gained on true time between two times.

@@ -1,7 +1,7 @@
 use crate::lab::{Story, Toy, ms, one_fault, plan, tell};
+use reprise::{ClientEvent, Clients};
 use reprise_host::{ConnId, Event, Host, Node, NodeId, Span, TimerId};
 use reprise_plan::Actor;
-use reprise_sim::{ClientEvent, Clients};
 use serde_json::json;
 
 /// Echoes one client, which sends a number every 100 ms. It does not read from 3 s to 3.5 s.

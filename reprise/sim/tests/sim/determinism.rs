@@ -1,7 +1,7 @@
 use crate::lab::{Lab, Story, ms, one_fault, plan, tell};
 use crate::ticker::Ticker;
+use reprise::{Profile, expand};
 use reprise_plan::{Action, Actor, Burst, EventKind, LuckChange, Plan, Seed, Span};
-use reprise_sim::{Profile, expand};
 use serde_json::json;
 use std::collections::BTreeSet;
 

@@ -1,9 +1,9 @@
 use crate::lab::{Story, Toy, ms, one_fault, plan, tell};
 use crate::say;
 use crate::ticker::Ticker;
+use reprise::{Inspector, Observation};
 use reprise_host::{Event, File, Host, Node, NodeId};
 use reprise_plan::{Plan, Violation};
-use reprise_sim::{Inspector, Observation};
 use serde_json::{Value, json};
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 use crate::lab::{Lab, plan};
 use crate::ticker::Ticker;
+use reprise::{Profile, expand, run};
 use reprise_plan::{Action, Plan, Seed, Span};
-use reprise_sim::{Profile, expand, run};
 use serde_json::{Value, json};
 
 type Toy = Lab<Ticker>;

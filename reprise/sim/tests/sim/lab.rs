@@ -1,11 +1,11 @@
 //! Runs a toy node under hand-written faults, and reads its story back from the trace.
 
+use reprise::{
+    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System, Watcher,
+};
 use reprise_host::{Host, Node, NodeId, Span};
 use reprise_plan::{
     Actor, Effect, Outcome, Plan, PlanError, Setting, TraceEvent, TraceOptions, Violation,
-};
-use reprise_sim::{
-    ClientEvent, Clients, Damage, Inspector, Observation, Setup, Spec, Survival, System, Watcher,
 };
 use serde_json::{Value, json};
 use std::marker::PhantomData;
@@ -60,8 +60,8 @@ impl<T: Toy> System for Lab<T> {
         }
     }
 
-    fn machines() -> reprise_sim::Machines {
-        reprise_sim::Machines { upgrades: 1, ..Default::default() }
+    fn machines() -> reprise::Machines {
+        reprise::Machines { upgrades: 1, ..Default::default() }
     }
 
     fn new(_: &Setup<'_>) -> Result<Self, PlanError> {
@@ -144,8 +144,8 @@ impl Watcher for Scribe {
 /// Runs a plan with tracing, and checks that it runs the same without.
 pub fn tell<T: Toy>(plan: &Plan) -> Story {
     let mut scribe = Scribe(Vec::new());
-    let outcome = reprise_sim::run::<Lab<T>>(plan, &mut scribe).unwrap();
-    assert_eq!(reprise_sim::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
+    let outcome = reprise::run::<Lab<T>>(plan, &mut scribe).unwrap();
+    assert_eq!(reprise::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
     Story { outcome, events: scribe.0 }
 }
 

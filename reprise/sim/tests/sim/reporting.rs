@@ -1,9 +1,9 @@
 //! A plan may narrow what its run reports.
 
 use crate::lab::{Lab, Toy, ms, plan, tell};
+use reprise::{Inspector, Observation};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, always, announce};
 use reprise_plan::{IgnoredSymptom, Plan, Violation};
-use reprise_sim::{Inspector, Observation};
 use serde_json::json;
 
 /// Breaks `early` after 1 s, `late` after 2 s, and an assertion after 3 s.
@@ -68,6 +68,6 @@ fn an_ignored_symptom_is_noted_and_the_run_goes_on() {
 
 #[test]
 fn an_unknown_property_is_refused_with_the_choices() {
-    let error = reprise_sim::run::<Lab<Breaker>>(&narrowed(&["lat"], &[]), &mut ()).unwrap_err();
+    let error = reprise::run::<Lab<Breaker>>(&narrowed(&["lat"], &[]), &mut ()).unwrap_err();
     assert!(error.to_string().contains("use one of: early, late"), "{error}");
 }

@@ -2,9 +2,9 @@
 
 use crate::lab::{Lab, Toy, ms};
 use crate::say;
+use reprise::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, margin};
 use reprise_plan::{Plan, SearchStep, Seed, Violation};
-use reprise_sim::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
 
 /// A profile that names an unknown specialist is told the known ones.
 fn specialists() -> Vec<String> {

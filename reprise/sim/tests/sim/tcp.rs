@@ -1,8 +1,8 @@
 use crate::lab::{Lab, Story, Toy, ms, one_fault, plan, tell};
 use crate::say;
+use reprise::{Profile, expand};
 use reprise_host::{ConnId, Event, Host, Node, NodeId, SocketError, SocketId, Span, TimerId};
 use reprise_plan::{Action, Seed};
-use reprise_sim::{Profile, expand};
 use serde_json::json;
 use std::collections::BTreeMap;
 

@@ -2,8 +2,8 @@
 
 use crate::lab::{NODES, Toy, ms};
 use crate::say;
+use reprise::{ClientEvent, Clients};
 use reprise_host::{Event, File, Host, Node, NodeId, TimerId, buggify, sometimes};
-use reprise_sim::{ClientEvent, Clients};
 use std::sync::Arc;
 
 /// Every 20 ms it reads its clocks, sends its count of ticks to its peers, appends that to a file

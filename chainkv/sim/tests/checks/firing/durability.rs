@@ -3,7 +3,7 @@
 use super::{fires, quick_restart, quiet};
 use crate::saboteur::Sabotage;
 use chainkv_core::{Batch, segment_number};
-use reprise_host::{Disk, File, NodeId};
+use reprise::{Disk, File, NodeId};
 use std::sync::Arc;
 
 #[derive(Default)]

@@ -4,8 +4,8 @@ use super::{absence, fires, quiet, restarts, unloaded};
 use crate::plan;
 use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::{Message, Status};
-use reprise_host::{Disk, Host, NodeId, Span};
-use reprise_plan::Plan;
+use reprise::plan::Plan;
+use reprise::{Disk, Host, NodeId, Span};
 use serde_json::json;
 use std::collections::BTreeSet;
 

@@ -4,7 +4,7 @@ use super::{fires, quiet};
 use crate::plan;
 use crate::saboteur::Sabotage;
 use chainkv_core::{Fact, Message};
-use reprise_host::{Host, NodeId};
+use reprise::{Host, NodeId};
 use serde_json::json;
 
 #[test]

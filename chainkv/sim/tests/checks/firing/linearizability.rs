@@ -3,7 +3,7 @@
 use super::{fires, quiet};
 use crate::saboteur::Sabotage;
 use chainkv_core::{Message, ReadId};
-use reprise_host::{Host, NodeId};
+use reprise::{Host, NodeId};
 use std::collections::BTreeMap;
 
 /// The gateway answers every tenth read as it first answered the same question.

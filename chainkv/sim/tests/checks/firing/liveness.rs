@@ -4,8 +4,8 @@ use super::{absence, fires, snapshot, unloaded};
 use crate::saboteur::Sabotage;
 use crate::{plan, run};
 use chainkv_core::{Entry, Message};
-use reprise_host::{Disk, File, NodeId, Span};
-use reprise_plan::{Plan, Target};
+use reprise::plan::{Plan, Target};
+use reprise::{Disk, File, NodeId, Span};
 use serde_json::json;
 use std::sync::Arc;
 

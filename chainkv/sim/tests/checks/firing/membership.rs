@@ -4,7 +4,7 @@ use super::{fires, quick_restart};
 use crate::plan;
 use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::Message;
-use reprise_host::{Disk, Host, NodeId};
+use reprise::{Disk, Host, NodeId};
 use serde_json::json;
 
 #[test]

@@ -34,8 +34,8 @@ pub use linearizability::CachesReads;
 
 use crate::saboteur::{Sabotage, Sabotaged};
 use crate::{plan, run, slow_copies};
-use reprise_host::Span;
-use reprise_plan::{Plan, Violation};
+use reprise::Span;
+use reprise::plan::{Plan, Violation};
 use serde_json::json;
 
 /// The plan must pass on the real store, and break this property under the sabotage.

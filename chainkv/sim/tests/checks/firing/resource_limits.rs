@@ -4,7 +4,7 @@ use super::{fires, quiet, with};
 use crate::plan;
 use crate::saboteur::Sabotage;
 use chainkv_core::Fact;
-use reprise_host::{Disk, File};
+use reprise::{Disk, File};
 use serde_json::json;
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@ use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::{Table, grouped};
 use console::style;
-use reprise_farm_api::{Client, FarmId};
+use reprise_farm::api::{Client, FarmId};
 use serde_json::json;
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::counted;
 use crate::show::farm::campaign_json;
-use reprise_farm_api::{Ending, FarmId};
+use reprise_farm::api::{Ending, FarmId};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -4,7 +4,7 @@ use super::part::Tether;
 use crate::jobs::{interrupted, wait_for};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
-use reprise_farm_coordinator::{Config, Coordinator, Settings, Tls};
+use reprise_farm::coordinator::{Config, Coordinator, Settings, Tls};
 use serde_json::json;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::DirBuilderExt;
@@ -97,7 +97,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let tls =
         args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
-    reprise_farm_coordinator::init_logging();
+    reprise_farm::coordinator::init_logging();
     let settings = Settings {
         lease_life: Duration::from_secs(args.lease_life),
         keep_builds: Duration::from_secs(u64::from(args.keep_builds) * DAY),

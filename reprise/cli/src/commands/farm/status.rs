@@ -4,7 +4,7 @@ use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::{self, Table, ago, counted, grouped};
 use console::style;
-use reprise_farm_api::{Client, Interval, Overview, WorkerView};
+use reprise_farm::api::{Client, Interval, Overview, WorkerView};
 use serde_json::json;
 
 /// A farm may have a thousand. Those in trouble come first.

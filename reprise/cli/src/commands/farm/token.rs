@@ -5,8 +5,8 @@ use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, ago, note};
 use crate::{Answer, Context};
 use anyhow::{Result, anyhow, bail};
-use reprise_farm_api::{Client, NewToken, Role, TokenInfo};
-use reprise_farm_coordinator::Record;
+use reprise_farm::api::{Client, NewToken, Role, TokenInfo};
+use reprise_farm::coordinator::Record;
 use serde_json::json;
 
 #[derive(clap::Args)]

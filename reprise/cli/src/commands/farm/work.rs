@@ -4,7 +4,7 @@ use super::part::Tether;
 use crate::farm::FarmChoice;
 use crate::jobs::{Jobs, interrupted};
 use crate::{Answer, Context};
-use reprise_farm_worker::Config;
+use reprise_farm::worker::Config;
 use serde_json::json;
 use std::time::Duration;
 
@@ -48,8 +48,8 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         program: "/proc/self/exe".into(),
         run_limit: Duration::from_secs(args.run_limit),
     };
-    reprise_farm_coordinator::init_logging();
-    reprise_farm_worker::work(config, &stop)?;
+    reprise_farm::coordinator::init_logging();
+    reprise_farm::worker::work(config, &stop)?;
     Ok(Answer { found: false, text: String::new(), json: json!({ "stopped": name }) })
 }
 

@@ -6,8 +6,8 @@ use crate::show::{self, Table, note};
 use crate::{Answer, Context};
 use anyhow::{Result, bail};
 use console::style;
-use reprise_runner::Source;
-use reprise_triage::{Oracle, try_lucks};
+use reprise_driver::runner::Source;
+use reprise_driver::triage::{Oracle, try_lucks};
 use serde_json::json;
 
 /// A directed plan has to outlast edits, which deal the luck anew. So it is tried under a round

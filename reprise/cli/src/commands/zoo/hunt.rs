@@ -7,7 +7,7 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, Sighting};
-use reprise_runner::{Input, Runner};
+use reprise_driver::runner::{Input, Runner};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;

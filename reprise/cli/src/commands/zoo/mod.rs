@@ -11,7 +11,7 @@ use crate::search_choice::SearchChoice;
 use crate::{Answer, Context};
 use anyhow::{Result, ensure};
 use bug::Bug;
-use reprise_runner::Build;
+use reprise_driver::runner::Build;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 

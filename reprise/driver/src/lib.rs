@@ -1,0 +1,13 @@
+//! Everything that is done with a build. It links neither the simulator nor any system.
+//!
+//! Each module uses only those before it:
+//!
+//! - [`runner`] compiles builds, runs them as child processes, and runs each seed twice.
+//! - [`triage`] shrinks, groups and verifies failures, by editing plans and running them again.
+//! - [`explain`] turns a failing run into a report and a page.
+//! - [`test`](mod@test) runs seeds, stories and saved plans as `#[test]`s.
+
+pub mod explain;
+pub mod runner;
+pub mod test;
+pub mod triage;

@@ -1,0 +1,157 @@
+//! From a source tree to a verified executable.
+
+mod cache;
+mod compile;
+mod error;
+mod freshness;
+mod generators;
+mod id;
+mod patched;
+mod sources;
+mod steps;
+mod symbols;
+mod workspace;
+
+pub use cache::{BuildCache, DEFAULT_STATE};
+pub use error::BuildError;
+pub use id::BuildId;
+pub(crate) use sources::is_of_tester;
+pub use symbols::Frame;
+pub(crate) use symbols::{Static, Symbols};
+
+use crate::runner::Keeper;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+/// What to make a build from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Source {
+    /// Any directory of a cargo workspace.
+    pub directory: PathBuf,
+    /// The package. By default `$REPRISE_PACKAGE`, or else the simulation that holds `directory`,
+    /// or else the one whose manifest has a `[package.metadata.reprise]` table.
+    pub package: Option<String>,
+    /// Patches to apply, in order, to a copy of the workspace.
+    pub patches: Vec<PathBuf>,
+    /// Show cargo's progress on standard error.
+    pub show_progress: bool,
+    /// How to compile it.
+    pub mode: Mode,
+}
+
+/// How a build is compiled. The mode changes a build's ID and speed, and never its traces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mode {
+    /// Recompiles only what an edit has touched, which takes a few seconds.
+    #[default]
+    Incremental,
+    /// Takes longer to compile and runs faster. The same source always gives the same ID.
+    Optimised,
+    /// Is slow, and has full debug information.
+    Debuggable,
+}
+
+impl Source {
+    /// The working tree of the workspace that holds `directory`.
+    pub fn new(directory: impl Into<PathBuf>) -> Source {
+        Source { directory: directory.into(), ..Source::default() }
+    }
+
+    /// The root of its workspace.
+    pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
+        Ok(workspace::Workspace::of(self)?.root)
+    }
+
+    /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.
+    pub fn check_patches(&self) -> Result<Vec<Result<(), BuildError>>, BuildError> {
+        let root = self.workspace_root()?;
+        Ok(self.patches.iter().map(|patch| patched::apply(patch, &root, &["--check"])).collect())
+    }
+}
+
+/// A verified executable in the cache.
+#[derive(Clone, Debug)]
+pub struct Build {
+    id: BuildId,
+    path: PathBuf,
+    pub(crate) symbols: Arc<Symbols>,
+    pub(crate) keeper: Option<Arc<dyn Keeper>>,
+}
+
+impl Build {
+    /// The executable at this absolute path, which the caller has verified against `id`.
+    pub fn new(id: BuildId, path: PathBuf) -> Build {
+        Build { id, symbols: Arc::new(Symbols::new(&path)), path, keeper: None }
+    }
+
+    /// The same build, all of whose processes are started and watched by `keeper`.
+    pub fn kept_by(&self, keeper: Arc<dyn Keeper>) -> Build {
+        Build { keeper: Some(keeper), ..self.clone() }
+    }
+
+    /// Its ID.
+    pub fn id(&self) -> &BuildId {
+        &self.id
+    }
+
+    /// The executable's absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The source files of the system under test, by the names that frames and sites give them.
+    pub fn sources(&self) -> BTreeMap<String, String> {
+        std::fs::read(&self.path).ok().and_then(|it| sources::read(&it)).unwrap_or_default()
+    }
+
+    /// The calls at these addresses, without those of the standard library and of the tester.
+    pub fn callers(&self, addresses: &[u64]) -> Vec<Frame> {
+        let frames = crate::runner::run::backtrace(self.symbols.frames(addresses));
+        let is_tester = |frame: &Frame| sources::is_of_tester(&frame.file);
+        frames.into_iter().skip_while(is_tester).take_while(|frame| !is_tester(frame)).collect()
+    }
+
+    /// For a build of unmodified executables, the commands that take gdb from the start of an event
+    /// into the program. gdb copies the program's files into `directory`.
+    pub fn commands_to_enter_program(&self, directory: &Path) -> Option<Vec<String>> {
+        const STOP: &str = "reprise_linux_stop";
+        let file = std::fs::read(&self.path).ok()?;
+        let directory = directory.display();
+        file.windows(STOP.len()).any(|window| window == STOP.as_bytes()).then(|| {
+            vec![
+                "set confirm off".into(),
+                "set language c".into(),
+                "set *(char *)&REPRISE_LINUX_STOP_WANTED = 1".into(),
+                format!("set $directory = \"{directory}\""),
+                format!("tbreak *{STOP}"),
+                "continue".into(),
+                format!("dump binary memory {directory}/commands $rdi $rdi+$rsi"),
+                format!("source {directory}/commands"),
+                "set language auto".into(),
+                "continue".into(),
+            ]
+        })
+    }
+
+    /// A gdb session that stops just before an event. Run it from inside the workspace, so that
+    /// the sources are found. It then carries out the gdb commands in `then`.
+    pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
+        let mut gdb = Command::new("gdb");
+        // That signal is how some of a system's reaches for the real world are answered.
+        gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
+        // These two are how some instructions of an unmodified executable are answered.
+        gdb.args(["-ex", "handle SIGILL SIGSEGV nostop noprint pass"]);
+        // The thread's name makes a stop's line long enough to be wrapped.
+        gdb.args(["-ex", "set width unlimited", "-ex", "break reprise_stop", "-ex", "run"]);
+        let here = std::env::current_dir().unwrap_or_default();
+        if let Some(root) = here.ancestors().find(|folder| folder.join("Cargo.lock").exists()) {
+            gdb.arg("--directory").arg(root);
+        }
+        gdb.args(["-ex", "handle SIGSEGV stop print"]);
+        gdb.args(then.iter().flat_map(|command| ["-ex", command]));
+        gdb.arg("--args").arg(&self.path).arg("run").arg(plan_file).arg(event.to_string());
+        gdb
+    }
+}

@@ -1,0 +1,47 @@
+//! A build carries the source files that it was made from, so that an explanation shows the lines
+//! that really ran, even if the build was patched or the working tree has moved on.
+//!
+//! They follow the executable's own bytes: a JSON map from name to text, its length, and a tag.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+const TAG: &[u8; 8] = b"rpr-src1";
+
+/// The tester's own crates. Their frames and sources say nothing about the system under test.
+const OWN_CRATES: [&str; 4] = ["host", "linux", "plan", "sim"];
+
+/// Whether a file, named as in a build's debug information, is part of the tester.
+pub fn is_of_tester(file: &str) -> bool {
+    file.starts_with("/deps/reprise-0.")
+        || OWN_CRATES.iter().any(|name| {
+            file.contains(&format!("reprise/{name}/src/"))
+                || file.starts_with(&format!("/deps/reprise-{name}-"))
+                || file.starts_with(&format!("/deps/{name}/src/"))
+        })
+}
+
+/// Appends the Rust files that cargo's `dep_info` file lists. `names` maps each folder to the name
+/// that the compiler was told to give it, the innermost last.
+pub fn append(executable: &mut Vec<u8>, dep_info: &Path, names: &[(PathBuf, String)]) {
+    let rule = std::fs::read_to_string(dep_info).unwrap_or_default().replace("\\ ", "\0");
+    let inputs = rule.split_once(": ").unwrap_or_default().1.split_whitespace();
+    let read = |input: &str| {
+        let path = PathBuf::from(input.replace('\0', " "));
+        let (folder, name) = names.iter().rfind(|(folder, _)| path.starts_with(folder))?;
+        let name = Path::new(name).join(path.strip_prefix(folder).ok()?);
+        let name = name.to_str()?.trim_start_matches("./").to_owned();
+        (name.ends_with(".rs") && !is_of_tester(&name)).then_some(())?;
+        Some((name, std::fs::read_to_string(path).ok()?))
+    };
+    let files: BTreeMap<String, String> = inputs.filter_map(read).collect();
+    let json = serde_json::to_vec(&files).expect("it holds only strings");
+    executable.extend([&json[..], &(json.len() as u64).to_le_bytes(), TAG].concat());
+}
+
+/// The files that [`append`] added, if it did.
+pub fn read(executable: &[u8]) -> Option<BTreeMap<String, String>> {
+    let (rest, length) = executable.strip_suffix(TAG)?.split_last_chunk()?;
+    let start = rest.len().checked_sub(u64::from_le_bytes(*length) as usize)?;
+    serde_json::from_slice(&rest[start..]).ok()
+}

@@ -1,0 +1,143 @@
+//! From addresses in a build to lines of source, and the names of its static variables.
+
+use addr2line::Loader;
+use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
+use reprise_plan::protocol::Variable;
+use std::collections::HashMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock, PoisonError};
+
+/// A call in a backtrace.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// Its name, without its path.
+    pub function: String,
+    /// Relative for the workspace's own files. Others start with `/deps/` or `/rustc/`.
+    pub file: String,
+    /// Zero if the compiler merged several lines.
+    pub line: u32,
+}
+
+impl Frame {
+    /// Its file, and its line if it has one. Code that was merged from several lines has none.
+    pub fn place(&self) -> String {
+        match self.line {
+            0 => self.file.clone(),
+            line => format!("{}:{line}", self.file),
+        }
+    }
+}
+
+impl fmt::Display for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} at {}", self.function, self.place())
+    }
+}
+
+/// A static or thread-local variable.
+#[derive(Debug)]
+pub struct Static {
+    /// With its path, such as `store::cache::HITS`.
+    pub name: String,
+    pub variable: Variable,
+}
+
+/// Remembers its answers, because a flood of deaths has few distinct addresses.
+#[derive(Debug)]
+pub struct Symbols {
+    executable: PathBuf,
+    known: Mutex<HashMap<u64, Vec<Frame>>>,
+    statics: OnceLock<Vec<Static>>,
+}
+
+impl Symbols {
+    pub fn new(executable: &Path) -> Symbols {
+        Symbols { executable: executable.into(), known: Mutex::default(), statics: OnceLock::new() }
+    }
+
+    /// The writable Rust variables of the system and its dependencies.
+    pub fn statics(&self) -> &[Static] {
+        self.statics.get_or_init(|| read_statics(&self.executable).unwrap_or_default())
+    }
+
+    /// The calls at these addresses, inlined ones included. Those with no source are left out.
+    pub fn frames(&self, addresses: &[u64]) -> Vec<Frame> {
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        let loader = std::cell::LazyCell::new(|| Loader::new(&self.executable).ok());
+        let mut frames = Vec::new();
+        for &address in addresses {
+            let find = || loader.as_ref().and_then(|it| look_up(it, address)).unwrap_or_default();
+            frames.extend_from_slice(known.entry(address).or_insert_with(find));
+        }
+        frames
+    }
+}
+
+fn read_statics(executable: &Path) -> Option<Vec<Static>> {
+    /// A process cannot do without their state, even between runs.
+    const RUNTIME: [&str; 5] = ["alloc::", "core::", "std::", "std_detect::", "reprise::"];
+    let bytes = std::fs::read(executable).ok()?;
+    let mut statics = variables(&object::File::parse(&*bytes).ok()?);
+    statics.retain(|Static { name, .. }| {
+        let path = name.trim_start_matches('<');
+        // The variables of other C code cannot be told from the C library's.
+        path.contains("::") && !RUNTIME.iter().any(|prefix| path.starts_with(prefix))
+    });
+    Some(statics)
+}
+
+/// Every writable variable.
+pub(super) fn variables(file: &object::File<'_>) -> Vec<Static> {
+    let describe = |symbol: object::Symbol<'_, '_>| {
+        let section = file.section_by_index(symbol.section_index()?).ok()?;
+        [".data", ".bss", ".tdata", ".tbss"].contains(&section.name().ok()?).then_some(())?;
+        let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None);
+        // `tracing` links these into one list, which setting some of them back would break.
+        if name.trim_start_matches('<').starts_with("tracing_core::")
+            || name.contains("::__CALLSITE")
+        {
+            return None;
+        }
+        let thread_local = symbol.kind() == SymbolKind::Tls;
+        // `thread_local!` hides its variable inside the declared name, and LLVM adds suffixes.
+        let hidden = name.find("::{").filter(|_| thread_local);
+        let name = name[..hidden.or(name.find('.')).unwrap_or(name.len())].into();
+        let variable = Variable { thread_local, offset: symbol.address(), size: symbol.size() };
+        Some(Static { name, variable })
+    };
+    file.symbols().filter_map(describe).collect()
+}
+
+fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {
+    let mut inlined = loader.find_frames(address).ok()?;
+    let mut frames = Vec::new();
+    while let Ok(Some(frame)) = inlined.next() {
+        let Some(location) = frame.location else { continue };
+        // Line tables do not name a function into which nothing was inlined.
+        let name = match &frame.function {
+            Some(function) => function.demangle().ok()?,
+            None => addr2line::demangle_auto(loader.find_symbol(address)?.into(), None),
+        };
+        frames.push(Frame {
+            function: plain_name(&name),
+            file: location.file?.trim_start_matches("./").into(),
+            line: location.line.unwrap_or(0),
+        });
+    }
+    Some(frames)
+}
+
+/// A function's own name. Whether it comes with its path and generics depends on inlining.
+fn plain_name(name: &str) -> String {
+    let mut depth = 0;
+    let outside_brackets = |&letter: &char| {
+        depth += i32::from(letter == '<');
+        let outside = depth <= 0;
+        depth -= i32::from(letter == '>');
+        outside
+    };
+    let path: String = name.replace("->", "").chars().filter(outside_brackets).collect();
+    let last = path.rsplit("::").find(|part| !part.is_empty()).unwrap_or(name);
+    if last.contains("{closure") { "closure".into() } else { last.into() }
+}

@@ -1,0 +1,130 @@
+//! What cargo knows about the workspace that holds a simulation.
+
+use super::{BuildError, Source};
+use cargo_metadata::{Metadata, MetadataCommand, Package, Target};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+/// The one platform that builds run on.
+pub const TARGET: &str = "x86_64-unknown-linux-gnu";
+
+pub struct Workspace {
+    pub root: PathBuf,
+    pub target_directory: PathBuf,
+    /// The simulation package.
+    pub package: String,
+    /// Its one binary.
+    pub binary: String,
+    /// The C functions that its version of `reprise` wants wrapped.
+    pub wrapped: Vec<String>,
+    /// The paths of variables that keep entropy, beyond the well-known ones.
+    pub generators: Vec<String>,
+    /// The folders into which cargo has put the sources of downloaded packages.
+    pub downloads: BTreeSet<PathBuf>,
+    /// The folders of path dependencies that lie outside the workspace.
+    pub neighbours: Vec<PathBuf>,
+    /// The folders of the local packages that have a build script, by name.
+    pub scripted: BTreeMap<String, PathBuf>,
+}
+
+impl Workspace {
+    pub fn of(source: &Source) -> Result<Workspace, BuildError> {
+        let metadata = MetadataCommand::new()
+            .current_dir(&source.directory)
+            .other_options(["--filter-platform".into(), TARGET.into()])
+            .exec()
+            .map_err(|error| {
+                let problem = error.to_string();
+                let advice = "run this inside the cargo workspace of the system under test";
+                BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
+            })?;
+        let name = source.package.clone().or_else(|| std::env::var("REPRISE_PACKAGE").ok());
+        let package =
+            choose(&metadata, name.as_deref(), &source.directory).map_err(BuildError::Workspace)?;
+        let binary = binary(package).ok_or_else(|| {
+            BuildError::Workspace(format!(
+                "package `{}` must depend on `reprise`, and have exactly one \
+                 binary, which consists of `reprise::main!`",
+                package.name
+            ))
+        })?;
+
+        let root = PathBuf::from(&metadata.workspace_root);
+        let (downloaded, local): (Vec<_>, Vec<_>) =
+            metadata.packages.iter().partition(|package| package.source.is_some());
+        let downloads = downloaded.into_iter().filter_map(|p| Some(folder(p).parent()?.into()));
+        let scripted = local.iter().filter(|p| p.targets.iter().any(Target::is_custom_build));
+        Ok(Workspace {
+            scripted: scripted.map(|p| (p.name.to_string(), folder(p))).collect(),
+            target_directory: metadata.target_directory.clone().into(),
+            package: package.name.to_string(),
+            binary: binary.name.clone(),
+            wrapped: wrapped(&metadata),
+            generators: strings(package, "/reprise/generators"),
+            downloads: downloads.collect(),
+            neighbours: local.into_iter().map(folder).filter(|f| !f.starts_with(&root)).collect(),
+            root,
+        })
+    }
+}
+
+fn folder(package: &Package) -> PathBuf {
+    PathBuf::from(&package.manifest_path).with_file_name("")
+}
+
+/// The package's build, if it is a simulation.
+fn binary(package: &Package) -> Option<&Target> {
+    // The others are its earlier names, which `git bisect` may meet.
+    let has_main = |name: &str| ["reprise", "reprise-build", "reprise-kit"].contains(&name);
+    let is_build = package.dependencies.iter().any(|other| has_main(&other.name));
+    let mut binaries = package.targets.iter().filter(|target| target.is_bin());
+    binaries.next().filter(|_| is_build && binaries.next().is_none())
+}
+
+/// The named package, or else the simulation that holds `directory`, or else the marked one.
+fn choose<'a>(
+    metadata: &'a Metadata,
+    name: Option<&str>,
+    directory: &Path,
+) -> Result<&'a Package, String> {
+    let root = &metadata.workspace_root;
+    let mut packages = metadata.workspace_packages();
+    if let Some(name) = name {
+        let named = packages.into_iter().find(|package| package.name.as_str() == name);
+        return named.ok_or_else(|| format!("the workspace at {root} has no package `{name}`"));
+    }
+    let directory = directory.canonicalize().unwrap_or_default();
+    let around = packages.iter().filter(|package| directory.starts_with(folder(package)));
+    let innermost = around.max_by_key(|package| folder(package));
+    if let Some(package) = innermost.filter(|package| binary(package).is_some()) {
+        return Ok(package);
+    }
+    packages.retain(|package| package.metadata.get("reprise").is_some());
+    match packages[..] {
+        [package] => Ok(package),
+        [] => Err(format!(
+            "the workspace at {root} has no simulation; add an empty [package.metadata.reprise] \
+             table to the package that calls `reprise::main`, or start one with `reprise init`"
+        )),
+        _ => {
+            let names: Vec<&str> = packages.iter().map(|package| package.name.as_str()).collect();
+            let names = names.join(", ");
+            Err(format!(
+                "there are several simulations; give --package or REPRISE_PACKAGE one of {names}"
+            ))
+        }
+    }
+}
+
+fn wrapped(metadata: &Metadata) -> Vec<String> {
+    let build = metadata.packages.iter().find(|package| {
+        package.name.starts_with("reprise") && package.metadata.get("linker").is_some()
+    });
+    build.map(|build| strings(build, "/linker/wrap")).unwrap_or_default()
+}
+
+/// A list in a package's `metadata` table.
+fn strings(package: &Package, pointer: &str) -> Vec<String> {
+    let names = package.metadata.pointer(pointer).and_then(|list| list.as_array());
+    names.into_iter().flatten().filter_map(|name| Some(name.as_str()?.into())).collect()
+}

@@ -1,0 +1,26 @@
+//! Makes, caches and supervises builds.
+//!
+//! A [`BuildCache`] compiles a [`Source`] into a [`Build`]. A [`Runner`] runs seeds and plans on
+//! that, in child processes, so that a crash, a hang or a leak is just another [`Run`].
+//!
+//! ```no_run
+//! # use reprise_driver::runner::*;
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let build = BuildCache::new(".reprise").make(&Source::new("."))?;
+//! let run = Runner::new(&build).check(&Input::seed(reprise_plan::Seed(7), None))?;
+//! if let Some(failure) = run.failure {
+//!     println!("{}: {}", failure.kind, failure.summary);
+//! }
+//! # Ok(()) }
+//! ```
+
+mod build;
+mod run;
+
+pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Source};
+pub use reprise_plan::protocol::Limits;
+pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
+pub use run::{
+    Clue, Input, Keeper, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
+    SearchProcess, StepEnd, StepResult, Wait, unrepeated_in_search,
+};

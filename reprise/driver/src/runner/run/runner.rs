@@ -1,0 +1,295 @@
+//! One job's processes, and single runs on them.
+
+use super::process::{Process, Sink, misunderstood};
+use super::recording::Recording;
+use super::{Input, Run, RunError, death};
+use crate::runner::Build;
+use reprise_plan::protocol::{Limits, Reply, Request, Tracing};
+use reprise_plan::{
+    Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
+};
+use std::ffi::OsString;
+use std::process::Command;
+use std::time::Duration;
+
+/// The number of processes that live from run to run.
+pub(super) const LASTING: usize = 3;
+/// The place of the process that is started anew for each run.
+pub(super) const FRESH: usize = LASTING;
+
+/// A process that has grown beyond this is replaced, so that one big run or a slow leak does not
+/// hold memory for the rest of a campaign.
+const RESIDENT_BYTES_MAX: u64 = 120 << 20;
+/// How often a run is tried while its processes keep vanishing.
+const ATTEMPTS_MAX: usize = 8;
+/// This many reference seeds show what is routine.
+const USUAL_RUNS: u64 = 3;
+
+/// One core's worth of a build: make one for each thread, and keep it.
+///
+/// It starts processes when they are needed, replaces those that die, and kills them when dropped.
+/// Only one is busy at a time. Ctrl-C does not reach them, and they exit if the driver does.
+#[derive(Debug)]
+pub struct Runner {
+    pub(super) build: Build,
+    /// The executable, after the emulator and its arguments if there is one.
+    program: Vec<OsString>,
+    pub(super) limits: Limits,
+    pub(super) processes: [Option<Process>; LASTING + 1],
+    /// Counts checked runs, to rotate the processes.
+    pub(super) turn: usize,
+}
+
+/// One run in one process.
+pub(super) struct Attempt {
+    pub run: Run,
+    /// The process's place in the runner.
+    pub place: usize,
+    /// See [`Reply::Finished`].
+    pub left_residue: bool,
+}
+
+impl Runner {
+    /// A runner of `build`. This starts nothing yet.
+    ///
+    /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
+    pub fn new(build: &Build) -> Runner {
+        let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
+        let (program, limits, processes, turn) = Default::default();
+        let runner = Runner { build: build.clone(), program, limits, processes, turn };
+        runner.under(&emulator)
+    }
+
+    /// Starts the build through a command, such as `qemu-x86_64 -cpu qemu64`.
+    pub fn under(mut self, emulator: &str) -> Runner {
+        self.program = emulator.split_whitespace().map(OsString::from).collect();
+        self.program.push(self.build.path().into());
+        self
+    }
+
+    /// Replaces the default limits.
+    pub fn with_limits(self, limits: Limits) -> Runner {
+        Runner { limits, ..self }
+    }
+
+    /// The build that it runs.
+    pub fn build(&self) -> &Build {
+        &self.build
+    }
+
+    /// What the build says about itself.
+    pub fn catalog(&mut self) -> Result<Catalog, RunError> {
+        match self.inquire(&Request::Catalog)? {
+            Reply::Catalog(catalog) => Ok(catalog),
+            _ => Err(misunderstood("it did not answer with a catalog")),
+        }
+    }
+
+    /// The plan for a seed, under a profile's TOML text or the reference profile.
+    pub fn expand(&mut self, seed: Seed, profile: Option<&str>) -> Result<Plan, RunError> {
+        match self.inquire(&Request::Expand(Input::seed(seed, profile).subject()))? {
+            Reply::Plan(plan) => Ok(plan),
+            _ => Err(misunderstood("it did not answer with a plan")),
+        }
+    }
+
+    /// Runs once. Only a trapped leak can show as nondeterminism.
+    pub fn run(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
+        Ok(self.attempt(0, input, Tracing::Off, &mut |_| Ok(()))?.run)
+    }
+
+    /// Some ordinary runs, to set beside one that is to be explained. A shrunk run is so short that
+    /// all in it is rare, and these show what really is.
+    pub fn usual_runs(&mut self, explained: &Run) -> Vec<Outcome> {
+        // Each hang takes the watchdog's whole patience.
+        if explained.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Hang) {
+            return Vec::new();
+        }
+        let outcome = |seed| self.run(&Input::seed(Seed(seed), None)).ok()?.outcome;
+        (0..USUAL_RUNS).filter_map(outcome).collect()
+    }
+
+    /// As [`Runner::run`], with a fraction of the memory, CPU time and events. It shows early which
+    /// runs are running away, and proves nothing.
+    pub fn run_impatiently(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
+        let real = self.limits;
+        self.limits = Limits {
+            memory_bytes: real.memory_bytes / 8,
+            handler_cpu_ms: real.handler_cpu_ms / 25,
+            events_percent: real.events_percent / 8,
+            ..real
+        };
+        let run = self.run(input);
+        self.limits = real;
+        run
+    }
+
+    /// Runs once in a fresh process, handing over each selected event, up to any fatal handler.
+    pub fn trace(
+        &mut self,
+        input: &Input<'_>,
+        options: &TraceOptions,
+        mut each: impl FnMut(TraceEvent),
+    ) -> Result<Run, RunError> {
+        let mut sink =
+            |line: &[u8]| serde_json::from_slice(line).map(&mut each).map_err(misunderstood);
+        Ok(self.attempt(FRESH, input, Tracing::Send(options.clone()), &mut sink)?.run)
+    }
+
+    /// As [`Runner::trace`], but writes a trace file: one event's JSON on each line.
+    pub fn write_trace(
+        &mut self,
+        input: &Input<'_>,
+        options: &TraceOptions,
+        to: impl std::io::Write,
+    ) -> Result<Run, RunError> {
+        use std::io::Write;
+        let mut to = std::io::BufWriter::new(to);
+        let mut sink = |line: &[u8]| to.write_all(line).map_err(RunError::Trace);
+        let run = self.attempt(FRESH, input, Tracing::Send(options.clone()), &mut sink)?.run;
+        to.flush().map_err(RunError::Trace)?;
+        Ok(run)
+    }
+
+    /// A new process, in the surroundings of this place.
+    pub(super) fn start(&self, place: usize) -> Result<Process, RunError> {
+        let mut command = match &self.build.keeper {
+            Some(keeper) => keeper.command(self.build.path()),
+            None => {
+                let mut command = Command::new(&self.program[0]);
+                command.args(&self.program[1..]);
+                command
+            }
+        };
+        // The path is only needed to find an emulator. Otherwise it is the same on every machine.
+        let path = std::env::var_os("PATH").filter(|_| self.program.len() > 1);
+        command.env_clear().env("PATH", path.unwrap_or_default());
+        Process::start(command, self.build.keeper.as_ref(), place as u8)
+    }
+
+    /// Whether the next run in this place will be its process's first.
+    pub(super) fn needs_process(&self, place: usize) -> bool {
+        self.processes[place].as_ref().is_none_or(|process| process.spent)
+    }
+
+    /// The notes of the latest attempt in this place.
+    pub(super) fn recording(&self, place: usize) -> &Recording {
+        &self.processes[place].as_ref().expect("an attempt was made there").recording
+    }
+
+    pub(super) fn attempt(
+        &mut self,
+        place: usize,
+        input: &Input<'_>,
+        tracing: Tracing,
+        sink: Sink<'_>,
+    ) -> Result<Attempt, RunError> {
+        let is_traced = !matches!(tracing, Tracing::Off);
+        let request = Request::Run(input.subject(), tracing, self.limits);
+        let answer = self.ask(place, &request, sink)?;
+        let process = self.processes[place].as_mut().expect("it was just asked");
+        let (mut run, left_residue, cpu_micros) = match answer {
+            Ok(Reply::Finished { outcome, left_residue, cpu_micros }) => {
+                (finished(outcome), left_residue, cpu_micros)
+            }
+            Ok(Reply::Died(death)) => {
+                let failure = death::explained(&death, &process.recording, &self.build.symbols);
+                (cut_short(failure, &process.recording), false, death.cpu_micros)
+            }
+            Err(failure) => (cut_short(*failure, &process.recording), false, 0),
+            Ok(_) => return Err(misunderstood("it did not answer with an outcome")),
+        };
+        run.cpu = process.charge(cpu_micros);
+        run.slowest = if is_traced { Duration::ZERO } else { run.cpu };
+        if !process.spent {
+            run.peak_memory = process.peak_memory();
+        }
+        process.spent |= place == FRESH || run.peak_memory > RESIDENT_BYTES_MAX;
+        if process.spent {
+            process.end();
+        }
+        Ok(Attempt { run, place, left_residue })
+    }
+
+    /// Asks something that is not a run, so that a death is an error and not a result.
+    fn inquire(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
+        let failure = match self.ask(0, request, &mut |_| Ok(()))? {
+            Ok(Reply::Died(death)) => {
+                death::explained(&death, self.recording(0), &self.build.symbols)
+            }
+            Ok(reply) => return Ok(reply),
+            Err(failure) => *failure,
+        };
+        Err(RunError::Process(format!("the build cannot prepare a run. {}", failure.summary)))
+    }
+
+    /// A process that vanishes may have been killed from outside, so the request is repeated. It
+    /// is to blame only if two fresh processes in a row end in the same way at the same handler.
+    pub(super) fn ask(
+        &mut self,
+        place: usize,
+        request: &Request<'_>,
+        sink: Sink<'_>,
+    ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
+        let (mut delivered, mut suspicion, mut problem) = (0u64, None, None);
+        for _ in 0..ATTEMPTS_MAX {
+            let is_fresh = self.needs_process(place);
+            if is_fresh {
+                match self.start(place) {
+                    Ok(process) => self.processes[place] = Some(process),
+                    Err(error @ RunError::Ended(_)) => return Err(error),
+                    Err(error) => {
+                        problem = Some(error);
+                        continue;
+                    }
+                }
+            }
+            let process = self.processes[place].as_mut().expect("it was just started");
+            let mut seen = 0;
+            let mut only_new_lines = |line: &[u8]| {
+                seen += 1;
+                if seen > delivered { sink(line) } else { Ok(()) }
+            };
+            match process.ask(request, &mut only_new_lines)? {
+                Some(Reply::Refused(error)) => return Err(error.into()),
+                Some(reply) => return Ok(Ok(reply)),
+                None => delivered = delivered.max(seen),
+            }
+            let failure = death::unexplained(&process.end(), &process.recording);
+            if suspicion.as_ref() == Some(&failure) {
+                return Ok(Err(Box::new(failure)));
+            }
+            suspicion = Some(failure).filter(|failure| is_fresh && failure.handler.is_some());
+        }
+        let advice = "the build's processes keep being killed; is the machine out of memory?";
+        Err(problem.unwrap_or(RunError::Process(advice.into())))
+    }
+}
+
+fn finished(outcome: Outcome) -> Run {
+    Run {
+        failure: outcome.violation.clone().map(Failure::from),
+        trace_hash: outcome.trace_hash,
+        events: outcome.events,
+        simulated: outcome.simulated,
+        outcome: Some(outcome),
+        replayed: false,
+        cpu: Duration::ZERO,
+        slowest: Duration::ZERO,
+        peak_memory: 0,
+    }
+}
+
+fn cut_short(failure: Failure, recording: &Recording) -> Run {
+    Run {
+        trace_hash: recording.hash(),
+        events: recording.started().saturating_sub(1),
+        simulated: failure.at.unwrap_or(Span::ZERO),
+        failure: Some(failure),
+        outcome: None,
+        replayed: false,
+        cpu: Duration::ZERO,
+        slowest: Duration::ZERO,
+        peak_memory: 0,
+    }
+}

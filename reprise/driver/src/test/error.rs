@@ -1,0 +1,40 @@
+//! Why a test does not pass.
+
+use crate::runner::{BuildError, RunError};
+use crate::triage::TriageError;
+use reprise_plan::PlanError;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The system failed. This is the whole report.
+    #[error("{0}")]
+    Failed(String),
+    /// Every run passed, but without doing what the test is about.
+    #[error("the test proves nothing, since {0}")]
+    Vacuous(String),
+    #[error("{0} cannot be run: {1}")]
+    Invalid(String, PlanError),
+    #[error("{0}: {1}")]
+    Io(PathBuf, std::io::Error),
+    #[error(transparent)]
+    Build(#[from] BuildError),
+    #[error(transparent)]
+    Run(#[from] RunError),
+    #[error(transparent)]
+    Triage(#[from] TriageError),
+}
+
+impl Error {
+    pub fn at(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
+        move |error| Error::Io(std::path::absolute(path).unwrap_or(path.into()), error)
+    }
+
+    /// Says whose plan or profile it was that the build refused.
+    pub fn blaming(name: &str) -> impl FnOnce(RunError) -> Error {
+        move |error| match error {
+            RunError::Invalid(error) => Error::Invalid(name.into(), error),
+            other => other.into(),
+        }
+    }
+}

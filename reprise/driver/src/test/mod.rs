@@ -1,0 +1,30 @@
+//! Simulations as ordinary tests, for `cargo test` and nextest.
+//!
+//! ```no_run
+//! use reprise_driver::test::{Simulation, Story};
+//!
+//! // Random faults.
+//! Simulation::new().check_seeds(0..200);
+//!
+//! // Scripted faults.
+//! let story = Story::new().wait("2s").partition(0).wait("3s").crash(1).wait("1s").heal();
+//! Simulation::new().check_story(&story, 0..20);
+//!
+//! // The plans that `reprise verify --save` has kept.
+//! Simulation::new().check_regressions("regressions");
+//! ```
+//!
+//! A test compiles the same build as the driver would, and runs it in child processes, so traps
+//! and the comparison of two runs apply as in a hunt. A failure is shrunk, and the test panics
+//! with its explanation and a command that replays it.
+
+mod batch;
+mod error;
+mod project;
+mod report;
+mod simulation;
+mod story;
+
+pub use reprise_plan::{Action, Chance, NodeId, Outcome, Pick, Span, Target};
+pub use simulation::Simulation;
+pub use story::{Story, Who};

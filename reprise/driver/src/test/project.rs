@@ -1,0 +1,59 @@
+//! The build under test, and the state directory that tests share with the driver.
+
+use crate::runner::{Build, BuildCache, Source};
+use crate::test::error::Error;
+use reprise_plan::Plan;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+#[derive(Clone)]
+pub struct Project {
+    pub build: Build,
+    state: PathBuf,
+    /// How the driver is started here.
+    driver: &'static str,
+}
+
+impl Project {
+    /// Compiles `source`, once for all the tests of this process. Other processes wait their turn
+    /// at the runner's lock, and then find nothing left to compile.
+    pub fn of(source: &Source) -> Result<Project, Error> {
+        static MADE: Mutex<Vec<(Source, Project)>> = Mutex::new(Vec::new());
+        let mut made = MADE.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, project)) = made.iter().find(|(known, _)| known == source) {
+            return Ok(project.clone());
+        }
+        let root = source.workspace_root()?;
+        let config = cargo_config2::Config::load_with_cwd(&root);
+        let is_aliased = config.is_ok_and(|config| config.alias.contains_key("reprise"));
+        let state = root.join(crate::runner::DEFAULT_STATE);
+        let build = BuildCache::new(&state).make(source)?;
+        let driver = if is_aliased { "cargo reprise" } else { "reprise" };
+        let project = Project { build, state, driver };
+        made.push((source.clone(), project.clone()));
+        Ok(project)
+    }
+
+    /// Keeps a plan under a name made from its contents, so that no test replaces another's.
+    pub fn save(&self, plan: &Plan) -> Result<PathBuf, Error> {
+        let (directory, json) = (self.state.join("tests"), plan.to_json());
+        let contents = xxhash_rust::xxh3::xxh3_64(json.as_bytes()) as u32;
+        let path = directory.join(format!("{contents:08x}.json"));
+        fs::create_dir_all(&directory)
+            .and_then(|()| fs::write(directory.join(".gitignore"), "*\n"))
+            .and_then(|()| fs::write(&path, json))
+            .map_err(Error::at(&path))?;
+        Ok(path)
+    }
+
+    /// A command that repeats a plan on this very build, from any directory.
+    pub fn replay_command(&self, plan: &Path) -> String {
+        let (driver, build) = (self.driver, self.build.id().short());
+        format!("{driver} replay {} --build {build} --state {}", quoted(plan), quoted(&self.state))
+    }
+}
+
+fn quoted(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).expect("a path holds no zero byte").into()
+}

@@ -1,0 +1,163 @@
+//! The three kinds of test.
+
+use crate::runner::{Runner, Source};
+use crate::test::batch::{self, Case, Verdict};
+use crate::test::error::Error;
+use crate::test::project::Project;
+use crate::test::{Story, report};
+use reprise_plan::{Outcome, Plan, Seed};
+use std::fs;
+use std::num::NonZero;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// Every edit deals a plan's luck anew, so its own luck alone would soon miss the bug.
+const LUCKS: usize = 8;
+/// Tests run side by side, so each takes only a few cores.
+const JOBS: usize = 4;
+
+/// A system under the simulator, ready to be checked.
+///
+/// Each check panics if a run fails, and also if it cannot do its job. Relative paths start at the
+/// test's working directory, which is its package's.
+#[derive(Clone, Debug)]
+#[must_use = "nothing runs until one of the `check_` methods is called"]
+pub struct Simulation {
+    source: Source,
+    profile: Option<String>,
+    jobs: usize,
+}
+
+impl Default for Simulation {
+    fn default() -> Simulation {
+        Simulation::new()
+    }
+}
+
+impl Simulation {
+    /// The system that `reprise` would build if it were run in the test's package.
+    pub fn new() -> Simulation {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Simulation { source: Source::new("."), profile: None, jobs: cores.min(JOBS) }
+    }
+
+    /// Builds this package of the workspace instead.
+    pub fn package(mut self, name: &str) -> Simulation {
+        self.source.package = Some(name.into());
+        self
+    }
+
+    /// Builds a copy of the workspace with this patch. With `#[should_panic]`, that shows that a
+    /// test can catch a planted bug.
+    pub fn patch(mut self, file: impl Into<PathBuf>) -> Simulation {
+        self.source.patches.push(file.into());
+        self
+    }
+
+    /// Lays a profile, given as TOML, over the system's reference profile.
+    pub fn profile(self, toml: &str) -> Simulation {
+        Simulation { profile: Some(toml.into()), ..self }
+    }
+
+    /// Uses this many cores instead of four. No result depends on it.
+    pub fn jobs(self, jobs: usize) -> Simulation {
+        Simulation { jobs: jobs.max(1), ..self }
+    }
+
+    /// Checks each seed as a hunt would, and gives their outcomes in order.
+    #[track_caller]
+    pub fn check_seeds(&self, seeds: Range<u64>) -> Vec<Outcome> {
+        or_panic(self.seeds(seeds, |seed, plan| Case { name: format!("seed {seed}"), plan }))
+    }
+
+    /// Plays a story once for each seed, which supplies the settings, the workload and the luck.
+    /// Gives their outcomes in order.
+    ///
+    /// This also panics if one of the story's faults never strikes, or a probe that it should
+    /// reach is never hit, under any of the seeds.
+    #[track_caller]
+    pub fn check_story(&self, story: &Story, seeds: Range<u64>) -> Vec<Outcome> {
+        let play = || {
+            let outcomes = self.seeds(seeds, |seed, plan| Case {
+                name: format!("the story under seed {seed}"),
+                plan: story.plan(plan),
+            })?;
+            let catalog = Runner::new(&Project::of(&self.source)?.build).catalog()?;
+            story.check_told(&catalog, &outcomes).map_err(Error::Vacuous)?;
+            Ok(outcomes)
+        };
+        or_panic(play())
+    }
+
+    /// Checks every `.json` plan in a directory, under its own luck and seven others, and returns
+    /// how many plans there were. `reprise verify --save` writes such plans.
+    #[track_caller]
+    pub fn check_regressions(&self, directory: impl AsRef<Path>) -> usize {
+        let replay = || {
+            let plans = read_plans(directory.as_ref())?;
+            self.check(plans.len() * LUCKS, |_, number| {
+                let Case { name, plan } = &plans[number / LUCKS];
+                let plan = crate::triage::with_luck(plan, (number % LUCKS) as u64);
+                Ok(Case { name: format!("{name} under luck {}", plan.luck), plan })
+            })?;
+            Ok(plans.len())
+        };
+        or_panic(replay())
+    }
+
+    fn seeds(
+        &self,
+        seeds: Range<u64>,
+        case: impl Fn(Seed, Plan) -> Case + Sync,
+    ) -> Result<Vec<Outcome>, Error> {
+        if seeds.is_empty() {
+            return Err(Error::Vacuous(format!("the range {seeds:?} holds no seed")));
+        }
+        self.check((seeds.end - seeds.start) as usize, |runner, number| {
+            let seed = Seed(seeds.start + number as u64);
+            let plan = runner.expand(seed, self.profile.as_deref());
+            Ok(case(seed, plan.map_err(Error::blaming("the profile"))?))
+        })
+    }
+
+    fn check(
+        &self,
+        count: usize,
+        make: impl Fn(&mut Runner, usize) -> Result<Case, Error> + Sync,
+    ) -> Result<Vec<Outcome>, Error> {
+        let project = Project::of(&self.source)?;
+        let (case, run) = match batch::check(&project.build, self.jobs, count, make)? {
+            Verdict::Passed(outcomes) => return Ok(outcomes),
+            Verdict::Failed(failed) => *failed,
+        };
+        // Trouble in telling of a failure must not hide it.
+        let summary = run.failure.as_ref().map_or("", |failure| &failure.summary);
+        let bare = format!("{} fails: {summary}", case.name);
+        let report = report::tell(&project, self.jobs, case, run);
+        Err(Error::Failed(report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"))))
+    }
+}
+
+fn read_plans(directory: &Path) -> Result<Vec<Case>, Error> {
+    let mut paths = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>, _>>())
+        .map_err(Error::at(directory))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    paths.sort();
+    let read = |path: &PathBuf| {
+        let name = format!("plan {}", path.display());
+        match Plan::from_json(&fs::read_to_string(path).map_err(Error::at(path))?) {
+            Ok(plan) => Ok(Case { name, plan }),
+            Err(error) => Err(Error::Invalid(name, error)),
+        }
+    };
+    paths.iter().map(read).collect()
+}
+
+#[track_caller]
+fn or_panic<T>(result: Result<T, Error>) -> T {
+    match result {
+        Ok(value) => value,
+        Err(error) => panic!("{error}"),
+    }
+}

@@ -1,0 +1,101 @@
+//! Where runs come from.
+
+use crate::runner::{Build, Input, Run, RunError, Runner};
+use reprise_plan::{Catalog, Plan};
+use std::sync::Mutex;
+
+/// Runs plans on one build.
+pub trait Oracle: Sync {
+    /// What the build says about itself.
+    fn catalog(&self) -> &Catalog;
+
+    /// Runs a plan once.
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError>;
+
+    /// Runs a plan once, under tight limits if it can. See [`Runner::run_impatiently`].
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.run(plan)
+    }
+
+    /// How many calls of [`Oracle::run`] may be in progress at once.
+    fn jobs(&self) -> usize {
+        1
+    }
+}
+
+/// Why triage has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum TriageError {
+    /// A run could not be made.
+    #[error(transparent)]
+    Run(#[from] RunError),
+    /// The plan passes.
+    #[error("the run passes on this build, so there is nothing to shrink")]
+    Passes,
+    /// The plan's runs differ, so no experiment on it can be trusted.
+    #[error("the run is not deterministic, so it cannot be shrunk; fix that leak first")]
+    Nondeterministic,
+    /// The oracle was told to stop.
+    #[error("interrupted")]
+    Stopped,
+}
+
+/// The oracle of a real build.
+#[derive(Debug)]
+pub struct BuildOracle {
+    build: Build,
+    catalog: Catalog,
+    jobs: usize,
+    runs_twice: bool,
+    idle: Mutex<Vec<Runner>>,
+}
+
+impl BuildOracle {
+    /// An oracle that uses up to `jobs` cores.
+    pub fn new(build: &Build, jobs: usize) -> Result<BuildOracle, TriageError> {
+        let mut runner = Runner::new(build);
+        Ok(BuildOracle {
+            build: build.clone(),
+            catalog: runner.catalog()?,
+            jobs: jobs.max(1),
+            runs_twice: false,
+            idle: Mutex::new(vec![runner]),
+        })
+    }
+
+    /// The same, but each plan is run twice and compared, so that nondeterminism is a failure.
+    pub fn running_twice(self) -> BuildOracle {
+        BuildOracle { runs_twice: true, ..self }
+    }
+
+    fn on_a_runner(
+        &self,
+        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
+    ) -> Result<Run, TriageError> {
+        let idle = || self.idle.lock().expect("nothing panics while holding the list");
+        let spare = idle().pop();
+        let mut runner = spare.unwrap_or_else(|| Runner::new(&self.build));
+        let run = run(&mut runner);
+        idle().push(runner);
+        Ok(run?)
+    }
+}
+
+impl Oracle for BuildOracle {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let run = if self.runs_twice { Runner::check } else { Runner::run };
+        self.on_a_runner(|runner| run(runner, &Input::Plan(plan)))
+    }
+
+    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_runner(|runner| runner.run_impatiently(&Input::Plan(plan)))
+    }
+
+    fn jobs(&self) -> usize {
+        self.jobs
+    }
+}

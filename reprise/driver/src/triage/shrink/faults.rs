@@ -1,0 +1,167 @@
+//! Passes that remove whole faults.
+
+use super::likeness::Rigour;
+use super::random::change_luck;
+use super::search::{Luck, Search, retry};
+use crate::triage::TriageError;
+use crate::triage::vary::{Draws, reroll, vary};
+use reprise_plan::{Fault, Plan, Span, Target};
+use std::ops::Range;
+
+/// What may be spent, in whole runs, on finding a version of the plan that passes without any one
+/// fault, and how many versions may be tried.
+const RESETTLE_RUNS: u64 = 40;
+const RESETTLE_VERSIONS: u64 = 1_024;
+const RESETTLE_BATCH: u64 = 8;
+/// How long a trigger is left to wait for the hit that set it off.
+const TRIGGER_LEAD: Span = Span::secs(1);
+
+fn count(plan: &Plan) -> usize {
+    plan.faults.len()
+}
+
+fn without(plan: &mut Plan, faults: Range<usize>) {
+    plan.faults.drain(faults);
+}
+
+/// Drops the faults that made no difference, and puts the rest in the order in which they struck.
+pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let ended = search.incident().run.simulated;
+    let keep = |keep_harmless: bool| {
+        let struck = |(index, fault): (usize, &Fault)| match search.effect(index) {
+            Some(effect) if effect.count == 0 && !keep_harmless => None,
+            Some(effect) => Some((effect.struck?, fault.clone())),
+            None => (fault.at <= ended).then(|| (fault.at, fault.clone())),
+        };
+        let mut faults: Vec<_> =
+            search.plan().faults.iter().enumerate().filter_map(struck).collect();
+        faults.sort_by_key(|&(struck, _)| struck);
+        search.edited(|plan| plan.faults = faults.into_iter().map(|(_, fault)| fault).collect())
+    };
+    search.try_each(Luck::Same, vec![keep(false), keep(true)])?;
+    Ok(())
+}
+
+/// How a fault names a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Aim {
+    /// By the role that it had, if that is known.
+    Role,
+    /// Likewise, but at the time that it struck, with no trigger.
+    RoleAndTime,
+    /// By number.
+    Node,
+}
+
+/// One of the best plan's faults, made independent of the faults before it: either by role and
+/// trigger, or by node and time.
+pub(super) fn as_it_struck(search: &Search<'_>, index: usize, aim: Aim) -> Fault {
+    let mut fault = search.plan().faults[index].clone();
+    let Some((effect, struck)) = search.effect(index).and_then(|it| Some((it, it.struck?))) else {
+        return fault;
+    };
+    if aim == Aim::Role && fault.on.is_some() {
+        let delay = fault.on.as_ref().map_or(Span::ZERO, |trigger| trigger.delay);
+        fault.at = fault.at.max(struck.saturating_sub(delay + TRIGGER_LEAD));
+        return fault;
+    }
+    (fault.at, fault.on) = (struck, None);
+    fault.target = match (aim, effect.roles.first(), fault.target) {
+        (_, _, Target::All) => Target::All,
+        (Aim::Role, Some(role), Target::Nodes(_)) => Target::Role(role.clone()),
+        (Aim::RoleAndTime, Some(role), _) => Target::Role(role.clone()),
+        (Aim::Role, _, target) => target,
+        _ => Target::Nodes(effect.nodes.clone()),
+    };
+    // Without its trigger, a fault has no prober to send to.
+    if let Some(side) = fault.action.far_side_mut() {
+        side.take_if(|side| names_prober(side));
+    }
+    fault
+}
+
+fn names_prober(target: &Target) -> bool {
+    match target {
+        Target::Prober => true,
+        Target::AnyOf(targets) => targets.iter().any(names_prober),
+        Target::AllBut(target) => names_prober(target),
+        Target::All | Target::Nodes(_) | Target::Role(_) => false,
+    }
+}
+
+/// Aims faults at the roles that their nodes had. Which node has which role depends on earlier
+/// faults, so those could not go while later ones named nodes by number.
+pub(super) fn aim_by_role(search: &mut Search<'_>) -> Result<(), TriageError> {
+    // A role that several nodes share may pick another, so each role stands or falls alone.
+    for role in &search.catalog().roles {
+        let aimed = search.edited(|plan| {
+            for (index, fault) in plan.faults.iter_mut().enumerate() {
+                let held = search.effect(index).and_then(|effect| effect.roles.first());
+                if held == Some(role) && matches!(fault.target, Target::Nodes(_)) {
+                    fault.target = Target::Role(role.clone());
+                }
+            }
+        });
+        search.try_each(Luck::Same, vec![aimed])?;
+    }
+    Ok(())
+}
+
+/// Removes faults in ever smaller groups.
+pub(super) fn remove(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.reduce(1, count, without)
+}
+
+/// Removes faults one by one, with retries.
+pub(super) fn remove_singly(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.sweep(Luck::Retry, 1, count, without)
+}
+
+/// Removes faults until every one that remains is needed, whatever that costs. Returns whether the
+/// run passes without each of them; it might instead show another failure.
+pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError> {
+    let (original, spent) = (search.plan().clone(), search.spent());
+    let mut numbers = (0..RESETTLE_VERSIONS).step_by(RESETTLE_BATCH as usize);
+    loop {
+        let lesser: Vec<_> = (0..count(search.plan()))
+            .map(|fault| search.edited(|plan| without(plan, fault..fault + 1)))
+            .collect();
+        if search.keep_first(lesser.clone(), Rigour::Lenient)?.is_some() {
+            continue;
+        }
+        if !lesser.iter().any(|plan| search.fails_otherwise(plan)) {
+            return Ok(true);
+        }
+        let base = if count(search.plan()) < count(&original) { search.plan() } else { &original };
+        let base = base.clone();
+        loop {
+            let Some(first) = numbers.next().filter(|_| search.spent() < spent + RESETTLE_RUNS)
+            else {
+                search.keep_first(vec![base], Rigour::Lenient)?;
+                return Ok(false);
+            };
+            let versions = (first..first + RESETTLE_BATCH).map(|it| resettled(search, &base, it));
+            if search.keep_first(versions.collect(), Rigour::Strict)?.is_some() {
+                break;
+            }
+        }
+    }
+}
+
+/// A version of a plan in which the other failure may stay out of the way. The mildest have other
+/// luck only from some fault on.
+fn resettled(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
+    let draws = &mut Draws::new(plan.luck, number);
+    match draws.below(4) {
+        0 => reroll(plan, number),
+        1 => vary(plan, search.catalog(), number),
+        2 => retry(plan, number),
+        _ => {
+            let fault = &plan.faults[draws.below(count(plan) as u64) as usize];
+            let at = fault.at + fault.lasts * draws.below(2);
+            let mut plan = plan.clone();
+            change_luck(&mut plan, at, draws);
+            plan
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Reduces a failing plan to what its failure needs.
+//!
+//! The passes come in three stages. The first makes runs cheap. The second finds the faults that
+//! matter, while load and windows are still generous and so the failure survives other luck. The
+//! third thins what is left down to single messages and operations, which makes the plan easy to
+//! read and easy to upset, and therefore comes last.
+
+mod faults;
+mod likeness;
+mod load;
+mod random;
+mod runaway;
+mod search;
+mod time;
+mod weaken;
+
+pub(crate) use runaway::is_runaway;
+
+use crate::triage::{Oracle, TriageError};
+use reprise_plan::{Failure, Plan};
+use search::Search;
+use std::time::Duration;
+
+/// Most bugs need no more faults than this. More are worth a random search for fewer.
+const FEW_FAULTS: usize = 2;
+/// With more than this, that search comes before any are removed one by one.
+const MANY_FAULTS: usize = 10;
+/// What that early search may cost between two successes, in whole runs.
+const EARLY_SEARCH_RUNS: u64 = 30;
+/// What the later one may, for each fault beyond the few. A plan is less likely to need all its
+/// faults, the more it has.
+const SEARCH_RUNS_PER_FAULT: u64 = 12;
+const SEARCH_RUNS_MAX: u64 = 100;
+/// How often the later search starts again from a sturdier plan, without any success between.
+const RESTARTS_MAX: usize = 2;
+
+/// What [`shrink`] made of a plan.
+#[derive(Clone, Debug)]
+pub struct Shrunk {
+    /// The smallest failing plan that it found.
+    pub plan: Plan,
+    /// How that fails.
+    pub failure: Failure,
+    /// Whether nothing more could be removed: the search came to its end, and the run passes
+    /// without any one of the remaining faults. If not, shrinking stopped early.
+    pub minimal: bool,
+    /// The number of runs that one job would have made.
+    pub runs: usize,
+    /// The CPU time of all the runs.
+    pub cpu: Duration,
+    /// The plan before it was thinned, which is likelier to fail under other luck.
+    pub(crate) sturdy: Plan,
+    /// The original plan, without only its idle faults and all that came after the failure.
+    pub(crate) trimmed: Plan,
+}
+
+/// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
+pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
+    let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
+    let (mut trimmed, mut sturdy, mut was_cut_short) = (None, None, false);
+    let finished = (|| {
+        trim(&mut search)?;
+        trimmed = Some(search.plan().clone());
+        make_cheap(&mut search)?;
+        find_faults(&mut search)?;
+        // The random search never exhausts a plan with many faults. It only gives up.
+        was_cut_short = search.is_out_of_budget() || search.plan().faults.len() > MANY_FAULTS;
+        sturdy = Some(search.plan().clone());
+        thin(&mut search)
+    })();
+    let finished = search.prove().and(finished).and_then(|()| faults::make_minimal(&mut search));
+    let minimal = match finished {
+        Err(TriageError::Stopped) => false,
+        other => other? && !was_cut_short,
+    };
+    Ok(Shrunk {
+        plan: search.plan().clone(),
+        failure: search.incident().failure.clone(),
+        minimal,
+        runs: search.runs,
+        cpu: search.cpu,
+        trimmed: trimmed.unwrap_or_else(|| search.plan().clone()),
+        sturdy: sturdy.unwrap_or_else(|| search.plan().clone()),
+    })
+}
+
+fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
+    time::end_early(search)?;
+    time::end_at_the_harm(search)?;
+    faults::drop_idle(search)
+}
+
+fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
+    search.take_bearings();
+    time::skip_to_the_end(search)?;
+    time::end_early(search)?;
+    load::drop_late(search)?;
+    while search.plan().faults.len() > MANY_FAULTS
+        && random::fewer_faults(search, EARLY_SEARCH_RUNS)?
+    {
+        time::end_early(search)?;
+    }
+    Ok(())
+}
+
+fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+    faults::aim_by_role(search)?;
+    faults::remove(search)?;
+    time::end_early(search)?;
+    load::drop_early(search)?;
+    time::close_gaps(search)?;
+    remove_stubborn_faults(search)?;
+    loop {
+        let before = search.plan().faults.len();
+        faults::remove(search)?;
+        faults::remove_singly(search)?;
+        weaken::reset_settings(search)?;
+        let changed = weaken::simplify_faults(search)?;
+        time::end_early(search)?;
+        time::close_gaps(search)?;
+        if !changed && search.plan().faults.len() == before {
+            return time::start_at_zero(search);
+        }
+    }
+}
+
+/// Removes faults that seem necessary only because the run depends on their side effects.
+fn remove_stubborn_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+    let mut restarts = 0;
+    while search.plan().faults.len() > FEW_FAULTS {
+        let before = search.plan().faults.len();
+        let allowance = SEARCH_RUNS_MAX.min(SEARCH_RUNS_PER_FAULT * (before - FEW_FAULTS) as u64);
+        if !random::fewer_faults(search, allowance)? {
+            restarts += 1;
+            if restarts > RESTARTS_MAX || !random::sturdier(search, allowance / 2)? {
+                break;
+            }
+        }
+        time::end_early(search)?;
+        faults::remove(search)?;
+        time::skip_to_the_end(search)?;
+        time::close_gaps(search)?;
+        if search.plan().faults.len() < before {
+            restarts = 0;
+        }
+    }
+    Ok(())
+}
+
+fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
+    time::end_early(search)?;
+    time::end_at_the_harm(search)?;
+    weaken::narrow_faults(search)?;
+    load::thin(search)
+}

@@ -1,0 +1,19 @@
+//! Failures that show only when a run goes over a limit, which takes many seconds each time.
+//!
+//! They are shrunk under much tighter limits. Going over those proves nothing, so the result is the
+//! smallest plan on the way that also goes over the real ones.
+
+use crate::triage::Class;
+use reprise_plan::FailureKind;
+
+pub(crate) fn is_runaway(class: &Class) -> bool {
+    class.kind == FailureKind::Hang || is_growth(class)
+}
+
+/// Work that grows without bound meets one limit or the other first, and at no particular place.
+pub(super) fn is_growth(class: &Class) -> bool {
+    matches!(
+        (class.kind, class.property.as_str()),
+        (FailureKind::Hang, "event_storm") | (FailureKind::Crash, "memory")
+    )
+}

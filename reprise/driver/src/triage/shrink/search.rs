@@ -1,0 +1,366 @@
+//! The best plan so far, and the ways of trying for a better one.
+
+use super::likeness::{Likeness, Rigour};
+use super::runaway::is_runaway;
+use crate::runner::Run;
+use crate::triage::incident::Incident;
+use crate::triage::parallel::{Limits, run_until};
+use crate::triage::vary::reroll;
+use crate::triage::{Oracle, TriageError};
+use reprise_plan::{Catalog, FailureKind, FaultEffect, Plan, Span};
+use std::collections::{HashMap, HashSet};
+use std::mem::{replace, take};
+use std::ops::Range;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The work that a shrink may do, in runs of the whole original plan. Work is counted in events,
+/// not in time, so that every machine stops at the same place.
+const BUDGET_RUNS: u64 = 1_000;
+/// A plan that is short to begin with, as a guided search's are, still deserves a thorough shrink.
+const WHOLE_RUN_EVENTS_MIN: u64 = 100_000;
+/// What a run costs apart from its events, as a share of a whole run.
+const OVERHEAD_SHARE: u64 = 100;
+/// How much later than the best plan's a candidate's failure may come, and still be noticed.
+const CALM_MARGIN: Span = Span::secs(3);
+const RETRIES_MAX: u64 = 16;
+const NEAR_MISSES_MAX: usize = 32;
+
+/// Whether a candidate that passes is tried again with other luck.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Luck {
+    Same,
+    /// As often as one whole run pays for.
+    Retry,
+}
+
+pub(super) struct Search<'a> {
+    oracle: &'a dyn Oracle,
+    plan: Plan,
+    run: Run,
+    likeness: Likeness,
+    limits: Limits,
+    /// The earlier best plans and their runs, while limits are tight. Only the first is proven.
+    unproven: Vec<(Plan, Run)>,
+    /// Whether each rejected plan failed in some other way.
+    rejected: HashMap<u64, bool>,
+    /// The cheapest rejected plans that broke the same property, each with its run's events.
+    near_misses: Vec<(u64, Plan)>,
+    /// The events in a whole run of the original plan, which is the unit of work.
+    whole_run: u64,
+    work: u64,
+    pub runs: usize,
+    pub cpu: Duration,
+}
+
+impl<'a> Search<'a> {
+    pub fn start(oracle: &'a dyn Oracle, plan: &Plan) -> Result<Search<'a>, TriageError> {
+        let run = oracle.run(plan)?;
+        let incident = Incident::of(&run).ok_or(TriageError::Passes)?;
+        if incident.failure.kind == FailureKind::Nondeterminism {
+            return Err(TriageError::Nondeterministic);
+        }
+        let length = (plan.calm_at + plan.calm_for).as_micros();
+        let share = (length / run.simulated.as_micros().max(1)).clamp(1, OVERHEAD_SHARE);
+        Ok(Search {
+            oracle,
+            plan: plan.clone(),
+            likeness: Likeness::by_class(plan, incident),
+            limits: if is_runaway(&incident.class()) { Limits::Tight } else { Limits::Real },
+            unproven: Vec::new(),
+            rejected: HashMap::new(),
+            near_misses: Vec::new(),
+            whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
+            work: 0,
+            runs: 1,
+            cpu: run.cpu,
+            run,
+        })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn catalog(&self) -> &'a Catalog {
+        self.oracle.catalog()
+    }
+
+    pub fn incident(&self) -> Incident<'_> {
+        Incident::of(&self.run).expect("only failing runs are kept")
+    }
+
+    /// The latest time at which the best plan can have done its harm.
+    pub fn onset(&self) -> Span {
+        self.incident().onset(&self.plan)
+    }
+
+    /// What one of the best plan's faults did, if the run lived to say.
+    pub fn effect(&self, fault: usize) -> Option<&FaultEffect> {
+        self.incident().effects().get(fault)
+    }
+
+    /// The work done so far, in whole runs.
+    pub fn spent(&self) -> u64 {
+        self.work / self.whole_run
+    }
+
+    /// The work done so far, in events.
+    pub fn work(&self) -> u64 {
+        self.work
+    }
+
+    /// What even the shortest run counts for.
+    pub fn least_work(&self) -> u64 {
+        self.whole_run / OVERHEAD_SHARE
+    }
+
+    pub fn is_out_of_budget(&self) -> bool {
+        self.spent() >= BUDGET_RUNS
+    }
+
+    /// From now on, holds failures to the landmarks of the present one.
+    pub fn take_bearings(&mut self) {
+        self.likeness.take_bearings();
+    }
+
+    /// A copy of the best plan, edited.
+    pub fn edited(&self, edit: impl FnOnce(&mut Plan)) -> Plan {
+        let mut plan = self.plan.clone();
+        edit(&mut plan);
+        plan
+    }
+
+    /// Keeps an edit if the failure survives it.
+    pub fn try_edit(
+        &mut self,
+        luck: Luck,
+        edit: impl FnOnce(&mut Plan),
+    ) -> Result<bool, TriageError> {
+        Ok(self.try_each(luck, vec![self.edited(edit)])?.is_some())
+    }
+
+    /// Keeps the first candidate that still fails, and says which it was. Once the budget is
+    /// spent, none does.
+    pub fn try_each(
+        &mut self,
+        luck: Luck,
+        candidates: Vec<Plan>,
+    ) -> Result<Option<usize>, TriageError> {
+        if self.is_out_of_budget() {
+            return Ok(None);
+        }
+        let mut attempts = Vec::new();
+        for (index, plan) in candidates.into_iter().enumerate() {
+            if plan != self.plan {
+                let retries = if luck == Luck::Retry { self.retries(&plan) } else { 0 };
+                let others: Vec<_> = (0..retries).map(|number| retry(&plan, number)).collect();
+                attempts.extend([plan].into_iter().chain(others).map(|plan| (index, plan)));
+            }
+        }
+        let mut seen = HashSet::new();
+        attempts.retain(|(_, plan)| {
+            let print = fingerprint(plan);
+            !self.rejected.contains_key(&print) && seen.insert(print)
+        });
+        let (indexes, plans): (Vec<_>, Vec<_>) = attempts.into_iter().unzip();
+        let Some(calm_for) = plans.first().and_then(|plan| self.enough_calm(plan)) else {
+            return Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]));
+        };
+        // Most candidates pass, and most of a short run is its calm. So they are screened with
+        // the calm cut short. That proves nothing, and only a whole run is ever kept.
+        let brief: Vec<_> = plans.iter().map(|plan| Plan { calm_for, ..plan.clone() }).collect();
+        let mut start = 0;
+        while let Some((found, _)) = self.first_alike(&brief[start..], Rigour::Strict)? {
+            start += found + 1;
+            if self.keep_first(vec![plans[start - 1].clone()], Rigour::Strict)?.is_some() {
+                return Ok(Some(indexes[start - 1]));
+            }
+        }
+        self.rejected.extend(plans.iter().map(|plan| (fingerprint(plan), false)));
+        Ok(None)
+    }
+
+    /// The part of the calm in which this failure can be expected, if leaving out the rest would
+    /// save much on a plan.
+    fn enough_calm(&self, plan: &Plan) -> Option<Span> {
+        let enough = self.run.simulated.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
+        (plan.calm_at - plan.starts_at + enough * 2 < plan.calm_for * 2)
+            .then_some(enough)
+            .filter(|&enough| enough < plan.calm_for)
+    }
+
+    /// Keeps the first plan that still fails, whatever the budget, and says which it was.
+    pub fn keep_first(
+        &mut self,
+        mut plans: Vec<Plan>,
+        rigour: Rigour,
+    ) -> Result<Option<usize>, TriageError> {
+        let Some((index, run)) = self.first_alike(&plans, rigour)? else { return Ok(None) };
+        let former =
+            (replace(&mut self.plan, plans.swap_remove(index)), replace(&mut self.run, run));
+        if self.limits == Limits::Tight {
+            self.unproven.push(former);
+        }
+        let incident = Incident::of(&self.run).expect("it was accepted as a failure");
+        self.likeness.follow(&self.plan, incident);
+        Ok(Some(index))
+    }
+
+    /// Returns to the real limits, and to a recent plan that fails under those, or else the first.
+    pub fn prove(&mut self) -> Result<(), TriageError> {
+        self.limits = Limits::Real;
+        let mut former = take(&mut self.unproven).into_iter();
+        let Some((first, run)) = former.next() else { return Ok(()) };
+        let mut plans: Vec<_> = former.map(|(plan, _)| plan).collect();
+        plans.push(replace(&mut self.plan, first));
+        self.run = run;
+        self.rejected.clear();
+        for back in (0..).map(|power| 1 << power).take_while(|&back| back <= plans.len()) {
+            if self.keep_first(vec![plans[plans.len() - back].clone()], Rigour::Lenient)?.is_some()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn first_alike(
+        &mut self,
+        plans: &[Plan],
+        rigour: Rigour,
+    ) -> Result<Option<(usize, Run)>, TriageError> {
+        let likeness = self.likeness.clone();
+        let alike = |index: usize, run: &Run| {
+            Incident::of(run).is_some_and(|it| likeness.accepts(&plans[index], it, rigour))
+        };
+        let batch = run_until(self.oracle, plans, self.limits, alike)?;
+        self.cpu += batch.cpu;
+        for (index, run) in batch.runs.into_iter().enumerate() {
+            let Some(run) = run else { continue };
+            self.runs += 1;
+            self.work += self.cost(&run);
+            if alike(index, &run) {
+                return Ok(Some((index, run)));
+            }
+            self.rejected.insert(fingerprint(&plans[index]), run.failure.is_some());
+            if run.failure.is_some_and(|it| it.property == self.incident().failure.property) {
+                self.near_misses.push((run.events, plans[index].clone()));
+                let faults = self.plan.faults.len();
+                self.near_misses.retain(|(_, plan)| plan.faults.len() < faults);
+                self.near_misses.sort_by_key(|&(events, _)| events);
+                self.near_misses.truncate(NEAR_MISSES_MAX);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Rejected plans with fewer faults that broke the same property, as with another symptom.
+    pub fn near_misses(&self) -> impl ExactSizeIterator<Item = &Plan> {
+        self.near_misses.iter().map(|(_, plan)| plan)
+    }
+
+    /// Whether a plan was rejected although it failed, because it failed differently.
+    pub fn fails_otherwise(&self, plan: &Plan) -> bool {
+        self.rejected.get(&fingerprint(plan)) == Some(&true)
+    }
+
+    /// Removes as many as it can of the things that `count` counts: all at once, then by halves,
+    /// quarters and so on, down to `finest` at a time.
+    pub fn reduce(
+        &mut self,
+        finest: usize,
+        count: impl Fn(&Plan) -> usize,
+        remove: impl Fn(&mut Plan, Range<usize>),
+    ) -> Result<(), TriageError> {
+        let mut size = count(&self.plan);
+        while size > 0 {
+            self.sweep(Luck::Same, size, &count, &remove)?;
+            size = if size <= finest { 0 } else { size.div_ceil(2).min(count(&self.plan)) };
+        }
+        Ok(())
+    }
+
+    /// Goes once through the things that `count` counts, trying to remove `size` at a time.
+    pub fn sweep(
+        &mut self,
+        luck: Luck,
+        size: usize,
+        count: impl Fn(&Plan) -> usize,
+        remove: impl Fn(&mut Plan, Range<usize>),
+    ) -> Result<(), TriageError> {
+        let mut start = 0;
+        loop {
+            let end = count(&self.plan);
+            let without =
+                |from: usize| self.edited(|plan| remove(plan, from..end.min(from + size)));
+            let candidates = (start..end).step_by(size).map(without).collect();
+            match self.try_each(luck, candidates)? {
+                Some(index) => start += index * size,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Looks by bisection for the least of some ascending `values` that `set` can apply to the
+    /// present plan. The least of all is tried first, since most things do not matter.
+    pub fn lower<T: Copy>(
+        &mut self,
+        values: &[T],
+        set: impl Fn(&mut Plan, T),
+    ) -> Result<(), TriageError> {
+        let start = self.plan.clone();
+        let (mut low, mut high, mut middle) = (0, values.len(), 0);
+        while low < high {
+            let mut plan = start.clone();
+            set(&mut plan, values[middle]);
+            if plan == self.plan || self.try_each(Luck::Same, vec![plan])?.is_some() {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+            middle = low.midpoint(high);
+        }
+        Ok(())
+    }
+
+    fn cost(&self, run: &Run) -> u64 {
+        // A hang must be waited out.
+        let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
+        run.events + if hung { self.whole_run } else { self.least_work() }
+    }
+
+    /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
+    fn retries(&self, plan: &Plan) -> u64 {
+        let length = |plan: &Plan| u128::from((plan.calm_at - plan.starts_at).as_micros()) + 1;
+        let events = u128::from(self.run.events) * length(plan) / length(&self.plan);
+        (self.whole_run / (events as u64 + self.least_work())).min(RETRIES_MAX)
+    }
+}
+
+/// Another try at a plan. Booting a moment earlier keeps the luck of the faults, and changes only
+/// the state in which they find the system, such as which node leads.
+pub(super) fn retry(plan: &Plan, number: u64) -> Plan {
+    let earlier = Span::millis(7) * (number + 1);
+    if number % 3 == 2 || plan.starts_at < earlier {
+        reroll(plan, number)
+    } else {
+        Plan { starts_at: plan.starts_at - earlier, ..plan.clone() }
+    }
+}
+
+fn fingerprint(plan: &Plan) -> u64 {
+    xxh3_64(format!("{plan:?}").as_bytes())
+}
+
+/// The round numbers 1, 2, 5, 10, 20, 50 and so on that lie in `range`.
+pub(super) fn round_numbers(range: Range<u64>) -> Vec<u64> {
+    let powers = (0..18).map(|exponent| 10u64.pow(exponent));
+    powers.flat_map(|power| [power, 2 * power, 5 * power]).filter(|it| range.contains(it)).collect()
+}
+
+/// The round lengths of time in `range`.
+pub(super) fn round_spans(range: Range<Span>) -> Vec<Span> {
+    let numbers = round_numbers(range.start.as_micros()..range.end.as_micros());
+    numbers.into_iter().map(Span::micros).collect()
+}

@@ -1,0 +1,158 @@
+//! Variations of a plan: the same story with other luck, timing and load.
+//!
+//! A shrunk plan is balanced on an edge, with windows one message wide and hardly any load. Any
+//! edit to the system tips it off. Variations give the bug room again.
+
+use crate::triage::timeline;
+use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
+const BURST_FACTOR: u32 = 100;
+/// Variations are bred from variations, so the background load needs a ceiling.
+const ARRIVALS_AMPLE: u64 = 2_000;
+
+/// Numbered draws under one key.
+pub(crate) struct Draws {
+    key: u64,
+    count: u64,
+}
+
+impl Draws {
+    pub fn new(luck: Seed, number: u64) -> Draws {
+        Draws { key: xxh3_64_with_seed(&number.to_le_bytes(), luck.0), count: 0 }
+    }
+
+    pub fn roll(&mut self) -> u64 {
+        self.count += 1;
+        xxh3_64_with_seed(&self.count.to_le_bytes(), self.key)
+    }
+
+    pub fn below(&mut self, limit: u64) -> u64 {
+        self.roll() % limit.max(1)
+    }
+
+    pub fn one_in(&mut self, odds: u64) -> bool {
+        self.below(odds) == 0
+    }
+
+    /// Up to `longest`, with each halving down to a thousandth of it equally likely.
+    pub fn span(&mut self, longest: Span) -> Span {
+        let scale = longest.as_micros() >> self.below(11);
+        Span::micros(self.below(scale))
+    }
+}
+
+/// The same plan with other luck throughout.
+pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
+    let luck = Seed(Draws::new(plan.luck, number).roll());
+    let mut rerolled = Plan { luck, luck_changes: Vec::new(), ..plan.clone() };
+    timeline::rewind(&mut rerolled);
+    rerolled
+}
+
+/// Variation `number` of a plan. It never has a shorter calm, or faults of another kind.
+pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
+    let mut varied = reroll(plan, number);
+    let draws = &mut Draws::new(varied.luck, number);
+    if draws.one_in(8) {
+        return varied;
+    }
+    if !draws.one_in(4) {
+        restore_load(&mut varied, draws);
+    }
+    for fault in &mut varied.faults {
+        if draws.one_in(2) {
+            widen(fault, draws);
+        }
+    }
+    // Timers that began at boot meet the faults in another phase.
+    let delay = draws.span(Span::secs(4));
+    timeline::insert(&mut varied, Span::ZERO, delay);
+    if !varied.faults.is_empty() && draws.one_in(2) {
+        let fault = &varied.faults[draws.below(varied.faults.len() as u64) as usize];
+        let (at, length) = (fault.at.saturating_sub(timeline::TICK), draws.span(Span::secs(2)));
+        if draws.one_in(2) {
+            timeline::insert(&mut varied, at, length);
+        } else {
+            let from = at.saturating_sub(length).max(at / 2);
+            timeline::cut(&mut varied, reprise_plan::Window { from, until: at });
+            timeline::rewind(&mut varied);
+        }
+    }
+    if draws.one_in(4) {
+        add_bursts(&mut varied, draws);
+    }
+    if draws.one_in(8) {
+        let turn = draws.below(catalog.nodes.into()) as u8;
+        let rotated = |node: NodeId| NodeId((node.0 + turn) % catalog.nodes);
+        varied.faults.iter_mut().for_each(|fault| renumber(fault, &rotated));
+    }
+    if draws.one_in(2) {
+        varied.calm_at += draws.span(Span::secs(16));
+    }
+    varied
+}
+
+fn restore_load(plan: &mut Plan, draws: &mut Draws) {
+    let workload = &mut plan.workload;
+    workload.skip_clients.clear();
+    if draws.one_in(2) {
+        workload.skip_operations.clear();
+    }
+    if !draws.one_in(4) {
+        workload.only_during = None;
+    }
+    let arrivals = u64::from(workload.rate) * plan.calm_at.as_micros() / 1_000_000;
+    if draws.one_in(4) && arrivals < ARRIVALS_AMPLE {
+        workload.rate = workload.rate.saturating_mul(4);
+    }
+}
+
+/// Puts operations in flight where faults strike and end.
+pub(crate) fn add_bursts(plan: &mut Plan, draws: &mut Draws) {
+    let workload = &mut plan.workload;
+    let copied = workload.bursts.iter().map(|burst| burst.rate).max();
+    let rate = copied.unwrap_or(workload.rate.saturating_mul(BURST_FACTOR));
+    for edge in plan.faults.iter().flat_map(|fault| [fault.at, fault.at + fault.lasts]) {
+        if draws.one_in(2) {
+            let lead = Span::millis(1 + draws.below(10));
+            workload.bursts.push(Burst { at: edge.saturating_sub(lead), lasts: lead * 2, rate });
+        }
+    }
+}
+
+fn widen(fault: &mut Fault, draws: &mut Draws) {
+    if is_window(&fault.action) {
+        let lead = draws.span(Span::secs(8)).min(fault.at / 2);
+        fault.at = fault.at - lead;
+        fault.lasts += lead + draws.span(Span::secs(8));
+    } else {
+        fault.lasts += draws.span(fault.lasts.max(Span::millis(500)) * 2);
+    }
+}
+
+/// Whether the action picks among the messages or firings of its window.
+pub(crate) fn is_window(action: &Action) -> bool {
+    action.pick().is_some()
+        || matches!(
+            action,
+            Action::Buggify { .. } | Action::Preempt { .. } | Action::ThreadStall { .. }
+        )
+}
+
+/// Renumbers the nodes that a fault names, since other luck may deal the roles differently.
+pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
+    fn within(target: &mut Target, new: &dyn Fn(NodeId) -> NodeId) {
+        match target {
+            Target::Nodes(named) => named.iter_mut().for_each(|node| *node = new(*node)),
+            Target::AnyOf(targets) => targets.iter_mut().for_each(|it| within(it, new)),
+            Target::AllBut(target) => within(target, new),
+            Target::All | Target::Role(_) | Target::Prober => {}
+        }
+    }
+    within(&mut fault.target, new);
+    if let Some(Some(far_side)) = fault.action.far_side_mut() {
+        within(far_side, new);
+    }
+}

@@ -1,0 +1,229 @@
+//! The search for a bug that an edit has moved out of reach of its plan's variations.
+//!
+//! Doubling a timeout leaves a race in place, but the race then needs a longer fault, or one of
+//! another kind. So the new build also runs stretched variations, and whole seeds. Those may reach
+//! any bug, so each failure is compared with the old build's before it is held against the fix.
+
+use super::comparison::{Comparison, Observed, Trial};
+use super::population::with_bearable_load;
+use super::{Counterexample, Difference, OtherBug, Source, Verdict, Verification};
+use crate::runner::Run;
+use crate::triage::incident::probes;
+use crate::triage::parallel::run_all;
+use crate::triage::vary::{Draws, vary};
+use crate::triage::{Class, TriageError, shrink, timeline};
+use reprise_plan::{Action, Catalog, Fault, NodeId, Plan, Span, Target};
+use std::collections::BTreeSet;
+
+const ROUND: usize = 32;
+/// The simulated events that stretched variations may use, and as many again for seeds.
+const EVENTS_MAX: u64 = 20_000_000;
+const STRETCHED_MAX: usize = 512;
+/// The most failures from each source that are shrunk to see which bug they are.
+const SHRINKS_MAX: usize = 3;
+/// The most that is added to one fault.
+const STRETCH_MAX: Span = Span::secs(60);
+/// Keeps these variations' luck apart from that of the earlier ones.
+const NUMBERS_FROM: u64 = 1 << 32;
+
+/// A search on the new build, which adds what it sees to a verification.
+pub(super) struct ExtendedSearch<'a> {
+    comparison: &'a Comparison<'a>,
+    seen: &'a mut Verification,
+    /// The features of the original that all the old build's failures of its property had.
+    required: Vec<Difference>,
+    /// Whether those failures were enough for `required` to tell bugs apart.
+    is_proven: bool,
+}
+
+impl<'a> ExtendedSearch<'a> {
+    pub fn new(comparison: &'a Comparison<'a>, seen: &'a mut Verification) -> ExtendedSearch<'a> {
+        // What told another bug from this one among the variations does so here too.
+        let mut required = comparison.required_features();
+        required.extend(seen.others.values().filter_map(|other| other.difference.clone()));
+        ExtendedSearch { comparison, required, is_proven: seen.verdict == Verdict::Fixed, seen }
+    }
+
+    pub fn run(
+        mut self,
+        seeds: impl Iterator<Item = Plan>,
+        mut progress: impl FnMut(usize),
+    ) -> Result<(), TriageError> {
+        let Comparison { trials, after, .. } = self.comparison;
+        if !trials.iter().any(Trial::is_catch) {
+            return Ok(());
+        }
+        let parents = trials.iter().filter(|trial| trial.is_catch()).cycle();
+        let stretched =
+            parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
+                with_bearable_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
+            });
+        let stretched = self.try_plans(Source::Stretched, stretched, &mut progress)?;
+        self.seen.stretched = stretched;
+        self.seen.seeds = self.try_plans(Source::Seed, seeds, &mut |n| progress(stretched + n))?;
+        Ok(())
+    }
+
+    /// Runs plans until one shows the bug or the allowance is spent, and says how many ran.
+    fn try_plans(
+        &mut self,
+        source: Source,
+        mut plans: impl Iterator<Item = Plan>,
+        progress: &mut dyn FnMut(usize),
+    ) -> Result<usize, TriageError> {
+        let (mut tried, mut events, mut shrinks) = (0, 0, 0);
+        while self.seen.verdict != Verdict::NotFixed && events < EVENTS_MAX {
+            let round: Vec<_> = plans.by_ref().take(ROUND).collect();
+            if round.is_empty() {
+                break;
+            }
+            let batch = run_all(self.comparison.after, &round)?;
+            self.seen.cpu += batch.cpu;
+            for (plan, run) in round.into_iter().zip(batch.runs) {
+                let Some(run) = run else { continue };
+                (tried, events) = (tried + 1, events + run.events);
+                if run.failure.is_none() || self.seen.verdict == Verdict::NotFixed {
+                    continue;
+                }
+                let new = self.observe(run);
+                let difference = self.lacked_feature(&new);
+                if !new.same_property || difference.is_some() || shrinks == SHRINKS_MAX {
+                    self.add_other(plan, &new, difference);
+                } else {
+                    shrinks += 1;
+                    self.shrink_and_judge(source, plan, new)?;
+                }
+            }
+            progress(tried);
+        }
+        Ok(tried)
+    }
+
+    /// A long run hits nearly every probe, so only a shrunk plan shows which bug it is.
+    fn shrink_and_judge(
+        &mut self,
+        source: Source,
+        plan: Plan,
+        new: Observed,
+    ) -> Result<(), TriageError> {
+        let (plan, new) = match shrink(self.comparison.after, &plan) {
+            Err(TriageError::Passes | TriageError::Nondeterministic) => (plan, new),
+            shrunk => {
+                let shrunk = shrunk?;
+                let run = self.comparison.after.run(&shrunk.plan)?;
+                self.seen.cpu += shrunk.cpu + run.cpu;
+                if run.failure.is_some() { (shrunk.plan, self.observe(run)) } else { (plan, new) }
+            }
+        };
+        let mut difference = self.lacked_feature(&new);
+        let has_other_needs = source == Source::Seed && self.has_other_needs(&plan, &new.run)?;
+        if difference.is_none() && has_other_needs && self.is_unaffected(&plan, &new.run)? {
+            difference = Some(Difference::Unaffected);
+        }
+        if difference.is_some() {
+            self.add_other(plan, &new, difference);
+            return Ok(());
+        }
+        // A seed that shares no more than the symptom, or has other needs, could be any bug.
+        let is_probe = |feature: &Difference| matches!(feature, Difference::Probe(_));
+        let shares_probes = self.required.iter().any(is_probe)
+            && !self.required.iter().any(|feature| new.missing.contains(feature));
+        let is_same_bug = source == Source::Stretched || (shares_probes && !has_other_needs);
+        if is_same_bug || self.seen.counterexample.is_none() {
+            let failure = new.run.failure.expect("only failures are judged");
+            self.seen.counterexample = Some(Counterexample { plan, failure, source });
+        }
+        self.seen.verdict = if is_same_bug { Verdict::NotFixed } else { Verdict::Inconclusive };
+        Ok(())
+    }
+
+    fn lacked_feature(&self, new: &Observed) -> Option<Difference> {
+        // A run that died has its place in the code as its symptom, and an edit may move that.
+        let can_tell = self.is_proven && new.same_property && new.run.outcome.is_some();
+        new.missing.iter().find(|feature| can_tell && self.required.contains(feature)).cloned()
+    }
+
+    /// Whether a shrunk failure has a kind of fault that the original lacks, or its faults lead to
+    /// a probe that no catch hit.
+    fn has_other_needs(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
+        let Comparison { before, after, trials, .. } = self.comparison;
+        let Some(before) = before.filter(|_| self.is_proven) else { return Ok(false) };
+        let faultless = after.run(&Plan { faults: Vec::new(), ..plan.clone() })?;
+        self.seen.cpu += faultless.cpu;
+        let catches = self.comparison.old_failures().filter(|old| old.fails_like_original());
+        let mut known = probes(after.catalog(), &faultless);
+        known.extend(catches.flat_map(|catch| probes(before.catalog(), &catch.run)));
+        let kinds =
+            |plan: &Plan| BTreeSet::from_iter(plan.faults.iter().map(|it| it.action.kind()));
+        Ok(!probes(after.catalog(), run).is_subset(&known)
+            || !kinds(plan).is_subset(&kinds(&trials[0].plan)))
+    }
+
+    /// Whether the edit has left a failing run exactly as it was.
+    fn is_unaffected(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
+        let Some(before) = self.comparison.before else { return Ok(false) };
+        let batch = run_all(before, std::slice::from_ref(plan))?;
+        self.seen.cpu += batch.cpu;
+        let ending = |run: &Run| (run.trace_hash, run.events, run.failure.is_some());
+        Ok(batch.runs[0].as_ref().is_some_and(|old| ending(old) == ending(run)))
+    }
+
+    fn observe(&self, run: Run) -> Observed {
+        self.comparison.observe(self.comparison.after.catalog(), run)
+    }
+
+    fn add_other(&mut self, plan: Plan, new: &Observed, difference: Option<Difference>) {
+        let class = Class::of(new.run.failure.as_ref().expect("only failures are judged"));
+        self.seen.others.entry(class).or_insert(OtherBug { runs: 0, plan, difference }).runs += 1;
+    }
+}
+
+/// A variation whose faults last up to 16 times as long, or in which a node is paused meanwhile.
+fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
+    let mut varied = vary(plan, catalog, NUMBERS_FROM + number);
+    let draws = &mut Draws::new(varied.luck, number);
+    let (longer, delayed) = [(true, false), (false, true), (true, true)][draws.below(3) as usize];
+    for index in 0..varied.faults.len() {
+        if longer && !draws.one_in(4) {
+            prolong(&mut varied, index, draws);
+        }
+    }
+    if delayed && !varied.faults.is_empty() {
+        let beside = varied.faults[draws.below(varied.faults.len() as u64) as usize].clone();
+        let at = beside.at + Span::micros(draws.below(beside.lasts.as_micros()));
+        let lasts = Span::millis(100) + draws.span(Span::secs(8)).max(draws.span(Span::secs(8)));
+        let target = Target::Nodes(vec![NodeId(draws.below(catalog.nodes.into()) as u8)]);
+        varied.calm_at = varied.calm_at.max(at + lasts);
+        varied.faults.push(Fault {
+            at,
+            on: None,
+            lasts,
+            target,
+            action: Action::Pause,
+            salt: 0,
+            crash_point: None,
+            keeps: Vec::new(),
+        });
+    }
+    varied
+}
+
+fn prolong(plan: &mut Plan, index: usize, draws: &mut Draws) {
+    let fault = &mut plan.faults[index];
+    let more = (fault.lasts * (1 + draws.below(15))).min(STRETCH_MAX);
+    if let Action::Reorder { by, .. } = &mut fault.action {
+        *by = *by * (1 + draws.below(8));
+    }
+    // A longer fault leaves a longer backlog.
+    plan.calm_for += more;
+    if fault.on.is_some() {
+        fault.lasts += more;
+        plan.calm_at += more;
+        return;
+    }
+    // What came after the fault still does, but a burst stays short.
+    let end = (fault.at + fault.lasts).saturating_sub(timeline::TICK);
+    let longest = plan.workload.bursts.iter().map(|burst| burst.lasts).max().unwrap_or_default();
+    timeline::insert(plan, end, more);
+    plan.workload.bursts.iter_mut().for_each(|burst| burst.lasts = burst.lasts.min(longest));
+}

@@ -1,0 +1,163 @@
+//! Whether a fix holds. An edit shifts the schedule, so one passing replay proves little.
+//!
+//! Variations of the failing plan run on both builds, each with fresh luck, so that neither build
+//! is favoured by its schedule. If the edit fixed nothing, a variation that fails on just one
+//! build is as likely to fail on either. Twenty failures before and none after are then a chance
+//! of one in a million.
+//!
+//! - `population` chooses the variations, to make the old build fail often.
+//! - `comparison` runs them, and weighs the failures of the two builds.
+//! - `extended` then tries longer faults and whole seeds on the new build.
+
+mod comparison;
+mod extended;
+mod population;
+
+use crate::triage::{Class, Oracle, TriageError};
+use comparison::{CATCHES_NEEDED, Comparison};
+use extended::ExtendedSearch;
+use population::Population;
+use reprise_plan::{Failure, Plan};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Variations are run in rounds, each derived from the results of those before it.
+const ROUND: usize = 64;
+/// The least number of variations that a fix must pass.
+const VARIATIONS_MIN: usize = 4 * ROUND;
+/// Failures of the old build after which more variations would add little.
+const CATCHES_AMPLE: usize = 2 * CATCHES_NEEDED;
+/// No round begins after so many simulated events, which take a few core-minutes. Unlike CPU time,
+/// they are the same on every machine. Three times as many are allowed if that may give a verdict.
+const EVENTS_MAX: u64 = 150_000_000;
+
+/// What [`verify`] saw.
+#[derive(Debug)]
+pub struct Verification {
+    /// The conclusion.
+    pub verdict: Verdict,
+    /// The runs of the build that had the failure, if there was one to ask.
+    pub before: Option<Tally>,
+    /// The runs of the build in question.
+    pub after: Tally,
+    /// The failure that speaks against the fix, if any does.
+    pub counterexample: Option<Counterexample>,
+    /// How many variations with longer faults or added pauses the new build ran afterwards.
+    pub stretched: usize,
+    /// How many whole seeds it ran after those.
+    pub seeds: usize,
+    /// The new build's failures that are due to other bugs.
+    pub others: BTreeMap<Class, OtherBug>,
+    /// The CPU time of all the runs.
+    pub cpu: Duration,
+}
+
+/// The conclusion of a verification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Variations caught the bug often on the old build, and nothing shows it on the new one.
+    Fixed,
+    /// The new build still fails in the same way, or in a way that the old build never did.
+    NotFixed,
+    /// Either the variations seldom caught the old build, or the new build has a failure that may
+    /// or may not be the same bug.
+    Inconclusive,
+}
+
+/// One build's results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Whether the plan itself failed.
+    pub plan_failed: bool,
+    /// The variations that were run.
+    pub variations: usize,
+    /// Those that failed, apart from the `unrelated` ones.
+    pub failed: usize,
+    /// Those that failed for another bug.
+    pub unrelated: usize,
+}
+
+/// A plan that fails on the new build.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counterexample {
+    /// The plan.
+    pub plan: Plan,
+    /// How it fails.
+    pub failure: Failure,
+    /// Where the plan came from.
+    pub source: Source,
+}
+
+/// The kinds of plan that [`verify`] runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The plan in question, or a variation of it.
+    Variation,
+    /// A variation with much longer faults or an added pause.
+    Stretched,
+    /// A whole seed.
+    Seed,
+}
+
+/// Failures with one symptom that were not held against the fix.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OtherBug {
+    /// How many runs failed so.
+    pub runs: usize,
+    /// The plan of one of them.
+    pub plan: Plan,
+    /// If they break the same property as the bug in question, what tells them from it.
+    pub difference: Option<Difference>,
+}
+
+/// What tells another bug from the one in question, although both break the same property.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Difference {
+    /// It has another symptom.
+    Symptom,
+    /// The check reports it in other words.
+    Wording,
+    /// It does not hit this probe, which the bug in question does.
+    Probe(String),
+    /// It needs other faults or probes, and its run is exactly the same on both builds.
+    Unaffected,
+}
+
+/// Runs `plan` and at most `variations_max` variations on `after`, and on `before` if given. It
+/// stops early when the answer is plain. Unless the bug has shown, `after` then runs stretched
+/// variations, and as many plans of `seeds` as it has time for. `progress` is told the number of
+/// runs so far.
+pub fn verify(
+    before: Option<&dyn Oracle>,
+    after: &dyn Oracle,
+    plan: &Plan,
+    variations_max: usize,
+    seeds: impl Iterator<Item = Plan>,
+    mut progress: impl FnMut(usize),
+) -> Result<Verification, TriageError> {
+    let mut comparison = Comparison::start(before, after, plan)?;
+    let mut population = Population::new(&comparison);
+    let mut seen = loop {
+        let (seen, tried) = (comparison.weigh(), comparison.variations());
+        let catches = seen.before.as_ref().map_or(0, |before| before.failed);
+        let is_plain = match seen.verdict {
+            Verdict::NotFixed => tried >= ROUND,
+            Verdict::Fixed => tried >= VARIATIONS_MIN && catches >= CATCHES_AMPLE,
+            Verdict::Inconclusive => false,
+        };
+        let is_within_reach = (CATCHES_NEEDED / 4..CATCHES_NEEDED).contains(&catches);
+        let events_max = if is_within_reach { 3 * EVENTS_MAX } else { EVENTS_MAX };
+        if is_plain || tried >= variations_max || comparison.events() >= events_max {
+            break seen;
+        }
+        let numbers = tried..variations_max.min(tried + ROUND);
+        let round = population.next_round(after.catalog(), numbers);
+        population.learn(comparison.run(round)?);
+        progress(comparison.variations());
+    };
+    if seen.verdict != Verdict::NotFixed {
+        let tried = comparison.variations();
+        ExtendedSearch::new(&comparison, &mut seen).run(seeds, |more| progress(tried + more))?;
+    }
+    Ok(seen)
+}

@@ -1,0 +1,107 @@
+//! The harness, on the testbed.
+
+use reprise_driver::test::{Action, Chance, Pick, Simulation, Span, Story, Target};
+use reprise_plan::Plan;
+use std::panic::{UnwindSafe, catch_unwind};
+
+fn testbed() -> Simulation {
+    Simulation::new().package("reprise-testbed")
+}
+
+fn testbed_with(switch: &str) -> Simulation {
+    testbed().profile(&format!("settings.{switch} = 1"))
+}
+
+fn complaint<T>(test: impl FnOnce() -> T + UnwindSafe) -> String {
+    *catch_unwind(test).err().expect("the test should fail").downcast().unwrap()
+}
+
+/// The plan file that a report's replay command names.
+fn saved_plan(report: &str) -> String {
+    let command = report.lines().find(|line| line.contains("reprise replay ")).expect(report);
+    shlex::split(command).unwrap().into_iter().find(|word| word.ends_with(".json")).unwrap()
+}
+
+fn read(plan: &str) -> Plan {
+    Plan::from_json(&std::fs::read_to_string(plan).unwrap()).unwrap()
+}
+
+#[test]
+fn a_correct_system_passes_and_its_outcomes_do_not_depend_on_the_cores() {
+    let outcomes = testbed().check_seeds(0..20);
+    assert_eq!(outcomes.len(), 20);
+    assert_eq!(outcomes, testbed().jobs(1).check_seeds(0..20));
+}
+
+#[test]
+fn a_failing_seed_is_shrunk_explained_and_fit_to_be_a_regression() {
+    let report = complaint(|| testbed_with("bug_unsynced_directory").check_seeds(0..200));
+    assert!(report.contains("VIOLATION") && report.contains("What happened"), "{report}");
+    assert!(!report.contains('\x1b'), "{report}");
+    let plan = saved_plan(&report);
+    assert!(read(&plan).faults.len() <= 2, "{report}");
+
+    let regressions = tempfile::tempdir().unwrap();
+    std::fs::copy(&plan, regressions.path().join("lost-file.json")).unwrap();
+    let again = complaint(|| testbed().check_regressions(regressions.path()));
+    assert!(again.contains("lost-file.json under luck"), "{again}");
+
+    let mut fixed = read(&plan);
+    fixed.settings.remove("bug_unsynced_directory").unwrap();
+    std::fs::write(regressions.path().join("lost-file.json"), fixed.to_json()).unwrap();
+    assert_eq!(testbed().check_regressions(regressions.path()), 1);
+}
+
+#[test]
+fn leaks_and_deaths_fail_a_test_as_they_would_a_hunt() {
+    let report = complaint(|| testbed_with("leak_heap_address").check_seeds(0..4));
+    assert!(report.contains("NONDETERMINISM"), "{report}");
+    let report = complaint(|| testbed_with("die_by_abort").check_seeds(0..4));
+    assert!(report.contains("CRASH"), "{report}");
+}
+
+#[test]
+fn a_story_strikes_when_it_says() {
+    let story = Story::new().wait("1s").partition(1).wait("500ms").crash("leader").wait("1s");
+    let story = story.heal().restart("leader").wait("2s").reaches("boot.recovered");
+    for outcome in testbed().check_story(&story, 0..4) {
+        let [partition, crash] = &outcome.faults[..] else { panic!("{:?}", outcome.faults) };
+        assert_eq!((&*partition.kind, partition.struck), ("partition", Some(Span::secs(1))));
+        assert!(partition.between.is_none_or(|(_, last)| last <= Span::millis(2_500)));
+        assert!((Span::millis(1_500)..Span::millis(1_600)).contains(&crash.struck.unwrap()));
+        // The story, and then the profile's calm.
+        assert_eq!(outcome.simulated, Span::millis(4_500 + 3_000));
+    }
+}
+
+#[test]
+fn a_failing_story_shrinks_to_the_steps_that_matter() {
+    let echo = Action::Duplicate(Pick { per_million: Chance(1_000), to: None, kind: None });
+    let story = Story::new().wait("1s").pause(2).wait("200ms").resume(2);
+    let story = story.inject(1, echo).wait("1s").repair(1);
+    let story = story.when("leader.handed_out").cut_power(Target::All).wait("1s");
+    testbed().check_story(&story, 0..8);
+
+    let report = complaint(|| testbed_with("bug_unsynced_directory").check_story(&story, 0..8));
+    let faults = read(&saved_plan(&report)).faults;
+    assert!(matches!(&faults[..], [fault] if fault.action == Action::PowerLoss), "{report}");
+}
+
+#[test]
+fn a_test_that_would_prove_nothing_fails() {
+    let told = |story: Story| complaint(|| testbed().check_story(&story, 0..2));
+    let cases = [
+        (told(Story::new().wait("1s").wipe(0)), "the wipe at 1s never struck"),
+        (told(Story::new().wait("1s").reaches("boot.recovered")), "no run reached"),
+        (told(Story::new().wait("1s").reaches("boot.typo")), "no probe `boot.typo`"),
+        (told(Story::new().wait("1s").when("boot.recovered")), "no fault follows"),
+        (told(Story::new().crash("king")), "use one of: leader, follower"),
+        (complaint(|| Story::new().crash(0).restart(1)), "nothing to restart"),
+        (complaint(|| testbed().check_seeds(5..5)), "holds no seed"),
+        (complaint(|| testbed().check_regressions("nowhere")), "nowhere"),
+        (complaint(|| testbed().profile("duraton = 1").check_seeds(0..1)), "duraton"),
+    ];
+    for (complaint, expected) in cases {
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}

@@ -1,0 +1,69 @@
+//! The runner against real builds of the testbed.
+
+mod answers;
+mod builds;
+mod deaths;
+mod edits;
+mod leaks;
+mod logging;
+mod replay;
+
+use reprise_driver::runner::{Build, BuildCache, Failure, Input, Limits, Run, Runner, Source};
+use reprise_plan::{Plan, Seed, TraceEvent, TraceOptions};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+static TESTBED: LazyLock<Build> = LazyLock::new(|| cache().make(&source(&[])).unwrap());
+/// The testbed, with the mishaps that need `unsafe`.
+static UNSAFE: LazyLock<Build> =
+    LazyLock::new(|| cache().make(&source(&["unsafe-mishaps"])).unwrap());
+
+fn cache() -> BuildCache {
+    BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("supervision"))
+}
+
+fn patch(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/patches/{name}.patch"))
+}
+
+fn source(patches: &[&str]) -> Source {
+    Source {
+        package: Some("reprise-testbed".into()),
+        patches: patches.iter().copied().map(patch).collect(),
+        ..Source::new(env!("CARGO_MANIFEST_DIR"))
+    }
+}
+
+/// A runner that gives up on a spinning handler sooner than usual.
+fn runner(build: &Build) -> Runner {
+    Runner::new(build).with_limits(Limits { handler_cpu_ms: 1_000, ..Limits::default() })
+}
+
+/// A seed's plan, with one of the testbed's switches turned on.
+fn plan_with(runner: &mut Runner, seed: u64, switch: &str) -> Plan {
+    let mut plan = runner.expand(Seed(seed), None).unwrap();
+    plan.settings.insert(switch.into(), 1);
+    plan
+}
+
+fn check_seed(runner: &mut Runner, seed: u64) -> Run {
+    runner.check(&Input::seed(Seed(seed), None)).unwrap()
+}
+
+fn trace(runner: &mut Runner, plan: &Plan) -> (Run, Vec<TraceEvent>) {
+    let mut events = Vec::new();
+    let run = runner.trace(&Input::Plan(plan), &TraceOptions::default(), |it| events.push(it));
+    (run.unwrap(), events)
+}
+
+/// Asserts that a failure's summary points into the body of one of the testbed's mishaps.
+fn assert_points_into(failure: &Failure, function: &str) {
+    const FILE: &str = "tests/testbed/src/mishaps.rs";
+    let (_, after) = failure.summary.split_once(&format!("{FILE}:")).expect(&failure.summary);
+    let line: usize = after.split([',', ' ', '.']).next().unwrap().parse().unwrap();
+    let source = include_str!("../../../../tests/testbed/src/mishaps.rs");
+    let above: Vec<&str> = source.lines().take(line).collect();
+    let enclosing = above.iter().rfind(|line| line.starts_with("fn ")).expect(&failure.summary);
+    assert!(enclosing.starts_with(&format!("fn {function}(")), "{failure:#?}");
+    assert!(failure.symptom.contains(function), "{failure:#?}");
+}

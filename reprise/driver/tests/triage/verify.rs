@@ -1,0 +1,136 @@
+use crate::toy::{Bug, Toy, fault, loss, plan};
+use reprise_driver::triage::{Difference, Oracle, Verdict, Verification, shrink, verify};
+use reprise_plan::{Action, Fault, Plan, Span};
+
+fn one_lost_message(toy: &Toy) -> Plan {
+    shrink(toy, &plan(2, [fault(300, 1, loss(200_000))])).unwrap().plan
+}
+
+fn compare(before: Option<&Toy>, after: &Toy, plan: &Plan) -> Verification {
+    compare_with_seeds(before, after, plan, Vec::new())
+}
+
+fn compare_with_seeds(old: Option<&Toy>, new: &Toy, plan: &Plan, seeds: Vec<Plan>) -> Verification {
+    verify(old.map(|toy| toy as &dyn Oracle), new, plan, 500, seeds.into_iter(), |_| ()).unwrap()
+}
+
+fn short_plan(faults: Vec<Fault>) -> Plan {
+    let mut plan = Plan { faults, calm_at: Span::secs(20), ..plan(1, []) };
+    plan.workload.bursts.clear();
+    plan
+}
+
+#[test]
+fn a_longer_timeout_is_not_a_fix() {
+    let (before, mut after) = (Toy::with(&[Bug::Impatient]), Toy::with(&[Bug::Impatient]));
+    after.timeout = Span::secs(45);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let verification = compare(Some(&before), &after, &plan);
+    assert_eq!((verification.verdict, verification.after.failed), (Verdict::NotFixed, 0));
+    let counterexample = verification.counterexample.unwrap().plan;
+    assert_eq!(after.culprit(&counterexample), Some(Bug::Impatient));
+}
+
+#[test]
+fn a_seed_counts_against_a_fix_only_if_it_fails_in_the_old_way() {
+    let before = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    let plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    let rollback = Action::Rollback { by: Span::secs(1) };
+    let twin = short_plan(vec![fault(5, 2, rollback), fault(7, 0, Action::Crash)]);
+    let stall = Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) };
+    let long_stall = Plan { calm_at: Span::secs(500), ..short_plan(vec![stall]) };
+    let seeds = vec![twin, long_stall];
+
+    let fixed = Toy::with(&[Bug::Twin]);
+    let verification = compare_with_seeds(Some(&before), &fixed, &plan, seeds.clone());
+    assert_eq!((verification.verdict, verification.seeds), (Verdict::Fixed, 2));
+    let (class, other) = verification.others.first_key_value().unwrap();
+    assert_eq!(class.symptom, before.failure(&plan).unwrap().symptom);
+    assert_eq!(fixed.culprit(&other.plan), Some(Bug::Twin));
+
+    let mut patient = Toy::with(&[Bug::Impatient, Bug::Twin]);
+    patient.timeout = Span::secs(300);
+    let verification = compare_with_seeds(Some(&before), &patient, &plan, seeds);
+    assert_eq!((verification.verdict, verification.seeds), (Verdict::NotFixed, 2));
+}
+
+#[test]
+fn an_edit_that_only_shifts_the_schedule_is_not_a_fix() {
+    let (before, mut after) = (Toy::with(&[Bug::LostAck]), Toy::with(&[Bug::LostAck]));
+    after.edit = 1;
+    let plan = one_lost_message(&before);
+    for before in [Some(&before), None] {
+        let verification = compare(before, &after, &plan);
+        assert!(!verification.after.plan_failed, "a plain replay would have been fooled");
+        assert_eq!(verification.verdict, Verdict::NotFixed);
+        let counterexample = verification.counterexample.unwrap();
+        assert_eq!(after.failure(&counterexample.plan), Some(counterexample.failure));
+    }
+}
+
+#[test]
+fn a_fix_passes_the_variations_that_caught_the_old_build() {
+    let before = Toy::with(&[Bug::LostAck]);
+    let verification = compare(Some(&before), &Toy::with(&[]), &one_lost_message(&before));
+    assert_eq!((verification.verdict, verification.after.failed), (Verdict::Fixed, 0));
+    assert!(verification.before.unwrap().failed >= 30);
+}
+
+#[test]
+fn bred_variations_do_not_swamp_a_correct_system() {
+    let (before, mut after) = (Toy::with(&[Bug::Impatient]), Toy::with(&[]));
+    let mut plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    (plan.workload.rate, after.rate_max) = (1, 4);
+    let verification = compare(Some(&before), &after, &plan);
+    assert!(verification.verdict == Verdict::Fixed && verification.others.is_empty());
+}
+
+#[test]
+fn variations_that_never_caught_the_bug_prove_nothing() {
+    let (correct, plan) = (Toy::with(&[]), one_lost_message(&Toy::with(&[Bug::LostAck])));
+    assert_eq!(compare(Some(&correct), &correct, &plan).verdict, Verdict::Inconclusive);
+    assert_eq!(compare(None, &correct, &plan).verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn another_old_bug_does_not_spoil_a_fix_but_a_new_one_does() {
+    let mut plan = plan(1, []);
+    plan.faults = vec![fault(5, 0, Action::Crash), fault(9, 1, Action::BitRot)];
+    let (both, other) = (Toy::with(&[Bug::Panic, Bug::OldLease]), Toy::with(&[Bug::OldLease]));
+    assert_eq!(both.failure(&plan).unwrap().property, "panic");
+
+    let verification = compare(Some(&both), &other, &plan);
+    assert_eq!(verification.verdict, Verdict::Fixed);
+    assert!(verification.after.unrelated > 0 && verification.others.len() == 1);
+    let kept = &verification.others.values().next().unwrap().plan;
+    assert_eq!(other.culprit(kept), Some(Bug::OldLease));
+    let without_other = Toy::with(&[Bug::Panic]);
+    assert_eq!(compare(Some(&without_other), &other, &plan).verdict, Verdict::NotFixed);
+}
+
+/// A plan for `BadSnapshot`. Its crash also shows `OldLease`, with the same symptom, whenever a
+/// variation moves the wipe too far from it.
+fn snapshot_plan() -> Plan {
+    let mut plan = short_plan(vec![fault(5, 2, Action::Wipe), fault(14, 0, Action::Crash)]);
+    plan.faults[0].lasts = Span::secs(1);
+    plan
+}
+
+#[test]
+fn another_bug_with_the_same_symptom_is_reported_as_that() {
+    let before = Toy::with(&[Bug::BadSnapshot, Bug::OldLease]);
+    let after = Toy::with(&[Bug::OldLease]);
+    let verification = compare(Some(&before), &after, &snapshot_plan());
+    assert_eq!(verification.verdict, Verdict::Fixed);
+    let other = verification.others.values().next().unwrap();
+    assert_eq!(other.difference, Some(Difference::Probe("snapshot".into())));
+    assert_eq!(after.culprit(&other.plan), Some(Bug::OldLease));
+}
+
+#[test]
+fn fixing_only_the_other_bug_with_the_same_symptom_is_not_a_fix() {
+    let before = Toy::with(&[Bug::BadSnapshot, Bug::OldLease]);
+    let mut after = Toy::with(&[Bug::BadSnapshot]);
+    after.edit = 1;
+    assert_eq!(compare(Some(&before), &after, &snapshot_plan()).verdict, Verdict::NotFixed);
+}

@@ -1,0 +1,160 @@
+//! What a well-formed request may hold. A build can make a worker say almost anything.
+
+use crate::api::{CorpusPart, End, Exchange, NewToken, Piece, Submission};
+use reprise_campaign::guided::failure_id;
+use reprise_campaign::{Batch, Tally};
+use reprise_driver::triage::Class;
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// The largest body of JSON in a request.
+pub const REQUEST_BYTES_MAX: usize = 8 << 20;
+/// The largest build, once compressed.
+pub const BUILD_BYTES_MAX: usize = 64 << 20;
+/// The largest build, before that.
+pub const EXECUTABLE_BYTES_MAX: u64 = 512 << 20;
+/// The most pieces in one exchange.
+pub const PIECES_MAX: usize = 1024;
+/// The most entries in one [`CorpusPart`]. Even the largest fit in a request.
+pub const CORPUS_PART_ENTRIES_MAX: usize = 200;
+
+const CORES_MAX: u32 = 1024;
+const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+const NAMES_MAX: usize = 4096;
+
+fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+fn name(field: &str, text: &str) -> Result<(), String> {
+    let fits = (1..=128).contains(&text.len()) && !text.contains(char::is_control);
+    require(fits, &format!("`{field}` must be 1 to 128 bytes of printable text"))
+}
+
+fn within(bytes: usize, what: &str, value: &impl Serialize) -> Result<(), String> {
+    let size = serde_json::to_vec(value).map_or(usize::MAX, |json| json.len());
+    if size <= bytes { Ok(()) } else { Err(format!("{what} takes more than {bytes} bytes")) }
+}
+
+impl NewToken {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        name("name", &self.name)?;
+        name("secret", &self.secret.0)?;
+        require(self.secret.0.len() >= 16, "a token's secret must have at least 16 characters")
+    }
+}
+
+impl Submission {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        name("key", &self.key.0)?;
+        name("catalog.system", &self.catalog.system)?;
+        require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
+        within(64 << 10, "the goal, with its profile,", &self.goal)?;
+        within(1 << 20, "the catalog", &self.catalog)
+    }
+}
+
+impl CorpusPart {
+    /// Says what is wrong with it, if anything. A corpus passes over entries that are too large.
+    pub fn check(&self) -> Result<(), String> {
+        name("name", &self.name)?;
+        within(16 << 10, "a corpus's shares", &self.shares)?;
+        require(self.entries.len() <= CORPUS_PART_ENTRIES_MAX, "`entries` may have at most 200")
+    }
+}
+
+impl Exchange {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        name("key", &self.key.0)?;
+        name("name", &self.name)?;
+        name("machine", &self.machine)?;
+        require((1..=CORES_MAX).contains(&self.cores), "`cores` must be from 1 to 1024")?;
+        require(self.want <= 2 * self.cores, "`want` may be at most twice `cores`")?;
+        require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
+        require(self.builds.len() <= 256, "`builds` may have at most 256")?;
+        require(self.pieces.len() <= PIECES_MAX, "`pieces` may have at most 1024")?;
+        self.pieces.iter().try_for_each(Piece::check)
+    }
+}
+
+impl Piece {
+    /// Says what is wrong with it, if anything. One such piece gets a whole exchange refused, so a
+    /// worker asks first, and ends the lease as failed instead.
+    pub fn check(&self) -> Result<(), String> {
+        check_results(&self.batch)?;
+        check_tally(&self.batch.tally)?;
+        self.corpus.iter().try_for_each(CorpusPart::check)?;
+        require(self.batch.examinations.len() <= 1, "a piece may have one examination")?;
+        require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
+        self.batch.examinations.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
+        self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
+        let mut plans = self.plans.values().chain(self.batch.plans.values());
+        plans.try_for_each(|plan| within(1 << 20, "a plan", plan))?;
+        match &self.end {
+            Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
+            Some(End::Repeated(repetition)) => within(1 << 20, "a repetition", repetition),
+            Some(End::Located(clue)) => within(256 << 10, "a part of a trace", clue),
+            Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
+            Some(End::Done) | None => Ok(()),
+        }
+    }
+}
+
+fn check_results(batch: &Batch) -> Result<(), String> {
+    require(batch.checked.len() <= 1, "a piece's seeds must be one range")?;
+    let checked = batch.checked.first().map_or(0, |range| range.end - range.start);
+    let totals = &batch.tally.totals;
+    require(checked <= 1 << 20, "a piece may have 1,048,576 seeds")?;
+    require(
+        totals.seeds_checked.checked_add(totals.guided.seeds) == Some(checked)
+            && totals.seeds_failed == batch.failures.len() as u64
+            && totals.guided.failed == batch.plans.len() as u64,
+        "a piece's tally must count its seeds and failures",
+    )?;
+    let mut failing = BTreeSet::new();
+    for (seed, signature) in &batch.failures {
+        let is_own = batch.checked.contains(&seed.0) != batch.plans.contains_key(seed);
+        let once = is_own && failing.insert(*seed);
+        require(once, "a failure must be of one of the piece's seeds or plans, and the only one")?;
+        require(batch.examples.contains_key(&signature.class), "a class must have an example")?;
+        require(signature.marks.numbers().len() <= 512, "a signature may have 512 marks")?;
+    }
+    let is_named = |(id, plan)| failing.contains(id) && *id == failure_id(plan);
+    require(
+        batch.plans.iter().all(is_named),
+        "a short run's plan must be of a failure with its ID",
+    )?;
+    for (class, example) in &batch.examples {
+        let is_it = |(seed, signature): &(_, reprise_driver::triage::Signature)| {
+            *seed == example.seed && signature.class == *class
+        };
+        let genuine = Class::of(&example.failure) == *class && batch.failures.iter().any(is_it);
+        require(genuine, "an example must be one of the piece's failures")?;
+        within(8 << 10, "a failure's property and symptom", class)?;
+        within(256 << 10, "a failure", example)?;
+    }
+    Ok(())
+}
+
+/// These bounds keep every sum over a campaign far from overflowing.
+fn check_tally(tally: &Tally) -> Result<(), String> {
+    let totals = &tally.totals;
+    let slowest = totals.slowest_run.map_or(Duration::ZERO, |(time, _)| time);
+    let times = [totals.cpu, totals.elapsed, slowest];
+    require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
+    require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
+    let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
+    let spreads = tally.spreads.values().flat_map(|spread| spread.values().copied());
+    let mut seeds = counts.map(|it| it.seeds).chain(spreads).chain([totals.seeds_measured]);
+    require(seeds.all(|seeds| seeds <= totals.seeds_checked), "a tally counts too many seeds")?;
+    let mut names = totals.stats.keys().chain(totals.faults.keys()).chain(tally.spreads.keys());
+    let sizes = [totals.stats.len(), totals.faults.len(), totals.probes.len(), tally.spreads.len()];
+    require(
+        sizes.iter().all(|&size| size <= NAMES_MAX) && names.all(|name| name.len() <= 256),
+        "a tally may have 4096 stats, faults and probes, with names of 256 bytes",
+    )
+}

@@ -1,0 +1,184 @@
+//! What users ask of a farm, and what they are told.
+
+use crate::api::{FarmId, Key};
+use reprise_campaign::{Coverage, Example, Finding, Goal, Label, Recheck, SeedRange, Totals};
+use reprise_driver::runner::BuildId;
+use reprise_plan::Catalog;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::time::Duration;
+
+/// A campaign to be run. Its build must have been uploaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// A user's submissions with one key are one campaign.
+    pub key: Key,
+    /// The build under test.
+    pub build_id: BuildId,
+    /// That build's names.
+    pub catalog: Catalog,
+    /// What to do.
+    pub goal: Goal,
+    /// Its claim on the farm.
+    pub priority: Priority,
+}
+
+/// A campaign's claim on the farm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// It runs within its owner's fair share.
+    Normal,
+    /// It gets only the time that no normal campaign can use.
+    Background,
+    /// It is the farm's test of itself. Users cannot ask for this.
+    Canary,
+}
+
+/// Why a campaign checks no more seeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// Every seed has a result.
+    Complete,
+    /// It reached its budget, its time limit or its first failure.
+    Limit,
+    /// So many seeds have failed that more would tell nothing.
+    Flooded,
+    /// It was cancelled.
+    Cancelled,
+    /// Workers could not run its build, for this reason.
+    Broken(String),
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Ending::Complete => f.pad("complete"),
+            Ending::Limit => f.pad("reached its limit"),
+            Ending::Flooded => f.pad("stopped by too many failures"),
+            Ending::Cancelled => f.pad("cancelled"),
+            Ending::Broken(why) => write!(f, "could not be run: {why}"),
+        }
+    }
+}
+
+/// How a campaign stands. It is cheap enough to ask for every second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its name.
+    pub id: FarmId,
+    /// Who submitted it.
+    pub owner: String,
+    /// The name of the system under test.
+    pub system: String,
+    /// The build under test.
+    pub build_id: BuildId,
+    /// What it sets out to do.
+    pub goal: Goal,
+    /// Its claim on the farm.
+    pub priority: Priority,
+    /// When it was submitted, in seconds since 1970.
+    pub submitted: i64,
+    /// Why it hands out no more seeds, once that is so. Shrinking may go on.
+    pub ending: Option<Ending>,
+    /// Whether its results are final, unless a worker that was given up comes back with a failure.
+    pub finished: bool,
+    /// Seeds with a result.
+    pub seeds_checked: u64,
+    /// The guided search's short runs.
+    #[serde(default)]
+    pub guided_runs: u64,
+    /// Those that failed.
+    pub seeds_failed: u64,
+    /// The findings that they make.
+    pub findings: usize,
+    /// Those that have been shrunk.
+    pub findings_shrunk: usize,
+    /// The ways in which seeds have failed. [`Results::examples`] has one of each.
+    pub classes: usize,
+    /// CPU time spent.
+    pub cpu: Duration,
+    /// Real time since its first lease.
+    pub elapsed: Duration,
+    /// How much of the search is done, from 0 to 1.
+    pub done: f64,
+    /// How many leases it has out.
+    pub leases: usize,
+    /// How many seeds are being shrunk, or waiting to be.
+    pub shrinking: usize,
+}
+
+/// What a campaign has found so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Results {
+    /// How it stands.
+    pub status: Status,
+    /// Its build's names.
+    pub catalog: Catalog,
+    /// Its sums.
+    pub totals: Totals,
+    /// The first failure of each class, in order of arrival.
+    pub examples: Vec<Example>,
+    /// Its findings, the most important first. Then other builds' findings that none of its seeds
+    /// hit: gone, or known to fail still.
+    pub findings: Vec<FindingView>,
+    /// What came of running other builds' findings on this one.
+    pub rechecks: Vec<Recheck>,
+}
+
+impl Results {
+    /// What its seeds exercised, and what they never did.
+    pub fn coverage(&self) -> Coverage {
+        Coverage::of(&self.catalog, &self.totals)
+    }
+}
+
+/// A finding, and where it was seen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindingView {
+    /// The finding.
+    pub finding: Finding,
+    /// How it stands for the campaign that was asked about.
+    pub label: Label,
+    /// The campaign that saw it.
+    pub campaign: FarmId,
+    /// That campaign's build.
+    pub build_id: BuildId,
+    /// What a second machine made of its shrunk plan.
+    pub confirmation: Option<Confirmation>,
+    /// Whether a worker has drawn its page.
+    pub has_diagram: bool,
+}
+
+/// What came of running a shrunk plan again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The machine that shrank it.
+    pub first: String,
+    /// The machine that repeated it. It is the same one only if the farm had no other to offer.
+    pub second: String,
+    /// Whether both had the same trace.
+    pub same: bool,
+}
+
+/// An account of a campaign's seeds, counted afresh from the record's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// The campaign.
+    pub campaign: FarmId,
+    /// Whether its results are final.
+    pub finished: bool,
+    /// The seeds that have a result.
+    pub checked: Vec<SeedRange>,
+    /// How many passed.
+    pub passed: u64,
+    /// How many failed.
+    pub failed: u64,
+    /// How many are out on lease.
+    pub leased: u64,
+    /// How many are waiting, or were never reached.
+    pub unissued: u64,
+    /// Each way in which the account does not add up. There should be none.
+    pub problems: Vec<String>,
+}

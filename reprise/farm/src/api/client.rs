@@ -1,0 +1,152 @@
+//! A farm, as its users and workers see it.
+
+use crate::api::transport::{Load, Transport};
+use crate::api::{
+    Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, FarmId, NewToken,
+    Orders, Overview, Results, Status, Submission, TokenInfo,
+};
+use reprise_campaign::Import;
+use reprise_driver::runner::BuildId;
+use reprise_plan::Seed;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
+use ureq::http::Method;
+
+/// A build is compressed once, and fetched a thousand times.
+const COMPRESSION: i32 = 9;
+
+/// A connection to a farm. Each call blocks, and moves on to another coordinator if one fails.
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct Client(Transport);
+
+impl Client {
+    /// A client of the coordinators at these comma-separated URLs. Over TLS it trusts the
+    /// certificates in the PEM file `authority`, or else the public authorities.
+    pub fn new(urls: &str, token: &str, authority: Option<&Path>) -> Result<Client, Error> {
+        Transport::new(urls, token, authority).map(Client)
+    }
+
+    /// Sets how long a call keeps trying, which is a minute by default. With zero, it tries each
+    /// coordinator once.
+    pub fn with_patience(mut self, patience: Duration) -> Client {
+        self.0.patience = patience;
+        self
+    }
+
+    /// Gives the farm an executable, unless it has it already.
+    pub fn upload(&self, executable: &[u8]) -> Result<BuildId, Error> {
+        let id = BuildId::of(executable);
+        if self.get::<Option<u64>>(&format!("/builds/{id}/size"), Load::Light)?.is_none() {
+            let packed = zstd::bulk::compress(executable, COMPRESSION).expect("memory suffices");
+            if packed.len() > BUILD_BYTES_MAX {
+                return Err(Error::Setup("a farm takes builds of up to 64 MiB, compressed".into()));
+            }
+            self.0.send(Method::PUT, &format!("/builds/{id}"), &packed, Load::Bulk)?;
+        }
+        Ok(id)
+    }
+
+    /// A build's executable, verified against its ID.
+    pub fn download(&self, id: &BuildId) -> Result<Vec<u8>, Error> {
+        let packed = self.0.send(Method::GET, &format!("/builds/{id}"), &[], Load::Bulk)?;
+        let mut executable = Vec::new();
+        let unpacked = zstd::Decoder::with_buffer(&packed[..])
+            .and_then(|it| it.take(EXECUTABLE_BYTES_MAX).read_to_end(&mut executable));
+        if unpacked.is_err() || BuildId::of(&executable) != *id {
+            return Err(Error::Garbled(format!("build {id} arrived damaged")));
+        }
+        Ok(executable)
+    }
+
+    /// Starts a campaign.
+    pub fn submit(&self, submission: &Submission) -> Result<Status, Error> {
+        self.post("/campaigns", submission)
+    }
+
+    /// Stops a campaign, and keeps its results. It is finished moments later.
+    pub fn cancel(&self, campaign: FarmId) -> Result<Status, Error> {
+        self.post(&format!("/campaigns/{campaign}/cancel"), &())
+    }
+
+    /// Every unfinished campaign and the latest finished ones, the latest first.
+    pub fn campaigns(&self) -> Result<Vec<Status>, Error> {
+        self.get("/campaigns", Load::Light)
+    }
+
+    /// How a campaign stands.
+    pub fn status(&self, campaign: FarmId) -> Result<Status, Error> {
+        self.get(&format!("/campaigns/{campaign}"), Load::Light)
+    }
+
+    /// What a campaign has found so far.
+    pub fn results(&self, campaign: FarmId) -> Result<Results, Error> {
+        self.get(&format!("/campaigns/{campaign}/results"), Load::Bulk)
+    }
+
+    /// A campaign as it stands, for [`State::import`](reprise_campaign::State::import).
+    pub fn export(&self, campaign: FarmId) -> Result<Import, Error> {
+        self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)
+    }
+
+    /// Every seed that has failed so far, in order.
+    pub fn failing_seeds(&self, campaign: FarmId) -> Result<Vec<Seed>, Error> {
+        self.get(&format!("/campaigns/{campaign}/failing"), Load::Bulk)
+    }
+
+    /// Whether every seed of a campaign is accounted for, exactly once.
+    pub fn audit(&self, campaign: FarmId) -> Result<Audit, Error> {
+        self.get(&format!("/campaigns/{campaign}/audit"), Load::Bulk)
+    }
+
+    /// Adds plans to one of the farm's corpora.
+    pub fn upload_corpus(&self, part: &CorpusPart) -> Result<(), Error> {
+        self.post("/corpora", part)
+    }
+
+    /// The whole of the corpus with this name.
+    pub fn download_corpus(&self, name: &str) -> Result<CorpusPart, Error> {
+        self.get(&format!("/corpora/{name}"), Load::Bulk)
+    }
+
+    /// The whole farm at a glance.
+    pub fn overview(&self) -> Result<Overview, Error> {
+        self.get("/overview", Load::Light)
+    }
+
+    /// Reports as a worker, and gets orders.
+    pub fn exchange(&self, exchange: &Exchange) -> Result<Orders, Error> {
+        self.post("/exchange", exchange)
+    }
+
+    /// Makes a token.
+    pub fn create_token(&self, token: &NewToken) -> Result<TokenInfo, Error> {
+        self.post("/tokens", token)
+    }
+
+    /// Every token, the earliest first.
+    pub fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        self.get("/tokens", Load::Light)
+    }
+
+    /// Revokes a token. Every coordinator refuses it within two seconds.
+    pub fn revoke_token(&self, id: u32) -> Result<(), Error> {
+        self.post(&format!("/tokens/{id}/revoke"), &())
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str, load: Load) -> Result<T, Error> {
+        parse(&self.0.send(Method::GET, path, &[], load)?)
+    }
+
+    fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).expect("requests are plain data");
+        parse(&self.0.send(Method::POST, path, &body, Load::Light)?)
+    }
+}
+
+fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(answer).map_err(|error| Error::Garbled(error.to_string()))
+}

@@ -1,0 +1,132 @@
+//! The whole farm at a glance.
+
+use crate::api::{FarmId, Status};
+use reprise_campaign::{Finding, Label};
+use reprise_driver::triage::FindingId;
+use reprise_plan::FailureKind;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How the farm stands. Times are the database's, in seconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// The present.
+    pub now: i64,
+    /// Every unfinished campaign and the latest finished ones, the latest first. No canaries.
+    pub campaigns: Vec<Status>,
+    /// The latest sighting of each recent finding, the latest first.
+    pub findings: Vec<Standing>,
+    /// The workers heard from in the last hour, by name.
+    pub workers: Vec<WorkerView>,
+    /// The last hour's work, the earliest first. Intervals with none are left out.
+    pub throughput: Vec<Interval>,
+    /// The latest canary that has a verdict.
+    pub canary: Option<Canary>,
+    /// Seeds checked since the farm began.
+    pub seeds_checked: u64,
+    /// Those that failed.
+    pub seeds_failed: u64,
+    /// Leases that were taken back from silent workers since the farm began.
+    pub leases_expired: u64,
+    /// Tasks other than seeds that are waiting for a worker.
+    pub jobs_waiting: u64,
+    /// The compressed bytes of all builds.
+    pub build_bytes: u64,
+}
+
+/// A finding in brief.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its name.
+    pub id: FindingId,
+    /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise as
+    /// that campaign saw it.
+    pub label: Label,
+    /// The latest campaign that saw it.
+    pub campaign: FarmId,
+    /// The kind of failure.
+    pub kind: FailureKind,
+    /// The broken property.
+    pub property: String,
+    /// The way in which it broke.
+    pub symptom: String,
+    /// One sentence with the particulars.
+    pub summary: String,
+    /// How many of that campaign's seeds failed for it.
+    pub seeds: u64,
+    /// Whether it has been shrunk.
+    pub shrunk: bool,
+    /// Whether shrinking went on until nothing more could be removed.
+    pub minimal: bool,
+    /// Whether that campaign was told to hunt past it.
+    pub ignored: bool,
+}
+
+impl Standing {
+    /// The brief form of a campaign's finding.
+    pub fn of(finding: &Finding, label: Label, campaign: FarmId) -> Standing {
+        Standing {
+            id: finding.id.clone(),
+            label,
+            campaign,
+            kind: finding.class.kind,
+            property: finding.class.property.clone(),
+            symptom: finding.class.symptom.clone(),
+            summary: finding.failure.summary.chars().take(1000).collect(),
+            seeds: finding.seeds,
+            shrunk: finding.shrunk,
+            minimal: finding.minimal,
+            ignored: finding.ignored,
+        }
+    }
+}
+
+/// A worker, as it last described itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerView {
+    /// Its name.
+    pub name: String,
+    /// Its machine.
+    pub machine: String,
+    /// How many leases it runs at once.
+    pub cores: u32,
+    /// When it was last heard from, give or take a few seconds.
+    pub seen: i64,
+    /// Whether that was within a lease's life.
+    pub alive: bool,
+    /// How many leases it holds.
+    pub leases: u32,
+    /// How many seeds it has checked.
+    pub seeds_checked: u64,
+    /// Its latest reason for not running a build, unless it has run one since.
+    pub trouble: Option<String>,
+}
+
+/// The work recorded in [`Interval::SECONDS`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Interval {
+    /// When it began.
+    pub start: i64,
+    /// Seeds that got a result.
+    pub seeds_checked: u64,
+    /// Those that failed.
+    pub seeds_failed: u64,
+    /// CPU time spent.
+    pub cpu: Duration,
+}
+
+impl Interval {
+    /// The length of each.
+    pub const SECONDS: i64 = 10;
+}
+
+/// A campaign that cannot pass, run to prove that failures get through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canary {
+    /// The campaign.
+    pub campaign: FarmId,
+    /// When it was submitted.
+    pub at: i64,
+    /// Whether its failure became a finding in time. If not, the farm may be losing failures.
+    pub healthy: bool,
+}

@@ -1,0 +1,209 @@
+//! Gets a request to some coordinator, and its answer back.
+
+use serde::{Deserialize, Serialize};
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use ureq::Agent;
+use ureq::http::{Method, Request, Uri};
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
+
+/// A silent coordinator must be given up well within a lease's life.
+const CONNECT: Duration = Duration::from_secs(3);
+const ANSWER: Duration = Duration::from_secs(6);
+/// For builds, and for all of a campaign's seeds.
+const BULK: Duration = Duration::from_secs(300);
+/// Those are given up much sooner if nothing comes, as when their sender loses power.
+const STALL: Duration = Duration::from_secs(20);
+const BACKOFF_MIN: Duration = Duration::from_millis(100);
+const BACKOFF_MAX: Duration = Duration::from_secs(4);
+const ANSWER_BYTES_MAX: u64 = 256 << 20;
+
+/// The body of a refusal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    /// What is wrong, for a person to read.
+    pub error: String,
+}
+
+/// Why a request came to nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The client was set up wrongly.
+    #[error("{0}")]
+    Setup(String),
+    /// A coordinator said no, and any other would too.
+    #[error("the farm refused: {message}")]
+    Refused {
+        /// The HTTP status: 401 for a bad token, 403 for the wrong one, and so on.
+        status: u16,
+        /// Its reason.
+        message: String,
+    },
+    /// No coordinator could do it for now. It may or may not have been done.
+    #[error("cannot reach the farm: {0}")]
+    Unreachable(String),
+    /// The answer made no sense.
+    #[error("the farm's answer makes no sense: {0}; is it the same version of reprise?")]
+    Garbled(String),
+}
+
+/// How much a request may carry, and so how long it may take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Load {
+    Light,
+    Bulk,
+}
+
+#[derive(Clone)]
+pub(crate) struct Transport {
+    agent: Agent,
+    urls: Arc<[String]>,
+    /// The coordinator to try first. It starts at random, which spreads clients over them.
+    current: Arc<AtomicUsize>,
+    token: String,
+    stall: Duration,
+    pub patience: Duration,
+}
+
+impl Transport {
+    pub fn new(urls: &str, token: &str, authority: Option<&Path>) -> Result<Transport, Error> {
+        let urls: Arc<[String]> = urls.split(',').map(base_url).collect::<Result<_, _>>()?;
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(Error::Setup("a token has only letters, digits and punctuation".into()));
+        }
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(cryptography())
+            .root_certs(authority.map_or(Ok(RootCerts::WebPki), certificates)?);
+        let config = Agent::config_builder()
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None)
+            .tls_config(tls.build())
+            .timeout_resolve(Some(CONNECT))
+            .timeout_connect(Some(CONNECT));
+        Ok(Transport {
+            agent: config.build().into(),
+            current: Arc::new(fastrand::usize(..urls.len()).into()),
+            urls,
+            token: format!("Bearer {token}"),
+            stall: STALL,
+            patience: Duration::from_secs(60),
+        })
+    }
+
+    /// Tries each coordinator in turn, and then all again after a pause, until patience runs out.
+    pub fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        load: Load,
+    ) -> Result<Vec<u8>, Error> {
+        let (start, mut backoff) = (Instant::now(), BACKOFF_MIN);
+        loop {
+            let (first, mut troubles) = (self.current.load(Relaxed), Vec::new());
+            for index in (first..self.urls.len()).chain(0..first) {
+                let url = &self.urls[index];
+                match self.attempt(&method, &format!("{url}/v1{path}"), body, load) {
+                    Err(Error::Unreachable(why)) => troubles.push(format!("{url}: {why}")),
+                    answer => {
+                        self.current.store(index, Relaxed);
+                        return answer;
+                    }
+                }
+            }
+            if start.elapsed() >= self.patience {
+                return Err(Error::Unreachable(troubles.join("; ")));
+            }
+            // With jitter, so that a thousand workers do not all come back at once.
+            std::thread::sleep(backoff.mul_f64(0.5 + fastrand::f64() / 2.0));
+            backoff = (backoff * 2).min(BACKOFF_MAX);
+        }
+    }
+
+    fn attempt(
+        &self,
+        method: &Method,
+        url: &str,
+        body: &[u8],
+        load: Load,
+    ) -> Result<Vec<u8>, Error> {
+        let unreachable = |error: ureq::Error| Error::Unreachable(error.to_string());
+        let request = Request::builder().method(method).uri(url);
+        let request = request.header("authorization", &self.token).body(body);
+        let request = request.map_err(|error| Error::Setup(error.to_string()))?;
+        let sending = Duration::from_millis(body.len() as u64 >> 8);
+        let limit = if load == Load::Bulk { BULK } else { ANSWER + sending };
+        let request = (self.agent.configure_request(request))
+            .timeout_global(Some(limit))
+            .timeout_send_body(Some(ANSWER + sending))
+            .timeout_per_read(Some(self.stall + sending));
+        let response = self.agent.run(request.build()).map_err(unreachable)?;
+        let status = response.status();
+        let mut body = response.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();
+        let mut answer = Vec::new();
+        body.read_to_end(&mut answer).map_err(|error| Error::Unreachable(error.to_string()))?;
+        if status.is_success() {
+            return Ok(answer);
+        }
+        let problem = serde_json::from_slice::<Problem>(&answer);
+        let message = problem.map_or_else(|_| format!("HTTP status {status}"), |it| it.error);
+        if status.is_server_error() || status == 408 {
+            return Err(Error::Unreachable(message));
+        }
+        Err(Error::Refused { status: status.as_u16(), message })
+    }
+}
+
+/// The ciphers for all of the farm's TLS.
+#[expect(deprecated, reason = "ring has no post-quantum ciphers, but compiles in seconds")]
+pub fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn base_url(text: &str) -> Result<String, Error> {
+    let url = text.trim().trim_end_matches('/');
+    let is_http = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https"));
+    if url.parse().is_ok_and(is_http) {
+        Ok(url.into())
+    } else {
+        Err(Error::Setup(format!("`{text}` is not a farm's URL, as https://farm:7700 would be")))
+    }
+}
+
+fn certificates(path: &Path) -> Result<RootCerts, Error> {
+    let unusable = |why: String| Error::Setup(format!("cannot use {}: {why}", path.display()));
+    let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+    let mut certificates = Vec::new();
+    for item in ureq::tls::parse_pem(&pem) {
+        if let PemItem::Certificate(it) = item.map_err(|error| unusable(error.to_string()))? {
+            certificates.push(it);
+        }
+    }
+    if certificates.is_empty() {
+        return Err(unusable("it holds no certificate in PEM".into()));
+    }
+    Ok(RootCerts::new_with_certs(&certificates))
+}
+
+#[test]
+fn an_answer_that_stops_coming_is_given_up() {
+    use std::io::{BufRead, BufReader, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let coordinator = std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+        let _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 8\r\n\r\nhalf");
+        stream
+    });
+    let mut transport = Transport::new(&url, "token", None).unwrap();
+    (transport.stall, transport.patience) = (Duration::from_millis(200), Duration::ZERO);
+    let error = transport.send(Method::GET, "/builds/any", &[], Load::Bulk).unwrap_err();
+    assert!(error.to_string().ends_with("timeout: per read"), "{error}");
+    drop(coordinator.join());
+}

@@ -1,0 +1,208 @@
+//! What workers and coordinators say to each other.
+//!
+//! A worker has one request, the [`Exchange`], which is its heartbeat, its report and its plea for
+//! work. It makes one at a time: when [`Orders::again_in`] has passed, or sooner if a lease has
+//! ended, a seed has failed or a core is about to idle.
+
+use crate::api::{FarmId, Key, LeaseId};
+use reprise_campaign::guided::Entry;
+use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
+use reprise_driver::runner::{BuildId, Clue, Limits};
+use reprise_driver::triage::Class;
+use reprise_plan::{Failure, Plan, Seed, Shares, TraceHash};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// All that a worker has to say.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    /// Who it is. Leases belong to this secret, so workers may share a token.
+    pub key: Key,
+    /// What people call it.
+    pub name: String,
+    /// Its machine. Results are confirmed on another.
+    pub machine: String,
+    /// How many leases it runs at once.
+    pub cores: u32,
+    /// How many more leases it wants.
+    pub want: u32,
+    /// Whether it is stopping, so that no work should wait for it.
+    #[serde(default)]
+    pub leaving: bool,
+    /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
+    pub holding: Vec<LeaseId>,
+    /// The builds that it need not fetch, the latest used first, and at most 256.
+    pub builds: Vec<BuildId>,
+    /// Results, each lease's in order. Once sent, a piece is sent unchanged until [`Orders`] come.
+    pub pieces: Vec<Piece>,
+}
+
+/// The answer to an [`Exchange`]. It acknowledges all of its pieces: each is durably recorded, or
+/// was already, or belongs to a withdrawn lease, of which only the failures are recorded.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    /// New leases. One whose first announcement was lost is announced again.
+    pub assignments: Vec<Assignment>,
+    /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
+    pub wind_up: Vec<LeaseId>,
+    /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
+    /// those of their pieces that have failures.
+    pub withdrawn: Vec<LeaseId>,
+    /// When to make the next exchange, at the latest.
+    pub again_in: Duration,
+}
+
+/// A lease: work for one core.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Its number.
+    pub lease: LeaseId,
+    /// Whose work it is.
+    pub campaign: FarmId,
+    /// The build to run.
+    pub build_id: BuildId,
+    /// What gives seeds their meaning. Its limits are for the coordinator to mind.
+    pub goal: Goal,
+    /// What each run may use. The canary's are too tight for any build.
+    pub limits: Limits,
+    /// What to do.
+    pub task: Task,
+    /// If the task is to shrink a failure that is not one of the goal's seeds, its plan.
+    #[serde(default)]
+    pub plan: Option<Box<Plan>>,
+    /// Some of the farm's corpus, if the task is seeds and the goal shares a corpus.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub corpus: Option<CorpusPart>,
+    /// How many entries may travel with this lease, each way. The larger the farm, the fewer.
+    #[serde(default)]
+    pub corpus_room: usize,
+    /// How long that should take, so that the next lease can be asked for in time.
+    pub expected: Duration,
+}
+
+/// Some entries of a corpus, on their way to or from a farm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorpusPart {
+    /// The corpus's [name](Goal::corpus_name).
+    pub name: String,
+    /// What the search's specialists had earned.
+    pub shares: Shares,
+    /// The entries.
+    pub entries: Vec<Entry>,
+}
+
+impl CorpusPart {
+    /// An empty part.
+    pub fn new(name: String) -> CorpusPart {
+        CorpusPart { name, shares: Shares::new(), entries: Vec::new() }
+    }
+}
+
+/// The work of a lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    /// [`Goal::check`] these seeds in order, each with the short runs that the goal's mode adds.
+    Seeds {
+        /// The seeds.
+        seeds: SeedRange,
+        /// The classes of failure for which [`Piece::plans`] need have nothing.
+        known: Vec<Class>,
+    },
+    /// Shrink this seed. The answer is one of [`Batch::examinations`], with [`Piece::witness`] from
+    /// the check of the shrunk plan.
+    Shrink(Seed),
+    /// Check again what another machine did. The answer is [`End::Repeated`].
+    Repeat {
+        /// The seed to check, if there is no plan, and the hash that it had.
+        witness: Witness,
+        /// The plan to check.
+        plan: Option<Box<Plan>>,
+    },
+    /// Take a turn in finding where this plan's run differs between two machines. The answer is
+    /// [`End::Located`].
+    Locate {
+        /// The plan.
+        plan: Box<Plan>,
+        /// The hash that its run had on the machine whose turn it is.
+        trace_hash: TraceHash,
+        /// The other machine's latest answer.
+        clue: Option<Clue>,
+    },
+    /// Run another build's finding. The answer is in [`Batch::rechecks`].
+    Recheck(Box<RecheckTask>),
+    /// Draw this finding's page. The answer is [`End::Drawn`].
+    Diagram(Box<Finding>),
+}
+
+/// Some results of a lease, which are recorded together or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    /// The lease.
+    pub lease: LeaseId,
+    /// Its place among that lease's pieces, from 0.
+    pub number: u32,
+    /// The results. Its seeds carry on from the last piece's. Its tally has their CPU time, or the
+    /// task's, and as `elapsed` the real time for which they held the core.
+    pub batch: Batch,
+    /// The [`Goal::plan`] of each of the batch's examples, unless its class is known or the batch
+    /// has the plan.
+    pub plans: BTreeMap<Seed, Plan>,
+    /// One of the batch's passes, if it has any, which may be repeated on another machine.
+    pub witness: Option<Witness>,
+    /// What the lease's search has to add to the farm's corpus. It may be lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub corpus: Option<CorpusPart>,
+    /// How the lease ends, if this is its last piece.
+    pub end: Option<End>,
+}
+
+impl Piece {
+    /// The plan of one of its failures, if it has that.
+    pub fn plan_of(&self, seed: Seed) -> Option<&Plan> {
+        self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
+    }
+
+    /// A piece with nothing in it yet.
+    pub fn new(lease: LeaseId, number: u32) -> Piece {
+        let (batch, plans) = Default::default();
+        Piece { lease, number, batch, plans, witness: None, corpus: None, end: None }
+    }
+}
+
+/// What a run's trace was on one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The seed that it came from.
+    pub seed: Seed,
+    /// The hash of its trace.
+    pub trace_hash: TraceHash,
+}
+
+/// How a lease ends. Whatever it has left undone is issued again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum End {
+    /// The worker has done as much as it will, which may be nothing.
+    Done,
+    /// The build could not be run, for this reason. The fault may be the build's or the worker's.
+    Failed(String),
+    /// The answer to [`Task::Repeat`].
+    Repeated(Box<Repetition>),
+    /// The answer to [`Task::Locate`]. There is none if the run had another hash this time.
+    Located(Option<Clue>),
+    /// The answer to [`Task::Diagram`]: a page of HTML that stands alone.
+    Drawn(String),
+}
+
+/// What a second machine saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repetition {
+    /// The hash of its trace.
+    pub trace_hash: TraceHash,
+    /// How it failed, if it did.
+    pub failure: Option<Failure>,
+    /// The seed's [`Goal::plan`]. Needed only if a seed's check failed or had another hash.
+    pub plan: Option<Plan>,
+}

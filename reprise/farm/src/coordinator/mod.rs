@@ -1,0 +1,143 @@
+//! The server through which a farm's users and workers reach its record.
+//!
+//! It checks tokens and sizes, and gathers workers' exchanges into few transactions. All that it
+//! holds is a copy of something in the database, so any number may run, and any may be killed. It
+//! decides nothing about leases or shares, and never runs a build.
+
+mod app;
+mod auth;
+mod body;
+mod chores;
+mod listener;
+mod metrics;
+mod recent;
+mod refusal;
+mod routes;
+mod shelf;
+mod turns;
+
+pub use crate::database::{Error as RecordError, Record, Settings, Tokens};
+
+use app::App;
+use chores::Chores;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+/// Long enough for the database to fail over.
+const STARTING_PATIENCE: Duration = Duration::from_secs(45);
+/// They only move bytes. With more, waking them costs more than their work.
+const THREADS: usize = 2;
+
+/// How a coordinator is to run.
+#[derive(Clone)]
+pub struct Config {
+    /// A `postgres://` URL, or the path of a SQLite file.
+    pub database: String,
+    /// Where to listen. With port 0, the kernel chooses.
+    pub listen: SocketAddr,
+    /// Without this, tokens cross the network in the clear.
+    pub tls: Option<Tls>,
+    /// How the farm behaves.
+    pub settings: Settings,
+}
+
+/// A coordinator's identity, in PEM files.
+#[derive(Clone, Debug)]
+pub struct Tls {
+    /// Its certificate, and then any that vouch for it.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+impl Config {
+    /// A coordinator of this database, on loopback's port 7700.
+    pub fn new(database: &str) -> Config {
+        let listen = (Ipv4Addr::LOCALHOST, 7700).into();
+        Config { database: database.into(), listen, tls: None, settings: Settings::default() }
+    }
+}
+
+/// Why a coordinator could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The database could not be opened.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    /// The address could not be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, std::io::Error),
+    /// The certificate or the key is no good.
+    #[error("cannot use {0} for TLS: {1}")]
+    Tls(PathBuf, String),
+}
+
+/// A running coordinator, with threads of its own. Dropping it stops it.
+pub struct Coordinator {
+    url: String,
+    runtime: Runtime,
+    chores: Chores,
+}
+
+impl Coordinator {
+    /// Opens the database and starts serving.
+    pub fn start(config: Config) -> Result<Coordinator, Error> {
+        // Each worker keeps a connection open, and the usual limit is 1,024.
+        let _ = getrlimit(Resource::RLIMIT_NOFILE)
+            .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
+        let tls = config.tls.as_ref().map(listener::acceptor).transpose()?;
+        let cannot_listen = |error| Error::Listen(config.listen, error);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            runtime.worker_threads(THREADS).enable_all().build().map_err(cannot_listen)?;
+        let socket =
+            runtime.block_on(async { listener::bind(config.listen) }).map_err(cannot_listen)?;
+        let address = socket.local_addr().map_err(cannot_listen)?;
+        let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+        if tls.is_none() && !address.ip().is_loopback() {
+            tracing::warn!(url, "serving beyond this machine without TLS; tokens can be overheard");
+        }
+
+        let record = open(&config.database)?.with_settings(config.settings);
+        record.sweep()?;
+        let app = App::new(record);
+        let chores = Chores::start(&app);
+        runtime.spawn(listener::serve(socket, tls, routes::router(app)));
+        tracing::info!(url, "serving");
+        Ok(Coordinator { url, runtime, chores })
+    }
+
+    /// Where it is serving.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Stops at once. Requests under way get no answer, and their senders repeat them elsewhere.
+    pub fn stop(self) {
+        self.runtime.shutdown_background();
+        drop(self.chores);
+    }
+}
+
+fn open(database: &str) -> Result<Record, RecordError> {
+    let start = Instant::now();
+    loop {
+        match Record::open(database) {
+            Err(RecordError::Unavailable(why)) if start.elapsed() < STARTING_PATIENCE => {
+                tracing::warn!(why, "waiting for the database");
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            opened => return opened,
+        }
+    }
+}
+
+/// Sends this process's log to standard error, as one JSON object a line.
+pub fn init_logging() {
+    let logger = tracing_subscriber::fmt().json().flatten_event(true).with_target(false);
+    // It fails only if there is a logger already.
+    let _ = logger.with_max_level(tracing::Level::INFO).with_writer(std::io::stderr).try_init();
+}

@@ -1,0 +1,100 @@
+//! The dashboard. `crate::dashboard` draws it.
+
+use super::Shared;
+use super::sign_in::{Reader, sign_in, sign_out};
+use crate::api::{FarmId, FindingView};
+use crate::coordinator::app::{App, Lane};
+use crate::coordinator::body::Named;
+use crate::coordinator::refusal::Refusal;
+use crate::dashboard;
+use crate::database::Error;
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use std::sync::Arc;
+
+type Page = Result<Response, Excuse>;
+
+pub(super) fn router() -> Router<Arc<App>> {
+    let file = |kind, text| get(async move || ([(header::CONTENT_TYPE, kind)], text));
+    Router::new()
+        .route("/", get(overview).post(sign_in))
+        .route("/campaigns/{id}", get(campaign).post(sign_in))
+        .route("/campaigns/{id}/findings/{finding}", get(finding).post(sign_in))
+        .route("/campaigns/{id}/findings/{finding}/diagram", get(diagram).post(sign_in))
+        .route("/dashboard.css", file("text/css; charset=utf-8", dashboard::STYLE))
+        .route("/icon.svg", file("image/svg+xml", dashboard::ICON))
+        .route("/sign-out", post(sign_out))
+}
+
+async fn overview(State(app): Shared, Reader(reader): Reader) -> Page {
+    Ok(page(StatusCode::OK, dashboard::overview(&reader, &*app.overview().await?)))
+}
+
+async fn campaign(
+    State(app): Shared,
+    Reader(reader): Reader,
+    name: Result<Named<FarmId>, Refusal>,
+) -> Page {
+    let Named(id) = name?;
+    let results = app.ask(Lane::Read, move |record| record.results(id)).await?;
+    Ok(page(StatusCode::OK, dashboard::campaign(&reader, &results)))
+}
+
+type FindingName = Result<Named<(FarmId, String)>, Refusal>;
+
+async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
+    Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(&app, name).await?)))
+}
+
+async fn diagram(State(app): Shared, _: Reader, name: FindingName) -> Page {
+    let FindingView { campaign, finding, .. } = find(&app, name).await?;
+    let drawn = app.ask(Lane::Read, move |record| {
+        record.diagram(campaign, &finding.id)?.ok_or(Error::Unknown("diagram of it yet".into()))
+    });
+    Ok(html(StatusCode::OK, dashboard::DIAGRAM_POLICY, drawn.await?))
+}
+
+async fn find(app: &App, name: FindingName) -> Result<FindingView, Refusal> {
+    let Named((campaign, id)) = name?;
+    app.ask(Lane::Read, move |record| {
+        let Ok(id) = id.parse();
+        let found =
+            record.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
+        found.ok_or_else(|| Error::Unknown(format!("finding {id} in {campaign}")))
+    })
+    .await
+}
+
+pub(super) fn page(status: StatusCode, text: String) -> Response {
+    html(status, dashboard::PAGE_POLICY, text)
+}
+
+fn html(status: StatusCode, policy: &'static str, text: String) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, "text/html; charset=utf-8"),
+        (header::CONTENT_SECURITY_POLICY, policy),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::REFERRER_POLICY, "same-origin"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    (status, headers, text).into_response()
+}
+
+/// A refusal, as a page.
+pub(super) struct Excuse(Refusal);
+
+impl From<Refusal> for Excuse {
+    fn from(refusal: Refusal) -> Excuse {
+        Excuse(refusal)
+    }
+}
+
+impl IntoResponse for Excuse {
+    fn into_response(self) -> Response {
+        let Refusal(status, why) = self.0;
+        page(status, dashboard::problem(&why, status == StatusCode::SERVICE_UNAVAILABLE))
+    }
+}

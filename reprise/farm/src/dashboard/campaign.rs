@@ -1,0 +1,121 @@
+//! One campaign: what it found, and what it never exercised.
+
+use crate::api::{Ending, FindingView, Results, Standing};
+use crate::dashboard::frame::Frame;
+use crate::dashboard::parts::{
+    Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
+    tile,
+};
+use crate::dashboard::words::span;
+use maud::{Markup, html};
+use reprise_campaign::figures::{abridged, counted, grouped, percent};
+use reprise_campaign::{Coverage, Firings};
+
+/// One campaign's results so far, for the reader of this name.
+pub fn campaign(reader: &str, results: &Results) -> String {
+    let status = &results.status;
+    let (tone, stage) = stage(status);
+    let coverage = results.coverage();
+    let in_brief = |it: &FindingView| Standing::of(&it.finding, it.label, it.campaign);
+    let trail = [(status.id.to_string(), campaign_address(status.id))];
+    Frame { reader: Some(reader), trail: &trail, live: !status.finished }.around(html! {
+        div.lead {
+            h1 { (status.id) (badge(tone, stage)) }
+            p.soft {
+                (status.owner) " · " (status.system) ", build " code { (status.build_id.short()) }
+                " · seeds " (status.goal.seeds) " · profile "
+                (status.goal.profile.as_ref().map_or("reference", |profile| &profile.name))
+            }
+        }
+        @if let Some(ending @ (Ending::Broken(_) | Ending::Flooded)) = &status.ending {
+            p.notice.bad { "This campaign " @if *ending == Ending::Flooded { "was " } (ending) }
+        }
+        (tiles(results))
+        (findings(&results.findings.iter().map(in_brief).collect::<Vec<_>>()))
+        (rechecks(results))
+        @if results.totals.seeds_measured > 0 {
+            (never_hit(&coverage, results.totals.seeds_measured))
+            div.columns.even {
+                (firings("probes", "Probes", &coverage.probes))
+                (firings("faults", "Faults", &[coverage.faults, coverage.buggify_sites].concat()))
+            }
+        }
+    })
+}
+
+fn tiles(Results { status, totals, .. }: &Results) -> Markup {
+    let alarm = |count: u64| if count > 0 { Tone::Bad } else { Tone::Plain };
+    let failing = percent(status.seeds_failed as f64 / status.seeds_checked.max(1) as f64);
+    let time = format!("after {}", span(status.elapsed.as_secs()));
+    let leases = format!("{} out", counted(status.leases as u64, "lease"));
+    let shrunk = format!("{} shrunk", status.findings_shrunk);
+    let slowest =
+        totals.slowest_run.map(|(time, _)| format!("slowest run {} ms", time.as_millis()));
+    html! {
+        div.tiles {
+            (tile("Progress", Tone::Plain, percent(status.done), time))
+            (tile("Seeds checked", Tone::Plain, grouped(status.seeds_checked), leases))
+            (tile("Seeds failed", alarm(status.seeds_failed), grouped(status.seeds_failed), failing))
+            (tile("Findings", alarm(status.findings as u64), status.findings, shrunk))
+            (tile("CPU time", Tone::Plain, span(status.cpu.as_secs()), slowest.unwrap_or_default()))
+        }
+    }
+}
+
+fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
+    let listed = findings.iter().filter(|it| it.campaign == status.id).map(|it| &it.finding);
+    let table = html! {
+        table {
+            tr { th { "Finding" } th {} th { "What became of its failures" } }
+            @for it in rechecks { tr {
+                @if let Some(standing) = it.label() {
+                    td { a href=(finding_address(status.id, &it.id)) { code { (it.id) } } }
+                    td { (label(standing)) }
+                } @else {
+                    td { code { (it.id) } }
+                    td { (badge(Tone::Quiet, "undecided")) }
+                }
+                td.wide { (it.describe(listed.clone())) }
+            } }
+        }
+    };
+    let note = "run again on this build";
+    html! { @if !rechecks.is_empty() { (card("rechecks", "Earlier findings", note, table)) } }
+}
+
+fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {
+    let kinds = [
+        ("probe", &coverage.probes),
+        ("buggify", &coverage.buggify_sites),
+        ("fault", &coverage.faults),
+    ];
+    let never: Vec<_> = (kinds.iter())
+        .flat_map(|(kind, all)| all.iter().filter(|it| it.seeds == 0).map(move |it| (kind, it)))
+        .collect();
+    let list = html! {
+        ul.chips.inside {
+            @for (kind, it) in &never {
+                li { (it.name) small { (kind) @if let Some(place) = &it.location { " · " (place) } } }
+            }
+        }
+    };
+    let none = || empty("Every probe, buggify site and kind of fault has been hit.");
+    let note = format!("in {}", counted(seeds, "seed"));
+    card("never", "Never hit", note, if never.is_empty() { none() } else { list })
+}
+
+fn firings(id: &str, title: &str, all: &[Firings]) -> Markup {
+    let mut hit: Vec<_> = all.iter().filter(|firings| firings.seeds > 0).collect();
+    hit.sort_by_key(|firings| firings.seeds);
+    let table = html! {
+        table {
+            tr { th { "Name" } th.number { "Times" } th { "Share of seeds" } }
+            @for it in &hit { tr {
+                td.wide title=[&it.location] { (it.name) }
+                td.number { (abridged(it.total)) }
+                td { (meter(Tone::Busy, it.share)) }
+            } }
+        }
+    };
+    card(id, title, format!("{} of {} hit, the rarest first", hit.len(), all.len()), table)
+}

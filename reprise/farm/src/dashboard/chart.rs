@@ -1,0 +1,76 @@
+//! Throughput over time. The bars are placed by percentages and coloured by the style sheet, so
+//! they fit any width and either theme with no script.
+
+use crate::api::{Interval, Overview};
+use crate::dashboard::words::{rate, span};
+use maud::{Markup, html};
+
+const BARS: i64 = 60;
+/// The lengths that a bar may have. The shortest that shows all the work is used.
+const BAR_SECONDS: [i64; 3] = [10, 30, 60];
+const GRID_LINES: u32 = 4;
+
+/// Seeds a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Rates {
+    pub checked: f64,
+    pub failed: f64,
+}
+
+/// Over some seconds that end `back` seconds before the present interval, which is unfinished.
+pub fn rates(farm: &Overview, back: i64, seconds: i64) -> Rates {
+    let end = farm.now - farm.now % Interval::SECONDS - back;
+    let mut rates = Rates::default();
+    for interval in farm.throughput.iter().filter(|it| (end - seconds..end).contains(&it.start)) {
+        rates.checked += interval.seeds_checked as f64 / seconds as f64;
+        rates.failed += interval.seeds_failed as f64 / seconds as f64;
+    }
+    rates
+}
+
+pub fn chart(farm: &Overview) -> Markup {
+    let history = farm.throughput.first().map_or(0, |first| farm.now - first.start);
+    let step = BAR_SECONDS.into_iter().find(|step| step * BARS >= history).unwrap_or(60);
+    let bars: Vec<_> = (0..BARS).map(|bar| rates(farm, bar * step, step)).collect();
+    let peak = bars.iter().map(|bar| bar.checked).fold(0.0, f64::max);
+    let grid = round_up(peak / f64::from(GRID_LINES));
+    let up = |rate: f64| rate / (grid * f64::from(GRID_LINES));
+    let across = |bars_back: f64| percent(1.0 - bars_back / BARS as f64);
+    html! {
+        div.plot { svg.chart role="img" aria-label={ "Seeds a second, at most " (rate(peak)) } {
+            @for line in 0..=GRID_LINES {
+                @let (value, y) = (grid * f64::from(line), percent(1.0 - up(grid * f64::from(line))));
+                line x2="100%" y1=(y) y2=(y) {}
+                text x="-10" y=(y) dy="4" text-anchor="end" { (rate(value).trim_end_matches(".0")) }
+            }
+            @for back in (0..=BARS).step_by(12) {
+                text x=(across(back as f64)) y="100%" dy="20" text-anchor="middle" {
+                    @if back == 0 { "now" } @else { "−" (back * step / 60) " min" }
+                }
+            }
+            @for (back, bar) in bars.iter().enumerate().filter(|(_, bar)| bar.checked > 0.0) { g {
+                title {
+                    (span((back as u64 + 1) * step as u64)) " ago: " (rate(bar.checked))
+                    " checked and " (rate(bar.failed)) " failed a second"
+                }
+                @for (class, value) in [("checked", bar.checked), ("failed", bar.failed)] {
+                    // One failure among thousands of seeds must still show.
+                    @let height = if value > 0.0 { up(value).max(0.012) } else { 0.0 };
+                    rect.(class) x=(across(back as f64 + 0.9)) width=(percent(0.8 / BARS as f64))
+                        y=(percent(1.0 - height)) height=(percent(height)) rx="1.5" {}
+                }
+            } }
+        } }
+    }
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.2}%", share * 100.0)
+}
+
+/// The next round number, and no less than a tenth.
+fn round_up(value: f64) -> f64 {
+    let unit = 10f64.powf(value.max(0.1).log10().floor());
+    let round = [1.0, 2.0, 3.0, 4.0, 5.0, 8.0].into_iter().find(|round| round * unit >= value);
+    round.unwrap_or(10.0) * unit
+}

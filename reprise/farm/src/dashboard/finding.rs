@@ -1,0 +1,57 @@
+//! One finding, with its diagram.
+
+use crate::api::{Confirmation, FindingView};
+use crate::dashboard::frame::Frame;
+use crate::dashboard::parts::{Tone, badge, campaign_address, card, finding_address, label};
+use maud::{Markup, html};
+use reprise_campaign::figures::counted;
+
+/// A finding, for the reader of this name. Its diagram is expected at its address and `/diagram`.
+pub fn finding(reader: &str, view: &FindingView) -> String {
+    let (finding, failure) = (&view.finding, &view.finding.failure);
+    let address = finding_address(view.campaign, &finding.id);
+    let trail = [
+        (view.campaign.to_string(), campaign_address(view.campaign)),
+        (finding.id.to_string(), address.clone()),
+    ];
+    let evidence = html! {
+        div.inside { pre { (failure.summary) @for line in &failure.evidence { "\n" (line) } } }
+    };
+    // Once there is a diagram, a reload would lose the reader's place in it.
+    Frame { reader: Some(reader), trail: &trail, live: !view.has_diagram }.around(html! {
+        div.heading {
+            div.lead {
+                h1 {
+                    (failure.property) ": " (failure.symptom) (label(view.label))
+                    @if let Some(confirmation) = &view.confirmation { (repetition(confirmation)) }
+                }
+                p.soft {
+                    (failure.kind) " · build " code { (view.build_id.short()) } " · "
+                    (counted(finding.seeds, "seed")) ", such as " (finding.example_seed) " · "
+                    (counted(finding.faults_before as u64, "fault"))
+                    @if finding.shrunk { ", shrunk to " (finding.plan.faults.len()) }
+                    @else { ", not shrunk" }
+                    @if finding.shrunk && !finding.minimal { " (shrinking stopped early)" }
+                    @if finding.ignored { " · ignored" }
+                }
+            }
+            pre aria-label="To replay it on your machine" {
+                "reprise report " (view.campaign) " --farm URL\nreprise replay " (finding.id)
+            }
+        }
+        @if view.has_diagram {
+            iframe.card title="Diagram" sandbox="allow-scripts" src={ (address) "/diagram" } {}
+        } @else {
+            (card("evidence", "Evidence", "no diagram has been drawn yet", evidence))
+        }
+    })
+}
+
+fn repetition(Confirmation { first, second, same }: &Confirmation) -> Markup {
+    let (tone, verdict) = match (same, first == second) {
+        (false, _) => (Tone::Bad, "did not replay alike"),
+        (true, false) => (Tone::Quiet, "confirmed on a second machine"),
+        (true, true) => (Tone::Quiet, "replayed on the same machine"),
+    };
+    html! { span title={ "on " (first) ", then on " (second) } { (badge(tone, verdict)) } }
+}

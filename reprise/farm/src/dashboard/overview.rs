@@ -1,0 +1,125 @@
+//! The front page: the whole farm.
+
+use crate::api::{Overview, Priority};
+use crate::dashboard::chart::{chart, rates};
+use crate::dashboard::frame::Frame;
+use crate::dashboard::parts::{
+    Tone, badge, campaign_address, card, empty, findings, meter, stage, tile,
+};
+use crate::dashboard::words::{ago, rate, span};
+use crate::dashboard::workers::workers;
+use maud::{Markup, html};
+use reprise_campaign::Label;
+use reprise_campaign::figures::{abridged, counted, grouped};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+const FINISHED_SHOWN: usize = 15;
+const GONE_SHOWN: usize = 5;
+
+/// The whole farm, for the reader of this name.
+pub fn overview(reader: &str, farm: &Overview) -> String {
+    let keys = html! { "seeds a second" span.key.busy { "checked" } span.key.bad { "failed" } };
+    let mut standings = farm.findings.clone();
+    standings.sort_by_key(|it| (it.label == Label::Gone, it.label == Label::Known));
+    standings.truncate(standings.partition_point(|it| it.label != Label::Gone) + GONE_SHOWN);
+    Frame { reader: Some(reader), trail: &[], live: true }.around(html! {
+        @if farm.canary.is_some_and(|canary| !canary.healthy) {
+            p.notice.bad role="alert" {
+                "The canary, a campaign that must fail, has not produced its finding in time. "
+                "Until it does, do not take a clean campaign on trust."
+            }
+        }
+        (tiles(farm))
+        div.columns { (card("throughput", "Throughput", keys, chart(farm))) (shares(farm)) }
+        (findings(&standings))
+        (campaigns(farm))
+        (workers(farm))
+    })
+}
+
+fn tiles(farm: &Overview) -> Markup {
+    let speed = rates(farm, 0, 60).checked;
+    let daily = format!("{} a day, at this rate", abridged((speed * 86_400.0) as u64));
+    let alive = farm.workers.iter().filter(|worker| worker.alive);
+    let (heard, cores) = (alive.clone().count(), alive.map(|it| u64::from(it.cores)).sum());
+    let crew = format!("{} · {} silent", counted(cores, "core"), farm.workers.len() - heard);
+    let running = farm.campaigns.iter().filter(|status| !status.finished).count();
+    let checked = format!("{} seeds checked in all", abridged(farm.seeds_checked));
+    let new = farm.findings.iter().filter(|finding| finding.label == Label::New).count();
+    let failed = format!("{} failed in all", counted(farm.seeds_failed, "seed"));
+    let unmanned = heard == 0 && running > 0;
+    html! {
+        div.tiles {
+            (tile("Seeds a second", Tone::Plain, rate(speed), daily))
+            (tile("Workers", if unmanned { Tone::Bad } else { Tone::Plain }, grouped(heard as u64), crew))
+            (tile("Campaigns under way", Tone::Plain, running, checked))
+            (tile("New findings", if new > 0 { Tone::Bad } else { Tone::Plain }, new, failed))
+            @match farm.canary {
+                None => (tile("Canary", Tone::Quiet, "Not yet", "it plants a failure to be found")),
+                Some(canary) => {
+                    @let when = format!("failure planted {}", ago(farm.now, canary.at));
+                    @if canary.healthy { (tile("Canary", Tone::Good, "Caught", when)) }
+                    @else { (tile("Canary", Tone::Bad, "Missed", when)) }
+                }
+            }
+        }
+    }
+}
+
+fn shares(farm: &Overview) -> Markup {
+    let mut users = BTreeMap::<&str, (u64, usize)>::new();
+    for status in farm.campaigns.iter().filter(|status| !status.finished) {
+        let (campaigns, leases) = users.entry(&status.owner).or_default();
+        *campaigns += 1;
+        *leases += status.leases;
+    }
+    let mut users = Vec::from_iter(users);
+    users.sort_by_key(|&(_, (_, leases))| Reverse(leases));
+    let all: usize = users.iter().map(|(_, (_, leases))| leases).sum();
+    let table = html! {
+        div.scroll { table {
+            tr { th { "User" } th.number { "Campaigns" } th { "Share" } }
+            @for &(user, (campaigns, leases)) in &users { tr {
+                td.name { (user) }
+                td.number { (campaigns) }
+                td.wide { (meter(Tone::Busy, leases as f64 / all.max(1) as f64)) }
+            } }
+        } }
+    };
+    let content = if users.is_empty() { empty("Nobody is using the farm.") } else { table };
+    card("shares", "Shares", format!("of {} out now", counted(all as u64, "lease")), content)
+}
+
+fn campaigns(farm: &Overview) -> Markup {
+    let mut campaigns: Vec<_> = farm.campaigns.iter().collect();
+    campaigns.sort_by_key(|status| status.finished);
+    campaigns.truncate(campaigns.partition_point(|status| !status.finished) + FINISHED_SHOWN);
+    let table = html! {
+        table {
+            tr {
+                th { "Campaign" } th {} th { "User" } th { "Build" } th { "Progress" }
+                @for title in ["Checked", "Failed", "Findings", "CPU", "Submitted"] { th.number { (title) } }
+            }
+            @for status in &campaigns { tr {
+                @let (tone, stage) = stage(status);
+                td { a href=(campaign_address(status.id)) { (status.id) } }
+                td { (badge(tone, stage)) }
+                td.name {
+                    (status.owner)
+                    @if status.priority == Priority::Background { span.soft { " · background" } }
+                }
+                td.name { (status.system) " " code.soft { (status.build_id.short()) } }
+                td.wide { (meter(if status.finished { Tone::Quiet } else { Tone::Busy }, status.done)) }
+                td.number { (grouped(status.seeds_checked)) }
+                td.number.bad[status.seeds_failed > 0] { (grouped(status.seeds_failed)) }
+                td.number { (status.findings) }
+                td.number { (span(status.cpu.as_secs())) }
+                td.number.soft { (ago(farm.now, status.submitted)) }
+            } }
+        }
+    };
+    let none = || empty("There are none yet. Submit one with `reprise hunt --farm URL`.");
+    let content = if campaigns.is_empty() { none() } else { table };
+    card("campaigns", "Campaigns", "all that are under way, then the latest", content)
+}

@@ -1,0 +1,111 @@
+//! Pieces that several pages use.
+
+use crate::api::{Ending, FarmId, Standing, Status};
+use maud::{Markup, Render, html};
+use reprise_campaign::Label;
+use reprise_campaign::figures::{grouped, percent};
+use std::fmt::Display;
+
+/// What a colour means. Words always say the same, for those who cannot see it.
+#[derive(Clone, Copy)]
+pub enum Tone {
+    Plain,
+    Quiet,
+    Busy,
+    Good,
+    Warn,
+    Bad,
+}
+
+impl Render for Tone {
+    fn render_to(&self, class: &mut String) {
+        class.push_str(match self {
+            Tone::Plain => "plain",
+            Tone::Quiet => "quiet",
+            Tone::Busy => "busy",
+            Tone::Good => "good",
+            Tone::Warn => "warn",
+            Tone::Bad => "bad",
+        });
+    }
+}
+
+pub fn campaign_address(campaign: FarmId) -> String {
+    format!("/campaigns/{campaign}")
+}
+
+pub fn finding_address(campaign: FarmId, finding: impl Display) -> String {
+    format!("/campaigns/{campaign}/findings/{finding}")
+}
+
+pub fn card(id: &str, title: &str, note: impl Render, content: Markup) -> Markup {
+    html! { section.card #(id) { header { h2 { (title) } span { (note) } } div { (content) } } }
+}
+
+pub fn tile(title: &str, tone: Tone, figure: impl Render, note: impl Render) -> Markup {
+    html! { section.tile { h2 { (title) } strong.(tone) { (figure) } small { (note) } } }
+}
+
+pub fn empty(why: &str) -> Markup {
+    html! { p.empty { (why) } }
+}
+
+pub fn badge(tone: Tone, text: impl Render) -> Markup {
+    html! { span.badge.(tone) { (text) } }
+}
+
+pub fn meter(tone: Tone, share: f64) -> Markup {
+    html! { div.meter.(tone) { progress value=(format!("{share:.3}")) {} span { (percent(share)) } } }
+}
+
+pub fn label(label: Label) -> Markup {
+    let tone = match label {
+        Label::New => Tone::Bad,
+        Label::Known => Tone::Warn,
+        Label::Gone => Tone::Good,
+    };
+    badge(tone, label.to_string())
+}
+
+/// Where a campaign has got to, in a word.
+pub fn stage(status: &Status) -> (Tone, &'static str) {
+    match &status.ending {
+        Some(Ending::Broken(_)) => (Tone::Bad, "broken"),
+        Some(Ending::Cancelled) => (Tone::Quiet, "cancelled"),
+        None if status.leases == 0 && status.seeds_checked == 0 => (Tone::Quiet, "waiting"),
+        None => (Tone::Busy, "running"),
+        Some(_) if !status.finished && status.shrinking > 0 => (Tone::Busy, "shrinking"),
+        Some(_) if !status.finished => (Tone::Busy, "finishing"),
+        Some(Ending::Flooded) => (Tone::Bad, "flooded"),
+        Some(_) if status.seeds_failed > 0 => (Tone::Bad, "failed"),
+        Some(_) => (Tone::Good, "passed"),
+    }
+}
+
+pub fn findings(standings: &[Standing]) -> Markup {
+    let count = |label| standings.iter().filter(|standing| standing.label == label).count();
+    let [new, known, gone] = [Label::New, Label::Known, Label::Gone].map(count);
+    let rows = html! {
+        table {
+            tr { th { "Finding" } th {} th { "What went wrong" } th.number { "Seeds" } th { "Seen in" } }
+            @for it in standings { tr {
+                td { a href=(finding_address(it.campaign, &it.id)) { code { (it.id) } } }
+                td { (label(it.label)) }
+                td.wide title=(it.summary) {
+                    (it.property) ": " (it.symptom)
+                    span.soft {
+                        " · " (it.kind)
+                        @if it.ignored { " · ignored" }
+                        @if !it.shrunk { " · not shrunk" }
+                        @else if !it.minimal { " · shrinking stopped early" }
+                    }
+                    small { (it.summary) }
+                }
+                td.number { (grouped(it.seeds)) }
+                td { a href=(campaign_address(it.campaign)) { (it.campaign) } }
+            } }
+        }
+    };
+    let content = if standings.is_empty() { empty("There are none so far.") } else { rows };
+    card("findings", "Findings", format!("{new} new · {known} known · {gone} gone"), content)
+}

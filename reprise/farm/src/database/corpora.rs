@@ -1,0 +1,200 @@
+//! The farm's corpora, which its workers and users share: one for each system and profile.
+//!
+//! A corpus can be recomputed, so it takes no part in the transactions that record results, and
+//! nothing waits for it. Each coordinator works on a copy in memory, and now and then merges that
+//! with the database's. An update that is lost in a race is written again by the next merge.
+
+use crate::api::{Assignment, CorpusPart, FarmId};
+use crate::database::sql::{Packed, values};
+use crate::database::{Error, Record};
+use reprise_campaign::guided::{Corpus, Entry};
+use reprise_driver::runner::BuildId;
+use reprise_plan::Shares;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+/// How many corpora a coordinator holds, at about 15 MB each, and how many the database does.
+const IN_MEMORY_MAX: usize = 8;
+const IN_DATABASE_MAX: u64 = 64;
+const MERGE_EVERY: Duration = Duration::from_secs(20);
+/// Once a campaign has been sent its corpus this many times over, its leases carry fewer plans.
+const ROUNDS_AT_FULL_RATE: usize = 8;
+const CAMPAIGNS_MAX: usize = 1_000;
+
+/// One coordinator's copies.
+pub struct Corpora {
+    record: Record,
+    copies: Mutex<BTreeMap<String, Copy>>,
+}
+
+struct Copy {
+    corpus: Corpus,
+    /// The entries in the arbitrary order in which they are handed out, as of the last [`Corpora::step`].
+    order: Vec<Arc<Entry>>,
+    /// How many entries each campaign has been sent.
+    sent: BTreeMap<FarmId, usize>,
+    used: Instant,
+    merged: Option<Instant>,
+    /// Identifies what the database held at the last merge.
+    version: u64,
+    is_unsaved: bool,
+    is_unsorted: bool,
+}
+
+impl Corpora {
+    /// No copies yet. Each is loaded when it is first wanted.
+    pub fn new(record: Record) -> Corpora {
+        Corpora { record, copies: Mutex::default() }
+    }
+
+    /// Gives a lease its part of the corpus. A campaign's leases go through the corpus in turn, so
+    /// its workers replay different plans and soon have replayed all.
+    pub fn supply(&self, assignment: &mut Assignment) {
+        let Some(part) = &mut assignment.corpus else { return };
+        self.with(&part.name, |Copy { corpus, order, sent, .. }| {
+            if sent.len() > CAMPAIGNS_MAX {
+                sent.pop_first();
+            }
+            let sent = sent.entry(assignment.campaign).or_default();
+            let is_early = *sent < order.len() * ROUNDS_AT_FULL_RATE;
+            let count = (assignment.corpus_room / if is_early { 1 } else { 4 }).min(order.len());
+            let next = (*sent..*sent + count).map(|place| &order[place % order.len()]);
+            part.entries = next.map(|entry| Entry::clone(entry)).collect();
+            part.shares = corpus.shares.clone();
+            *sent += count;
+        });
+    }
+
+    /// Takes what a worker has learnt, unless this coordinator is not using that corpus.
+    pub fn take(&self, part: CorpusPart) {
+        if let Some(copy) = self.copies().get_mut(&part.name) {
+            copy.add(part);
+        }
+    }
+
+    /// Takes plans from a user, and loads the corpus so that a campaign's first leases can have it.
+    pub fn upload(&self, part: CorpusPart) -> Result<(), Error> {
+        let name = part.name.clone();
+        self.with(&name, |copy| copy.add(part));
+        self.attend(&name)
+    }
+
+    /// A whole corpus.
+    pub fn download(&self, name: &str) -> Result<CorpusPart, Error> {
+        self.with(name, |_| ());
+        self.attend(name)?;
+        let (shares, best) =
+            self.with(name, |copy| (copy.corpus.shares.clone(), copy.order.clone()));
+        let entries = best.iter().map(|entry| Entry::clone(entry)).collect();
+        Ok(CorpusPart { name: name.into(), shares, entries })
+    }
+
+    /// Loads, sorts and saves what needs it. Call it a few times a second.
+    pub fn step(&self) -> Result<(), Error> {
+        let names: Vec<_> = self.copies().keys().cloned().collect();
+        names.iter().try_for_each(|name| self.attend(name))
+    }
+
+    fn attend(&self, name: &str) -> Result<(), Error> {
+        let is_due = |copy: &Copy| copy.merged.is_none_or(|at| at.elapsed() > MERGE_EVERY);
+        let due = self.copies().get(name).filter(|copy| is_due(copy)).map(|copy| copy.version);
+        let stored = due.map(|version| self.load(name, version)).transpose()?.flatten();
+        let mut copies = self.copies();
+        let Some(copy) = copies.get_mut(name) else { return Ok(()) };
+        if let Some((version, shares, entries)) = stored {
+            copy.corpus.merge(entries);
+            copy.corpus.shares = shares.into_iter().chain(copy.corpus.shares.clone()).collect();
+            (copy.version, copy.is_unsorted) = (version, true);
+        }
+        if std::mem::take(&mut copy.is_unsorted) {
+            copy.order = copy.corpus.best();
+            copy.order.sort_by_cached_key(|entry| entry.id());
+        }
+        copy.merged = due.map(|_| Instant::now()).or(copy.merged);
+        if due.is_none() || !std::mem::take(&mut copy.is_unsaved) {
+            return Ok(());
+        }
+        copy.version = fastrand::u64(1..);
+        let (version, shares, order) =
+            (copy.version, copy.corpus.shares.clone(), copy.order.clone());
+        drop(copies);
+        let saved = self.save(name, version, &shares, &order);
+        saved.inspect_err(|_| self.with(name, |copy| copy.is_unsaved = true))
+    }
+
+    /// What the database holds, unless it is `known` or damaged.
+    fn load(&self, name: &str, known: u64) -> Result<Option<(u64, Shares, Vec<Entry>)>, Error> {
+        let query = "SELECT version, contents FROM corpora WHERE name = $1 AND version <> $2";
+        match self.record.database.ask(|sql| sql.maybe(query, values![name, known])) {
+            Ok(row) => Ok(row.map(|(version, Packed((shares, all)))| (version, shares, all))),
+            Err(Error::Inconsistent(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn save(
+        &self,
+        name: &str,
+        version: u64,
+        shares: &Shares,
+        entries: &[Arc<Entry>],
+    ) -> Result<(), Error> {
+        let entries: Vec<&Entry> = entries.iter().map(|entry| &**entry).collect();
+        let row = values![name, version, Packed((shares, entries))];
+        self.record.database.write(|sql| {
+            sql.change(
+                "INSERT INTO corpora VALUES ($1, $2, NOW_MS, $3) ON CONFLICT (name) DO UPDATE
+                 SET version = excluded.version, saved = excluded.saved, contents = excluded.contents",
+                row,
+            );
+            sql.change(
+                "DELETE FROM corpora
+                 WHERE name NOT IN (SELECT name FROM corpora ORDER BY saved DESC LIMIT $1)",
+                values![IN_DATABASE_MAX],
+            );
+            Ok(())
+        })
+    }
+
+    fn copies(&self) -> MutexGuard<'_, BTreeMap<String, Copy>> {
+        self.copies.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Acts on a copy, which is made if need be, in place of the least recently used.
+    fn with<T>(&self, name: &str, act: impl FnOnce(&mut Copy) -> T) -> T {
+        let mut copies = self.copies();
+        if copies.len() >= IN_MEMORY_MAX && !copies.contains_key(name) {
+            let oldest = copies.iter().min_by_key(|(_, copy)| copy.used).map(|it| it.0.clone());
+            copies.remove(&oldest.expect("there are some"));
+        }
+        let copy = copies.entry(name.into()).or_insert_with(Copy::new);
+        copy.used = Instant::now();
+        act(copy)
+    }
+}
+
+impl Copy {
+    fn new() -> Copy {
+        Copy {
+            // A coordinator runs no build.
+            corpus: Corpus::new(&BuildId::of(&[])),
+            order: Vec::new(),
+            sent: BTreeMap::new(),
+            used: Instant::now(),
+            merged: None,
+            version: 0,
+            is_unsaved: false,
+            is_unsorted: false,
+        }
+    }
+
+    fn add(&mut self, CorpusPart { shares, entries, .. }: CorpusPart) {
+        self.is_unsaved |= !entries.is_empty();
+        self.is_unsorted |= !entries.is_empty();
+        self.corpus.merge_later(entries.into_iter().filter(|entry| entry.confirmed));
+        if !shares.is_empty() {
+            self.corpus.shares = shares;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Writes what a grouper has concluded.
+
+use super::{Snapshot, is_quiet};
+use crate::api::{FarmId, Priority, Standing};
+use crate::database::sql::{Json, Packed, values};
+use crate::database::state::Chore;
+use crate::database::turn::Turn;
+use crate::database::{Error, upkeep};
+use reprise_campaign::Finding;
+use reprise_plan::{Plan, Seed};
+
+/// A page takes some hundreds of kilobytes.
+const DIAGRAMS_MAX: usize = 32;
+
+pub(super) struct Conclusion {
+    /// The findings with their seeds, if they are to be replaced.
+    pub findings: Option<Vec<(Finding, Vec<Seed>)>>,
+    pub to_shrink: Vec<(Seed, Option<Plan>)>,
+    /// Whether these findings are the campaign's last word.
+    pub is_final: bool,
+}
+
+impl Conclusion {
+    pub fn is_empty(&self) -> bool {
+        self.findings.is_none() && self.to_shrink.is_empty()
+    }
+}
+
+pub(super) fn publish(
+    turn: &mut Turn<'_>,
+    grouper: u64,
+    snapshot: &Snapshot,
+    conclusion: Conclusion,
+) -> Result<(), Error> {
+    let id = snapshot.id;
+    let Some(progress) = turn.campaigns.get(&id) else { return Ok(()) };
+    if progress.finished.is_some() || progress.claim.is_none_or(|claim| claim.grouper != grouper) {
+        return Ok(());
+    }
+    let is_final = conclusion.is_final && is_quiet(turn, id);
+    let wants_jobs = !progress.is_abandoned() && progress.priority != Priority::Canary;
+    for (seed, plan) in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
+        turn.add_job(id, Chore::Shrink(seed), None, &plan);
+    }
+    let Some(findings) = conclusion.findings else { return Ok(()) };
+    replace_findings(turn, id, &findings);
+    for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && (it.shrunk || is_final)) {
+        let drawn = &mut turn.campaigns.row(id).drawn;
+        if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
+            turn.add_job(id, Chore::Diagram(finding.example_seed), None, finding);
+        }
+    }
+    if is_final {
+        drop_unwanted_diagrams(turn, id, &findings);
+        upkeep::compact(turn.sql, id, turn.farm.serial)?;
+        let progress = turn.campaigns.row(id);
+        (progress.finished, progress.claim) = (Some(turn.now), None);
+        let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
+        tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
+    }
+    Ok(())
+}
+
+/// Those of examples that smaller ones have replaced.
+fn drop_unwanted_diagrams(turn: &mut Turn<'_>, id: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+    let is_wanted = |seed: Seed| findings.iter().any(|(it, _)| it.example_seed == seed);
+    turn.jobs.retain(|_, job| {
+        let is_unwanted = matches!(job.chore, Chore::Diagram(seed) if !is_wanted(seed));
+        job.campaign != id || job.leased || !is_unwanted
+    });
+    turn.sql.change(
+        "DELETE FROM diagrams WHERE campaign = $1
+         AND seed NOT IN (SELECT seed FROM findings WHERE campaign = $1)",
+        values![id],
+    );
+}
+
+fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+    let progress = turn.campaigns.row(campaign);
+    progress.findings = findings.len();
+    progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
+    turn.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
+    for (place, (finding, seeds)) in findings.iter().enumerate() {
+        let standing = Standing::of(finding, finding.label, campaign);
+        turn.sql.change(
+            "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+            values![
+                campaign,
+                &*finding.id.0,
+                place,
+                &*progress.system,
+                Json(standing),
+                Json(&finding.class),
+                finding.example_seed,
+                Json(finding),
+                Packed(to_gaps(seeds)),
+            ],
+        );
+    }
+}
+
+/// Sorted seeds as the differences between them, which compress to a byte or less each.
+fn to_gaps(seeds: &[Seed]) -> Vec<u64> {
+    let gap = |last: &mut u64, &Seed(seed): &Seed| Some(seed - std::mem::replace(last, seed));
+    seeds.iter().scan(0, gap).collect()
+}
+
+pub(crate) fn from_gaps(gaps: Vec<u64>) -> Vec<Seed> {
+    let seed = |last: &mut u64, gap| {
+        *last += gap;
+        Some(Seed(*last))
+    };
+    gaps.into_iter().scan(0, seed).collect()
+}

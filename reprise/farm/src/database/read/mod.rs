@@ -1,0 +1,106 @@
+//! Answers to questions. Each is read from one moment of the record, without taking a turn.
+
+mod audit;
+mod overview;
+mod results;
+
+use crate::api::{FarmId, Status};
+use crate::database::Error;
+use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::state::{Farm, Lease, Progress, Work};
+use reprise_campaign::Tally;
+use reprise_plan::Seed;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Failures are read this many at a time, so that no one statement is long.
+const PAGE: u64 = 50_000;
+/// A build that keeps inventing stats must not make a tally grow for ever.
+const NAMES_MAX: usize = 4096;
+const SPREADS_MAX: usize = 200_000;
+
+/// The farm, and its time.
+pub(crate) fn farm(sql: &mut Sql) -> Result<(Farm, i64), Error> {
+    let (Json(farm), clock): (Json<Farm>, _) =
+        sql.one("SELECT state, NOW_MS FROM farm", values![])?;
+    let now = farm.time(clock);
+    Ok((farm, now))
+}
+
+fn progress(sql: &mut Sql, id: FarmId) -> Result<Progress, Error> {
+    let row = sql.maybe("SELECT state FROM progress WHERE campaign = $1", values![id])?;
+    row.map(|Json(progress)| progress).ok_or_else(|| unknown(id))
+}
+
+fn unknown(id: FarmId) -> Error {
+    Error::Unknown(format!("campaign {id}"))
+}
+
+pub(crate) fn status(sql: &mut Sql, id: FarmId) -> Result<Status, Error> {
+    let query = "SELECT progress.state, goal, farm.state, NOW_MS FROM progress, campaigns, farm
+                 WHERE campaign = $1 AND id = $1";
+    let row: Option<(Json<Progress>, _, Json<Farm>, _)> = sql.maybe(query, values![id])?;
+    let (Json(progress), Json(goal), Json(farm), clock) = row.ok_or_else(|| unknown(id))?;
+    Ok(progress.status(id, goal, farm.time(clock)))
+}
+
+fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
+    tally_up_to(sql, id, i64::MAX.cast_unsigned())
+}
+
+/// The sum of a campaign's tallies with numbers up to `last`.
+pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally, Error> {
+    let mut sum = Tally::default();
+    let query = "SELECT tally FROM tallies WHERE campaign = $1 AND number <= $2";
+    for Packed(tally) in sql.rows(query, values![id, last])? {
+        sum.add(&tally);
+    }
+    for counts in [&mut sum.totals.stats, &mut sum.totals.faults] {
+        *counts = std::mem::take(counts).into_iter().take(NAMES_MAX).collect();
+    }
+    let mut size = 0;
+    sum.spreads.retain(|_, spread: &mut BTreeMap<_, _>| {
+        size += spread.len() + 1;
+        size <= SPREADS_MAX
+    });
+    Ok(sum)
+}
+
+/// The ranges that a campaign's closed leases have checked.
+pub(crate) const CHECKED: &str = "SELECT start, until FROM checked WHERE campaign = $1";
+
+pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
+    let mut ranges: Vec<_> = rows.into_iter().map(|(start, until)| start..until).collect();
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges
+}
+
+type Ranges = Vec<Range<u64>>;
+
+/// The ranges that have results, open leases' included, and those that are out on lease.
+fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
+    let (mut checked, mut leased) = (in_order(sql.rows(CHECKED, values![id])?), Vec::new());
+    let query = "SELECT state FROM leases WHERE campaign = $1";
+    for Json(lease) in sql.rows::<Json<Lease>>(query, values![id])? {
+        if let Work::Seeds { start, next, until } = lease.work {
+            checked.extend((start < next).then_some(start..next));
+            leased.push(next..until);
+        }
+    }
+    Ok((checked, leased))
+}
+
+/// The seed of every failure's row, in order.
+fn failing(sql: &mut Sql, id: FarmId) -> Result<Vec<Seed>, Error> {
+    let query = "SELECT seed, number FROM failures WHERE campaign = $1 AND number >= $2
+                 ORDER BY number LIMIT $3";
+    let (mut seeds, mut from) = (Vec::new(), 0);
+    loop {
+        let page: Vec<(Seed, u64)> = sql.rows(query, values![id, from, PAGE])?;
+        let Some(&(_, last)) = page.last() else { break };
+        seeds.extend(page.into_iter().map(|(seed, _)| seed));
+        from = last + 1;
+    }
+    seeds.sort_unstable();
+    Ok(seeds)
+}

@@ -1,0 +1,103 @@
+//! The whole farm at a glance.
+
+use super::farm;
+use crate::api::{Interval, Overview, Standing, Status, WorkerView};
+use crate::database::sql::{Json, Sql, values};
+use crate::database::state::{Progress, millis, span};
+use crate::database::{Error, Record};
+use reprise_campaign::Label;
+use std::collections::HashMap;
+
+const HOUR: i64 = 3_600_000;
+
+impl Record {
+    /// Every unfinished campaign and the last hundred to finish, the newest first. No canaries.
+    pub fn campaigns(&self) -> Result<Vec<Status>, Error> {
+        self.database.read(|sql| farm(sql).and_then(|(_, now)| campaigns(sql, now)))
+    }
+
+    /// How the farm stands.
+    pub fn overview(&self) -> Result<Overview, Error> {
+        self.database.read(|sql| {
+            let (farm, now) = farm(sql)?;
+            let (jobs_waiting, build_bytes) = sql.one(
+                "SELECT (SELECT count(*) FROM jobs WHERE state LIKE '%\"leased\":false%'),
+                        (SELECT CAST(coalesce(sum(bytes), 0) AS BIGINT) FROM builds)",
+                values![],
+            )?;
+            Ok(Overview {
+                now: now / 1000,
+                campaigns: campaigns(sql, now)?,
+                findings: findings(sql)?,
+                workers: workers(sql, now - millis(self.settings.lease_life))?,
+                throughput: throughput(sql, now - HOUR)?,
+                canary: farm.canary,
+                seeds_checked: farm.seeds_checked,
+                seeds_failed: farm.seeds_failed,
+                leases_expired: farm.leases_expired,
+                jobs_waiting,
+                build_bytes,
+            })
+        })
+    }
+}
+
+fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
+    let query = "SELECT id, state, goal FROM campaigns JOIN progress ON campaign = id
+                 WHERE system <> '' AND id IN (
+                     SELECT campaign FROM progress WHERE open = 1 UNION
+                     SELECT id FROM (SELECT id FROM progress JOIN campaigns ON campaign = id
+                                     WHERE open < 1 AND system <> ''
+                                     ORDER BY open, id DESC LIMIT 100) AS latest)
+                 ORDER BY id DESC";
+    let status =
+        |(id, Json(progress), Json(goal)): (_, Json<Progress>, _)| progress.status(id, goal, now);
+    Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
+}
+
+fn findings(sql: &mut Sql) -> Result<Vec<Standing>, Error> {
+    let query = "SELECT standing, coalesce(
+                     (SELECT still_fails FROM rechecks WHERE finding = seen.id AND seen_in = seen.campaign
+                      AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
+                      ORDER BY rechecks.campaign DESC LIMIT 1), 1)
+                 FROM (SELECT id, max(campaign) AS campaign FROM findings WHERE system <> ''
+                       GROUP BY system, id) AS latest
+                 JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
+                 ORDER BY seen.campaign DESC, place LIMIT 200";
+    let standing = |(Json(standing), still_fails): (Json<Standing>, bool)| {
+        if still_fails { standing } else { Standing { label: Label::Gone, ..standing } }
+    };
+    Ok(sql.rows(query, values![])?.into_iter().map(standing).collect())
+}
+
+fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {
+    let query = "SELECT worker, count(*) FROM leases GROUP BY worker";
+    let leases: HashMap<i64, u32> = sql.rows(query, values![])?.into_iter().collect();
+    let query = "SELECT id, seen, name, machine, cores, seeds, trouble FROM workers ORDER BY name";
+    let view =
+        |(id, seen, name, machine, cores, seeds_checked, trouble): (_, i64, _, _, _, _, String)| {
+            WorkerView {
+                name,
+                machine,
+                cores,
+                seen: seen / 1000,
+                alive: seen >= alive_since,
+                leases: leases.get(&id).copied().unwrap_or(0),
+                seeds_checked,
+                trouble: Some(trouble).filter(|trouble| !trouble.is_empty()),
+            }
+        };
+    Ok(sql.rows(query, values![])?.into_iter().map(view).collect())
+}
+
+fn throughput(sql: &mut Sql, since: i64) -> Result<Vec<Interval>, Error> {
+    let query =
+        "SELECT start, checked, failed, cpu FROM throughput WHERE start >= $1 ORDER BY start";
+    let interval = |(start, seeds_checked, seeds_failed, cpu): (i64, _, _, _)| Interval {
+        start: start / 1000,
+        seeds_checked,
+        seeds_failed,
+        cpu: span(cpu),
+    };
+    Ok(sql.rows(query, values![since])?.into_iter().map(interval).collect())
+}

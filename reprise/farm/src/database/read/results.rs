@@ -1,0 +1,126 @@
+//! What one campaign has found.
+
+use super::{accounted, failing, progress, status, tally};
+use crate::api::{Confirmation, FarmId, FindingView, Results, Status};
+use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::{Error, Record};
+use rangemap::RangeSet;
+use reprise_campaign::{Finding, Import, Label, Recheck, SeedRange, Tally};
+use reprise_driver::triage::FindingId;
+use reprise_plan::{Catalog, Plan, Seed};
+use std::collections::BTreeMap;
+
+/// A copy of a campaign holds this many plans of failing short runs, besides its findings' examples.
+const PLANS_EXPORTED: u64 = 2_000;
+
+impl Record {
+    /// How a campaign stands.
+    pub fn status(&self, id: FarmId) -> Result<Status, Error> {
+        self.database.ask(|sql| status(sql, id))
+    }
+
+    /// Every seed of a campaign that has failed so far, in order.
+    pub fn failing_seeds(&self, id: FarmId) -> Result<Vec<Seed>, Error> {
+        self.database.read(|sql| progress(sql, id).and_then(|_| failing(sql, id)))
+    }
+
+    /// What a campaign has found so far.
+    pub fn results(&self, id: FarmId) -> Result<Results, Error> {
+        self.database.read(|sql| {
+            let (status, catalog, tally) = outline(sql, id)?;
+            let query = "SELECT example FROM classes WHERE campaign = $1 ORDER BY number";
+            let examples = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
+            let query = "SELECT finding FROM findings WHERE campaign = $1 ORDER BY place";
+            let mut findings = Vec::new();
+            for Json(finding) in sql.rows::<Json<Finding>>(query, values![id])? {
+                findings.push(view(sql, id, finding.label, finding)?);
+            }
+            let query = "SELECT seen_in, recheck, findings.finding FROM rechecks
+                         JOIN findings ON findings.campaign = seen_in AND id = rechecks.finding
+                         WHERE rechecks.campaign = $1 ORDER BY seen_in DESC, place";
+            let earlier: Vec<(FarmId, Json<Recheck>, Json<Finding>)> =
+                sql.rows(query, values![id])?;
+            let mut rechecks = Vec::new();
+            for (seen_in, Json(recheck), Json(finding)) in earlier {
+                let is_listed = findings.iter().any(|view| view.finding.is_called(&finding.id));
+                if let Some(label) = recheck.label().filter(|_| !is_listed) {
+                    findings.push(view(sql, seen_in, label, finding)?);
+                }
+                rechecks.push(recheck);
+            }
+            Ok(Results { status, catalog, totals: tally.totals, examples, findings, rechecks })
+        })
+    }
+
+    /// A campaign, as a state directory takes it. Until it finishes, its findings may lag a little.
+    pub fn export(&self, id: FarmId) -> Result<Import, Error> {
+        self.database.read(|sql| {
+            let (status, catalog, tally) = outline(sql, id)?;
+            let query = "SELECT finding, members FROM findings WHERE campaign = $1 ORDER BY place";
+            let mut findings = Vec::new();
+            for (Json(finding), Packed(gaps)) in sql.rows(query, values![id])? {
+                let finding = view(sql, id, Label::New, finding)?.finding;
+                findings.push((finding, crate::database::grouper::from_gaps(gaps)));
+            }
+            let query = "SELECT recheck FROM rechecks WHERE campaign = $1";
+            let rechecks = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
+            let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
+            let examples = findings.iter().map(|(it, _)| it.example_seed.0.cast_signed()).collect();
+            let plans = guided_plans(sql, id, examples)?;
+            let Status { build_id, goal, .. } = status;
+            Ok(Import { build_id, catalog, goal, checked, tally, findings, rechecks, plans })
+        })
+    }
+
+    /// The page that a worker drew for a finding, if there is one yet. Its text comes from a build.
+    pub fn diagram(&self, id: FarmId, finding: &FindingId) -> Result<Option<String>, Error> {
+        let query = "SELECT page FROM findings JOIN diagrams USING (campaign, seed)
+                     WHERE campaign = $1 AND id = $2";
+        let page = self.database.read(|sql| sql.maybe(query, values![id, &*finding.0]))?;
+        Ok(page.map(|Packed(page)| page))
+    }
+}
+
+/// The plans of the short runs among `examples`, and of as many others as a copy should hold.
+fn guided_plans(
+    sql: &mut Sql,
+    id: FarmId,
+    examples: Vec<i64>,
+) -> Result<BTreeMap<Seed, Plan>, Error> {
+    let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+    let mut rows = sql.rows(query, values![examples, id])?;
+    let query = "SELECT seed, plan FROM plans WHERE campaign = $1 ORDER BY seed LIMIT $2";
+    rows.extend(sql.rows(query, values![id, PLANS_EXPORTED])?);
+    Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
+}
+
+pub(super) fn listed(seeds: &RangeSet<u64>) -> Vec<SeedRange> {
+    seeds.iter().filter_map(|range| SeedRange::new(range.start, range.end).ok()).collect()
+}
+
+fn outline(sql: &mut Sql, id: FarmId) -> Result<(Status, Catalog, Tally), Error> {
+    let status = status(sql, id)?;
+    let Json(catalog) = sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![id])?;
+    let mut tally = tally(sql, id)?;
+    // Pieces count the time on their own cores, which overlap.
+    tally.totals.elapsed = status.elapsed;
+    Ok((status, catalog, tally))
+}
+
+fn view(
+    sql: &mut Sql,
+    campaign: FarmId,
+    label: Label,
+    mut finding: Finding,
+) -> Result<FindingView, Error> {
+    let (build, Json(confirmation), has_diagram): (String, Json<Option<Confirmation>>, _) = sql.one(
+        "SELECT build,
+             coalesce((SELECT confirmation FROM confirmations WHERE campaign = $1 AND seed = $2), 'null'),
+             (SELECT count(*) FROM diagrams WHERE campaign = $1 AND seed = $2)
+         FROM campaigns WHERE id = $1",
+        values![campaign, finding.example_seed],
+    )?;
+    let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
+    finding.replayed &= confirmation.as_ref().is_none_or(|it| it.same);
+    Ok(FindingView { finding, label, campaign, build_id, confirmation, has_diagram })
+}

@@ -1,0 +1,222 @@
+//! A thin layer over two databases, so that each statement is written once.
+//!
+//! Statements are in PostgreSQL's dialect, with `NOW_MS` for its clock. Changes are queued, and
+//! travel with the next query or the commit, so a transaction costs a few round trips however
+//! many rows it writes. A query whose answer can wait travels the same way.
+
+mod later;
+mod postgres;
+mod sqlite;
+mod value;
+
+pub(crate) use later::Later;
+pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
+
+use crate::database::Error;
+use std::sync::{Mutex, PoisonError};
+
+pub(crate) struct Statement {
+    text: &'static str,
+    /// How many rows `ROWS` in the text stands for. They share the values equally.
+    rows: usize,
+    values: Vec<Value>,
+}
+
+impl Statement {
+    /// What tells it from other prepared statements.
+    fn shape(&self) -> (&'static str, usize) {
+        (self.text, self.rows)
+    }
+
+    fn expanded(&self) -> String {
+        let width = self.values.len() / self.rows;
+        let row = |row: usize| {
+            let places: Vec<_> = (1..=width).map(|it| format!("${}", row * width + it)).collect();
+            format!("({})", places.join(", "))
+        };
+        self.text.replace("ROWS", &(0..self.rows).map(row).collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// One connection. Dropping it rolls back whatever it had begun.
+trait Connection: Send {
+    /// Runs statements in order, and gives the rows of each.
+    fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error>;
+
+    /// Runs several statements that have no parameters.
+    fn script(&mut self, text: &str) -> Result<(), Error>;
+}
+
+/// What differs between the databases, beyond the wording of statements.
+trait Backend: Send + Sync {
+    fn connect(&self) -> Result<Box<dyn Connection>, Error>;
+
+    fn dialect(&self) -> &'static Dialect;
+}
+
+struct Dialect {
+    /// Begins a transaction that sees one moment throughout.
+    begin_reading: &'static str,
+    begin_writing: &'static str,
+    /// Keeps others from making the tables at the same time.
+    lock_schema: &'static str,
+    count_farm_tables: &'static str,
+    /// Frees the space of rows that were replaced, in the tables where that happens all the time.
+    vacuum: &'static str,
+}
+
+pub(crate) struct Database {
+    backend: Box<dyn Backend>,
+    idle: Mutex<Vec<Box<dyn Connection>>>,
+    /// Writers take turns in any case. This keeps all but one of a process's from polling for theirs.
+    writing: Mutex<()>,
+}
+
+/// A transaction.
+pub(crate) struct Sql {
+    connection: Box<dyn Connection>,
+    queued: Vec<Statement>,
+    /// Where to put the rows of the queries among those, by their places.
+    awaited: Vec<(usize, later::Slot)>,
+}
+
+impl Database {
+    pub fn new(location: &str) -> Result<Database, Error> {
+        let backend: Box<dyn Backend> = match location.split_once("://") {
+            Some(("postgres" | "postgresql", _)) => Box::new(postgres::Postgres::new(location)?),
+            Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
+            None => Box::new(sqlite::Sqlite::new(location)?),
+        };
+        Ok(Database { backend, idle: Mutex::default(), writing: Mutex::default() })
+    }
+
+    /// Makes the tables unless they are there, and tells `then` whether it did.
+    pub fn set_up<T>(
+        &self,
+        schema: &str,
+        then: impl FnOnce(&mut Sql, bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let dialect = self.backend.dialect();
+        self.write(|sql| {
+            sql.change(dialect.lock_schema, values![]);
+            let is_new = sql.one::<i64>(dialect.count_farm_tables, values![])? == 0;
+            if is_new {
+                sql.connection.script(schema)?;
+            }
+            then(sql, is_new)
+        })
+    }
+
+    pub fn read<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        self.transact(self.backend.dialect().begin_reading, work)
+    }
+
+    /// For a single query, which needs no transaction, and so takes a single round trip.
+    pub fn ask<T>(&self, query: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        self.connected(|sql| match query(sql) {
+            Err(Error::Unavailable(why)) => Err(Error::Unavailable(why)),
+            answer => Ok(answer),
+        })?
+    }
+
+    pub fn write<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        self.transact(self.backend.dialect().begin_writing, work)
+    }
+
+    pub fn vacuum(&self) -> Result<(), Error> {
+        self.connected(|sql| sql.connection.script(self.backend.dialect().vacuum))
+    }
+
+    fn transact<T>(
+        &self,
+        begin: &'static str,
+        work: impl FnOnce(&mut Sql) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.connected(|sql| {
+            sql.change(begin, values![]);
+            let result = work(sql);
+            match result {
+                Ok(_) => sql.change("COMMIT", values![]),
+                Err(Error::Unavailable(why)) => return Err(Error::Unavailable(why)),
+                Err(_) => sql.change("ROLLBACK", values![]),
+            }
+            sql.flush().map(|()| result)
+        })?
+    }
+
+    fn connected<T>(&self, work: impl FnOnce(&mut Sql) -> Result<T, Error>) -> Result<T, Error> {
+        let idle = || self.idle.lock().unwrap_or_else(PoisonError::into_inner);
+        let connection = idle().pop();
+        let connection = connection.map_or_else(|| self.backend.connect(), Ok)?;
+        let mut sql = Sql { connection, queued: Vec::new(), awaited: Vec::new() };
+        let result = work(&mut sql);
+        match result {
+            Ok(_) => idle().push(sql.connection),
+            // The others lead to the same server, and each would cost a timeout to find out.
+            Err(_) => idle().clear(),
+        }
+        result
+    }
+}
+
+impl Sql {
+    /// Queues a statement. If it fails, so does the next query or the commit.
+    pub fn change(&mut self, text: &'static str, values: Vec<Value>) {
+        self.queued.push(Statement { text, rows: 1, values });
+    }
+
+    /// Queues an insertion of many rows, for which the text has `ROWS`. They go in groups of a few
+    /// sizes, so that there are few statements both to prepare and to send.
+    pub fn insert(&mut self, text: &'static str, rows: Vec<Row>) {
+        let mut rest = rows.into_iter();
+        for rows in [64, 8, 1] {
+            while rest.len() >= rows {
+                let values = rest.by_ref().take(rows).flatten().collect();
+                self.queued.push(Statement { text, rows, values });
+            }
+        }
+    }
+
+    /// Queues a query. Its rows are there once something else has been sent, if only the commit.
+    pub fn later<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Later<T> {
+        let (later, slot) = Later::new(text);
+        self.awaited.push((self.queued.len(), slot));
+        self.change(text, values);
+        later
+    }
+
+    pub fn rows<T: Columns>(
+        &mut self,
+        text: &'static str,
+        values: Vec<Value>,
+    ) -> Result<Vec<T>, Error> {
+        let later = self.later(text, values);
+        self.flush()?;
+        later.rows()
+    }
+
+    pub fn maybe<T: Columns>(
+        &mut self,
+        text: &'static str,
+        values: Vec<Value>,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.rows(text, values)?.pop())
+    }
+
+    pub fn one<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Result<T, Error> {
+        let later = self.later(text, values);
+        self.flush()?;
+        later.one()
+    }
+
+    /// Sends what is queued.
+    pub fn flush(&mut self) -> Result<(), Error> {
+        let awaited = std::mem::take(&mut self.awaited);
+        let mut answers = self.connection.run(&std::mem::take(&mut self.queued))?;
+        for (place, slot) in awaited {
+            slot.set(Some(std::mem::take(&mut answers[place])));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,246 @@
+//! How far a campaign has got, and what it may still hand out.
+
+use super::{Alphabet, price, span};
+use crate::api::{Ending, FarmId, Priority, Status};
+use rangemap::RangeSet;
+use reprise_campaign::{Goal, Mode, SeedRange};
+use reprise_driver::runner::BuildId;
+use reprise_plan::Seed;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+/// Grouping holds a campaign's failures in a coordinator's memory, at 200 to 450 bytes each.
+const FAILURES_MAX: u64 = 1_000_000;
+/// What a seed is taken to cost until one has been measured.
+const GUESS: Duration = Duration::from_secs(1);
+const LEASE_SEEDS_MAX: u64 = 10_000;
+/// How long a worker that could not run a build is spared from it.
+const COMPLAINT_LIFE: i64 = 60_000;
+/// The same for one that gave a lease back, so that it is not the first to be offered that again.
+const REFUSAL_LIFE: i64 = 4_000;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub owner: String,
+    pub system: String,
+    pub build: BuildId,
+    pub priority: Priority,
+    /// Without its profile, which may be long.
+    pub goal: Goal,
+    pub submitted: i64,
+    pub started: Option<i64>,
+    pub ending: Option<Ending>,
+    pub finished: Option<i64>,
+
+    /// Each of the goal's seeds is either here, or leased, or checked.
+    pub unissued: RangeSet<u64>,
+    pub seeds_leased: u64,
+    pub seeds_checked: u64,
+    /// The failures on record, of seeds and of short runs.
+    pub seeds_failed: u64,
+    /// Whether any of those has a symptom that is not ignored.
+    pub has_found: bool,
+    pub guided_runs: u64,
+    /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
+    #[serde(default)]
+    pub failed_ahead: RangeSet<u64>,
+    pub leases: usize,
+    pub cpu: Duration,
+    pub shrink_cpu: Duration,
+    /// The CPU time of the checked seeds alone, and the time for which they held cores.
+    pub seeds_cpu: Duration,
+    pub seeds_held: Duration,
+    /// Its place among its owner's campaigns: the one that has used least is served next.
+    pub used: i64,
+
+    /// A digest of each class of failure, by its number.
+    pub classes: Vec<i64>,
+    pub alphabet: Alphabet,
+    pub examinations: u64,
+    pub rechecks: u64,
+    pub shrinking: usize,
+    pub findings: usize,
+    pub findings_shrunk: usize,
+    /// The example seeds whose diagrams have been asked for.
+    pub drawn: BTreeSet<Seed>,
+    /// The count of checked seeds at which another pass is to be repeated.
+    pub next_witness: u64,
+    pub claim: Option<Claim>,
+
+    /// When each worker last gave back a lease untouched.
+    pub refusals: BTreeMap<i64, i64>,
+    /// When each worker last failed to run the build.
+    pub complaints: BTreeMap<i64, i64>,
+    /// The time and the words of the first complaint since the last result.
+    pub trouble: Option<(i64, String)>,
+}
+
+/// Which coordinator groups the campaign's failures, so that only one need hold them.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub grouper: u64,
+    pub until: i64,
+}
+
+impl Progress {
+    pub fn new(
+        owner: &str,
+        system: &str,
+        build: BuildId,
+        goal: &Goal,
+        priority: Priority,
+        now: i64,
+    ) -> Progress {
+        Progress {
+            owner: owner.into(),
+            system: system.into(),
+            build,
+            priority,
+            goal: Goal { profile: None, ..goal.clone() },
+            submitted: now,
+            started: None,
+            ending: None,
+            finished: None,
+            unissued: [goal.seeds.numbers()].into(),
+            seeds_leased: 0,
+            seeds_checked: 0,
+            seeds_failed: 0,
+            guided_runs: 0,
+            has_found: false,
+            failed_ahead: RangeSet::new(),
+            leases: 0,
+            cpu: Duration::ZERO,
+            shrink_cpu: Duration::ZERO,
+            seeds_cpu: Duration::ZERO,
+            seeds_held: Duration::ZERO,
+            used: 0,
+            classes: Vec::new(),
+            alphabet: Alphabet::default(),
+            examinations: 0,
+            rechecks: 0,
+            shrinking: 0,
+            findings: 0,
+            findings_shrunk: 0,
+            drawn: BTreeSet::new(),
+            next_witness: 0,
+            claim: None,
+            refusals: BTreeMap::new(),
+            complaints: BTreeMap::new(),
+            trouble: None,
+        }
+    }
+
+    /// Which of the farm's [shares](super::Farm::shares) it draws on.
+    pub fn tier(&self) -> usize {
+        usize::from(self.priority == Priority::Background)
+    }
+
+    /// Whether it was stopped from outside, and so is to get no more work of any kind.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(self.ending, Some(Ending::Cancelled | Ending::Broken(_)))
+    }
+
+    /// Whether its owner is still waiting for a first sign of life.
+    pub fn is_fresh(&self) -> bool {
+        self.seeds_checked + self.seeds_leased == 0
+    }
+
+    pub fn spares(&self, worker: i64, now: i64) -> bool {
+        self.complaints.get(&worker).is_some_and(|&at| now - at < COMPLAINT_LIFE)
+            || self.refusals.get(&worker).is_some_and(|&at| now - at < REFUSAL_LIFE)
+    }
+
+    /// Ends the search if the goal is reached.
+    pub fn settle(&mut self, now: i64) {
+        self.complaints.retain(|_, at| now - *at < COMPLAINT_LIFE);
+        self.refusals.retain(|_, at| now - *at < REFUSAL_LIFE);
+        let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
+            || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
+            || (self.goal.first && self.has_found);
+        let reached = if self.seeds_checked == self.goal.seeds.count() {
+            Some(Ending::Complete)
+        } else if self.seeds_failed >= FAILURES_MAX {
+            Some(Ending::Flooded)
+        } else {
+            at_limit.then_some(Ending::Limit)
+        };
+        self.ending = self.ending.take().or(reached);
+    }
+
+    /// Has it grouped, and finished, again after a late failure. The time between is not counted.
+    pub fn reopen(&mut self, now: i64) {
+        if let Some(finished) = self.finished.take() {
+            self.started = self.started.map(|started| started + now - finished);
+        }
+    }
+
+    /// How many more seeds it can hand out now. Those on lease are as good as paid for.
+    pub fn available(&self) -> u64 {
+        let unissued = self.goal.seeds.count() - self.seeds_checked - self.seeds_leased;
+        let affordable = self.goal.budget.map_or(u64::MAX, |budget| {
+            let seeds = budget.saturating_sub(self.cpu).div_duration_f64(self.each(self.seeds_cpu));
+            (seeds.ceil() as u64).saturating_sub(self.seeds_leased)
+        });
+        if self.ending.is_some() { 0 } else { unissued.min(affordable) }
+    }
+
+    /// Takes the lowest unissued seeds: enough for `target`, but few while their speed is in doubt,
+    /// and few near the end, so that all `cores` finish together. Also gives their likely price.
+    pub fn issue(&mut self, target: Duration, cores: u64) -> (SeedRange, Duration) {
+        let each = self.each(self.seeds_held);
+        let count = (target.div_duration_f64(each) as u64)
+            .min(self.seeds_checked.saturating_mul(2))
+            .min(self.available().div_ceil(cores))
+            .clamp(1, LEASE_SEEDS_MAX);
+        let Range { start, end } = self.unissued.first().expect("some are available").clone();
+        let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
+        self.unissued.remove(seeds.numbers());
+        self.seeds_leased += seeds.count();
+        (seeds, price(self.each(self.seeds_cpu), each) * seeds.count() as u32)
+    }
+
+    /// How long this many of its seeds are likely to hold a core.
+    pub fn time_for(&self, seeds: u64) -> Duration {
+        self.each(self.seeds_held) * seeds as u32
+    }
+
+    fn each(&self, all: Duration) -> Duration {
+        match self.seeds_checked {
+            0 => GUESS,
+            seeds => all.div_f64(seeds as f64).max(Duration::from_micros(10)),
+        }
+    }
+
+    pub fn elapsed(&self, now: i64) -> Duration {
+        span(self.started.map_or(0, |started| self.finished.unwrap_or(now) - started))
+    }
+
+    /// `goal` is the whole goal, with its profile.
+    pub fn status(self, id: FarmId, goal: Goal, now: i64) -> Status {
+        let elapsed = self.elapsed(now);
+        Status {
+            id,
+            done: goal.done(self.seeds_checked, self.cpu, elapsed),
+            owner: self.owner,
+            system: self.system,
+            build_id: self.build,
+            seeds_checked: if goal.mode == Mode::Guided { 0 } else { self.seeds_checked },
+            goal,
+            priority: self.priority,
+            submitted: self.submitted / 1000,
+            ending: self.ending,
+            finished: self.finished.is_some(),
+            guided_runs: self.guided_runs,
+            seeds_failed: self.seeds_failed,
+            findings: self.findings,
+            findings_shrunk: self.findings_shrunk,
+            classes: self.classes.len(),
+            cpu: self.cpu,
+            elapsed,
+            leases: self.leases,
+            shrinking: self.shrinking,
+        }
+    }
+}

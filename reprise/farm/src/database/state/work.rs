@@ -1,0 +1,140 @@
+//! Workers, and what they are given to do.
+
+use super::Census;
+use crate::api::{FarmId, Witness};
+use reprise_driver::runner::Clue;
+use reprise_driver::triage::FindingId;
+use reprise_plan::{Plan, Seed, TraceHash};
+use serde::{Deserialize, Serialize};
+
+/// How long a job waits for another machine before it takes any.
+const CHOOSY_FOR: i64 = 30_000;
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Worker {
+    /// A digest of its token's number and its secret key.
+    pub id: i64,
+    pub seen: i64,
+    pub name: String,
+    pub machine: String,
+    pub cores: u32,
+    pub seeds_checked: u64,
+    pub trouble: String,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    pub worker: i64,
+    pub campaign: FarmId,
+    pub granted: i64,
+    pub renewed: i64,
+    /// How many of its pieces are on record.
+    pub pieces: u32,
+    /// The time that its owner has been charged for, beyond what those pieces took.
+    pub prepaid: i64,
+    pub work: Work,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    /// Those before `next` have their results.
+    Seeds {
+        start: u64,
+        next: u64,
+        until: u64,
+    },
+    Job(u64),
+}
+
+/// Work other than seeds.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub campaign: FarmId,
+    pub chore: Chore,
+    /// When it began to wait.
+    pub since: i64,
+    pub leased: bool,
+    /// Where it had better not run: where its subject came from, or where it failed.
+    pub avoid: Option<Origin>,
+    /// Adds up the attempts that came to nothing.
+    pub setbacks: u32,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Chore {
+    Shrink(Seed),
+    /// Repeat a shrunk plan, which failed with this trace on this machine.
+    Confirm(Witness, String),
+    /// Repeat a seed, which passed with this trace on this machine.
+    Compare(Witness, String),
+    /// Take one machine's turn in finding where its run differs from another machine's.
+    Locate(Box<Mismatch>),
+    /// Run the plan that this campaign had for this finding.
+    Recheck(FarmId, FindingId),
+    /// Draw the finding that has this example.
+    Diagram(Seed),
+}
+
+/// A seed that had different traces on two machines.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Mismatch {
+    pub seed: Seed,
+    pub plan: Plan,
+    /// The machine whose turn it is comes first.
+    pub sides: [Side; 2],
+    /// The latest answer of either machine.
+    pub clue: Option<Clue>,
+    pub turns: u32,
+}
+
+/// How a seed ran on one machine.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Side {
+    pub machine: String,
+    pub trace_hash: TraceHash,
+    /// Whether it passed, or how it failed, in words.
+    pub ending: String,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    worker: i64,
+    machine: String,
+}
+
+impl Worker {
+    pub fn origin(&self) -> Origin {
+        Origin { worker: self.id, machine: self.machine.clone() }
+    }
+}
+
+impl Job {
+    /// Whether it may hold a core for minutes.
+    pub fn is_long(&self) -> bool {
+        matches!(self.chore, Chore::Shrink(_))
+    }
+
+    /// Whether its campaign's results may depend on it.
+    pub fn is_awaited(&self) -> bool {
+        !matches!(self.chore, Chore::Diagram(_))
+    }
+
+    pub fn has_waited(&self, now: i64) -> bool {
+        now - self.since >= CHOOSY_FOR
+    }
+
+    /// Whether a worker is on the machine that it needs, or as far from what it avoids as this
+    /// farm allows.
+    pub fn suits(&self, worker: &Worker, census: Census) -> bool {
+        if let Chore::Locate(mismatch) = &self.chore {
+            return mismatch.sides[0].machine == worker.machine;
+        }
+        self.avoid.as_ref().is_none_or(|avoid| match census {
+            Census { machines: 2.., .. } => avoid.machine != worker.machine,
+            Census { workers: 2.., .. } => avoid.worker != worker.id,
+            _ => true,
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Tokens, of which only hashes are kept.
+
+use crate::api::{NewToken, Role, TokenInfo};
+use crate::database::sql::{Json, values};
+use crate::database::{Error, Record};
+use std::collections::HashMap;
+
+/// Every token, as it was at one moment.
+#[derive(Default)]
+pub struct Tokens(HashMap<Vec<u8>, TokenInfo>);
+
+/// Secrets are long and random, so a fast hash without salt is enough.
+fn hash(secret: &str) -> Vec<u8> {
+    blake3::hash(secret.as_bytes()).as_bytes().into()
+}
+
+impl Tokens {
+    /// A name for a token that only its holder can work out, and that does not give its secret away.
+    pub fn digest(secret: &str) -> String {
+        blake3::hash(secret.as_bytes()).to_string()
+    }
+
+    /// The token with this digest, unless it has been revoked.
+    pub fn find(&self, digest: &str) -> Option<&TokenInfo> {
+        let hash = blake3::Hash::from_hex(digest).ok()?;
+        self.0.get(hash.as_slice()).filter(|token| !token.revoked)
+    }
+}
+
+impl Record {
+    /// Makes a token, unless that has been done already.
+    pub fn create_token(&self, token: &NewToken) -> Result<TokenInfo, Error> {
+        token.check().map_err(Error::Invalid)?;
+        let NewToken { name, role, secret } = token;
+        self.turn(|turn| {
+            turn.sql.change(
+                "INSERT INTO tokens
+                 VALUES ((SELECT count(*) + 1 FROM tokens), $1, $2, $3, $4, 0) ON CONFLICT DO NOTHING",
+                values![hash(&secret.0), &**name, Json(role), turn.now],
+            );
+            let query = "SELECT hash, id, name, role, created, revoked FROM tokens WHERE hash = $1";
+            let (_, made) = read(turn.sql.one(query, values![hash(&secret.0)])?);
+            if (&made.name, made.role, made.revoked) != (name, *role, false) {
+                return Err(Error::Invalid("that secret has been used before".into()));
+            }
+            Ok(made)
+        })
+    }
+
+    /// Revokes a token for good.
+    pub fn revoke_token(&self, id: u32) -> Result<(), Error> {
+        let revoke = "UPDATE tokens SET revoked = 1 WHERE id = $1 RETURNING id";
+        let found: Option<u32> = self.turn(|turn| turn.sql.maybe(revoke, values![id]))?;
+        found.map(drop).ok_or_else(|| Error::Unknown(format!("token {id}")))
+    }
+
+    /// Every token, the earliest first.
+    pub fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
+        let mut tokens: Vec<_> = self.tokens_by_secret()?.0.into_values().collect();
+        tokens.sort_by_key(|token| token.id);
+        Ok(tokens)
+    }
+
+    /// Every token, to check requests against.
+    pub fn tokens_by_secret(&self) -> Result<Tokens, Error> {
+        let query = "SELECT hash, id, name, role, created, revoked FROM tokens";
+        let rows = self.database.ask(|sql| sql.rows(query, values![]))?;
+        Ok(Tokens(rows.into_iter().map(read).collect()))
+    }
+}
+
+fn read(row: (Vec<u8>, u32, String, Json<Role>, i64, bool)) -> (Vec<u8>, TokenInfo) {
+    let (hash, id, name, Json(role), created, revoked) = row;
+    (hash, TokenInfo { id, name, role, created: created / 1000, revoked })
+}

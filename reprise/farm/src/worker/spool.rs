@@ -1,0 +1,77 @@
+//! What a worker would have said next, kept on disk in case it is killed.
+//!
+//! Each life of a worker has its own key and its own file. A successor says an earlier life's last
+//! words under that life's key, and never takes up its leases. So a file that is old, or is read
+//! twice, can only repeat pieces, which a coordinator ignores.
+
+use crate::api::{Key, Piece};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// A worker's unacknowledged pieces, with one more to end each lease that they leave open.
+#[derive(Serialize, Deserialize)]
+pub struct Testament {
+    pub key: Key,
+    pub pieces: Vec<Piece>,
+}
+
+pub struct Spool {
+    folder: PathBuf,
+    file: PathBuf,
+    written: Vec<u8>,
+    is_failing: bool,
+}
+
+impl Spool {
+    /// A new spool, and the files that earlier lives left.
+    pub fn open(home: &Path) -> (Spool, Vec<PathBuf>) {
+        let folder = home.join("spool");
+        let left = fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
+        let file = folder.join(format!("{:016x}.json", fastrand::u64(..)));
+        (Spool { folder, file, written: Vec::new(), is_failing: false }, left.collect())
+    }
+
+    /// Reads what an earlier life left. A file that is torn was never synced, and so had nothing
+    /// in it but passes.
+    pub fn read(file: &Path) -> Option<Testament> {
+        serde_json::from_slice(&fs::read(file).ok()?).ok()
+    }
+
+    /// Replaces what is kept. If the disk is full the pieces are still sent, and at worst their
+    /// seeds are run again.
+    pub fn keep(&mut self, testament: &Testament) {
+        let text = serde_json::to_vec(testament).expect("pieces are plain data");
+        if text == self.written {
+            return;
+        }
+        let kept = match &testament.pieces[..] {
+            [] => fs::remove_file(&self.file).or(Ok(())),
+            pieces => self.write(&text, pieces.iter().any(is_precious)),
+        };
+        if let (Err(error), false) = (&kept, self.is_failing) {
+            tracing::warn!(%error, "cannot write the spool; results wait in memory");
+        }
+        self.is_failing = kept.is_err();
+        if kept.is_ok() {
+            self.written = text;
+        }
+    }
+
+    fn write(&self, text: &[u8], sync: bool) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+        draft.write_all(text)?;
+        if sync {
+            draft.as_file().sync_all()?;
+        }
+        draft.persist(&self.file)?;
+        if sync { File::open(&self.folder)?.sync_all() } else { Ok(()) }
+    }
+}
+
+/// Whether a piece is worth a sync. A failure may not happen again, if it comes of a leak.
+pub fn is_precious(piece: &Piece) -> bool {
+    !piece.batch.failures.is_empty() || !piece.batch.examinations.is_empty()
+}

@@ -1,0 +1,213 @@
+//! Coordinators as their clients see them, over real sockets, on both databases.
+
+use reprise_farm::api::{Client, Ending, Error, FarmId, NewToken, Role, Status};
+use reprise_farm::coordinator::{Config, Coordinator, Record, Tls};
+use reprise_farm::fixtures::{Database, StandIn, on_both_databases, own_address, pretend};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+on_both_databases!(
+    a_hunt_carries_on_through_another_coordinator,
+    each_request_needs_the_right_token,
+    a_malformed_request_gets_a_clear_error_and_changes_nothing,
+    over_tls_a_client_trusts_only_its_authority,
+);
+
+fn config(database: &Database) -> Config {
+    Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&database.location()) }
+}
+
+fn token(database: &Database, name: &str, role: Role) -> String {
+    let token = NewToken::new(name, role);
+    Record::open(&database.location()).unwrap().create_token(&token).unwrap();
+    token.secret.0
+}
+
+fn until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed().as_secs() < 180, "it never happened");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn submit(user: &Client, seeds: &str) -> FarmId {
+    user.upload(b"build").unwrap();
+    user.submit(&pretend::submission("build", seeds)).unwrap().id
+}
+
+fn stand_in(name: &str) -> StandIn {
+    StandIn::new(name, |seed| seed.0.is_multiple_of(5).then(|| "lost write".into()))
+}
+
+fn work_until(user: &Client, id: FarmId, crew: &mut [(Client, StandIn)], done: fn(Status) -> bool) {
+    until(|| {
+        for (client, worker) in &mut *crew {
+            worker.work(u64::MAX);
+            worker.obey(client.exchange(&worker.exchange()).unwrap());
+        }
+        done(user.status(id).unwrap())
+    });
+}
+
+/// Sends bytes as they are, and gives the status and the body of the answer.
+fn raw(coordinator: &Coordinator, request: &str, headers: &str, body: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(coordinator.url().trim_start_matches("http://")).unwrap();
+    let request =
+        format!("{request} HTTP/1.1\r\nhost: farm\r\nconnection: close\r\n{headers}\r\n{body}");
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+fn send(coordinator: &Coordinator, token: &str, request: &str, body: &str) -> (u16, String) {
+    let headers = format!("authorization: Bearer {token}\r\ncontent-length: {}\r\n", body.len());
+    raw(coordinator, request, &headers, body)
+}
+
+fn a_hunt_carries_on_through_another_coordinator(database: Database) {
+    let first = Coordinator::start(Config { listen: own_address(), ..config(&database) }).unwrap();
+    // Nothing answers at the second address yet, so every client settles on the first.
+    let second = std::net::TcpListener::bind(own_address()).unwrap().local_addr().unwrap();
+    let urls = format!("{},http://{second}", first.url());
+    let client = |name, role| Client::new(&urls, &token(&database, name, role), None).unwrap();
+    let user = client("ann", Role::User);
+    let mut crew = ["a", "b", "c"].map(|name| (client(name, Role::Worker), stand_in(name)));
+    let id = submit(&user, "0..200");
+    work_until(&user, id, &mut crew, |status| status.seeds_checked > 30);
+
+    first.stop();
+    let _second = Coordinator::start(Config { listen: second, ..config(&database) }).unwrap();
+    work_until(&user, id, &mut crew, |status| status.finished);
+    let status = user.status(id).unwrap();
+    assert_eq!((status.ending, status.findings_shrunk), (Some(Ending::Complete), 1));
+    assert!(user.failing_seeds(id).unwrap().iter().map(|it| it.0).eq((0..200).step_by(5)));
+    assert_eq!(user.audit(id).unwrap().problems, [""; 0]);
+    assert_eq!(crew[0].0.download(&status.build_id).unwrap(), b"build");
+}
+
+fn each_request_needs_the_right_token(database: Database) {
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let roles =
+        [("ann", Role::User), ("crew", Role::Worker), ("root", Role::Admin), ("bob", Role::User)];
+    let [user, worker, admin, other] = roles.map(|(name, role)| token(&database, name, role));
+    let client = |token| Client::new(coordinator.url(), token, None).unwrap();
+    let (id, build) = (submit(&client(&user), "0..9"), pretend::build("build").0);
+
+    let about = ["", "/audit", "/export", "/failing", "/results"];
+    let mut requests =
+        about.map(|it| (format!("GET /v1/campaigns/{id}{it}"), vec![&worker])).to_vec();
+    requests.extend([
+        (format!("GET /v1/builds/{build}"), vec![]),
+        (format!("PUT /v1/builds/{build}"), vec![&worker]),
+        (format!("GET /v1/builds/{build}/size"), vec![&worker]),
+        ("GET /v1/campaigns".into(), vec![&worker]),
+        ("POST /v1/campaigns".into(), vec![&worker]),
+        (format!("POST /v1/campaigns/{id}/cancel"), vec![&worker, &other]),
+        ("POST /v1/exchange".into(), vec![&user, &admin]),
+        ("GET /v1/overview".into(), vec![&worker]),
+        ("GET /v1/tokens".into(), vec![&user, &worker]),
+        ("POST /v1/tokens".into(), vec![&user, &worker]),
+        ("POST /v1/tokens/1/revoke".into(), vec![&user, &worker]),
+    ]);
+    for (request, wrong) in requests {
+        assert_eq!(raw(&coordinator, &request, "", "").0, 401, "{request}");
+        assert_eq!(send(&coordinator, "guess", &request, "").0, 401, "{request}");
+        for token in wrong {
+            assert_eq!(send(&coordinator, token, &request, "").0, 403, "{request}");
+        }
+    }
+    assert_eq!(client(&user).status(id).unwrap().ending, None);
+    assert_eq!(client(&admin).cancel(id).unwrap().ending, Some(Ending::Cancelled));
+
+    client(&admin).revoke_token(1).unwrap();
+    until(|| matches!(client(&user).status(id), Err(Error::Refused { status: 401, .. })));
+}
+
+fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: Database) {
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [user, crew] = [Role::User, Role::Worker].map(|role| token(&database, "ann", role));
+    let client = |token| Client::new(coordinator.url(), token, None).unwrap();
+    let id = submit(&client(&user), "0..9");
+    let mut worker = stand_in("worker");
+    worker.obey(client(&crew).exchange(&worker.exchange()).unwrap());
+    worker.work(1);
+    let report = serde_json::to_string(&worker.exchange()).unwrap();
+    let submission = serde_json::to_string(&pretend::submission("build", "5..6")).unwrap();
+    let upload = format!("PUT /v1/builds/{}", pretend::build("other").0);
+    let (submit, exchange) = ("POST /v1/campaigns", "POST /v1/exchange");
+
+    for (token, request, body, complaint) in [
+        (&user, submit, "{".into(), "EOF"),
+        (&user, submit, submission.replace("5..6", "6..5"), "goal.seeds: range 6..5 is empty"),
+        (&user, submit, submission.replace("normal", "canary"), "only the farm"),
+        (&user, submit, submission.replace("pretend", "\\u0000"), "printable"),
+        (&user, "GET /v1/campaigns/hunt-1", String::new(), "as farm-12 would"),
+        (&user, "GET /v1/campaigns/farm-99", String::new(), "farm-99 is unknown"),
+        (&user, "GET /v2/campaigns", String::new(), "speaks version 1"),
+        (&user, &upload, "not a build".into(), "not compressed with zstd"),
+        (&crew, exchange, report.replace("\"cores\":1", "\"cores\":0"), "`cores` must be"),
+        (&crew, exchange, report.replace("\"0..1\"", "\"1..2\""), "one of the piece's seeds"),
+        (&crew, exchange, report.replace("\"seeds_failed\":1", "\"seeds_failed\":0"), "must count"),
+        (
+            &crew,
+            exchange,
+            report.replace("\"secs\":1,", "\"secs\":18446744073709551615,"),
+            "a week",
+        ),
+    ] {
+        let (status, answer) = send(&coordinator, token, request, &body);
+        assert!(matches!(status, 400 | 404) && answer.contains(complaint), "{complaint}: {answer}");
+    }
+    for request in [submit, &upload] {
+        let headers = format!("authorization: Bearer {user}\r\ncontent-length: 99999999\r\n");
+        assert_eq!(raw(&coordinator, request, &headers, "").0, 413);
+    }
+    let [status] = &client(&user).campaigns().unwrap()[..] else { panic!("not one campaign") };
+    assert_eq!((status.id, status.seeds_checked, status.leases), (id, 0, 1));
+    assert_eq!(send(&coordinator, &crew, exchange, &report).0, 200);
+    assert_eq!(client(&user).status(id).unwrap().seeds_failed, 1);
+}
+
+fn over_tls_a_client_trusts_only_its_authority(database: Database) {
+    let folder = tempfile::tempdir().unwrap();
+    let [real, impostor] = ["real", "impostor"].map(|name| {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let [certificate, key] =
+            ["crt", "key"].map(|it| folder.path().join(name).with_extension(it));
+        std::fs::write(&certificate, identity.cert.pem()).unwrap();
+        std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+        Tls { certificate, key }
+    });
+    let coordinator = Coordinator::start(Config { tls: Some(real.clone()), ..config(&database) });
+    let (coordinator, user) = (coordinator.unwrap(), token(&database, "ann", Role::User));
+    let client = |url: &str, authority| Client::new(url, &user, authority).unwrap();
+    let (url, plain) = (coordinator.url(), coordinator.url().replace("https", "http"));
+
+    assert!(client(url, Some(&real.certificate)).campaigns().is_ok());
+    for wrong in [client(url, Some(&impostor.certificate)), client(url, None), client(&plain, None)]
+    {
+        assert!(wrong.with_patience(Duration::ZERO).campaigns().is_err());
+    }
+}
+
+#[test]
+fn a_coordinator_outlives_its_database_and_is_ready_only_while_it_can_write() {
+    let mut database = Database::postgres();
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let user = token(&database, "ann", Role::User);
+    let check = |path| raw(&coordinator, &format!("GET {path}"), "", "").0;
+    let Database::Postgres(server) = &mut database else { unreachable!() };
+
+    server.crash();
+    until(|| check("/readyz") == 503);
+    assert_eq!(
+        (check("/healthz"), send(&coordinator, &user, "GET /v1/campaigns", "").0),
+        (200, 503)
+    );
+    server.restart();
+    until(|| check("/readyz") == 200);
+    submit(&Client::new(coordinator.url(), &user, None).unwrap(), "0..1");
+}

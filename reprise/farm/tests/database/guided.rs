@@ -1,0 +1,133 @@
+//! A failing short run is recorded exactly once, with its plan, however its report travels. The
+//! corpus outlasts its coordinator.
+
+use crate::farm::*;
+use reprise_campaign::guided::{Entry, failure_id};
+use reprise_campaign::{Batch, Mode};
+use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Task};
+use reprise_farm::database::Corpora;
+use reprise_farm::fixtures::{Database, StandIn, on_both_databases, pretend};
+use reprise_plan::Seed;
+use serde_json::json;
+
+on_both_databases!(
+    a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan,
+    a_failure_that_two_workers_find_and_repeat_is_recorded_once,
+    a_failure_that_is_told_late_reopens_a_finished_campaign,
+    a_failure_counts_only_from_the_worker_that_had_the_lease,
+    a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans,
+);
+
+fn mixed(database: Database, shrink: bool) -> (Farm, FarmId) {
+    let farm = Farm::on(database);
+    let id = farm
+        .submit_with("ann", "0..5", |it| (it.goal.mode, it.goal.shrink) = (Mode::Mixed, shrink));
+    (farm, id)
+}
+
+fn the_failure() -> Seed {
+    failure_id(&pretend::plan(Seed(77)))
+}
+
+/// A worker that has a lease, and has seen the one short run fail without telling yet.
+fn finder(farm: &Farm, name: &str) -> StandIn {
+    let mut worker =
+        StandIn::new(name, |seed| (seed == the_failure()).then(|| "stale read".into()));
+    farm.talk(&mut worker);
+    let (assignment, pieces, _) = worker.leases.front_mut().unwrap();
+    let mut seen = Batch::default();
+    pretend::check(&mut seen, the_failure(), worker.seed_time, Some("stale read"));
+    let mut batch = Batch { failures: seen.failures, examples: seen.examples, ..Batch::default() };
+    batch.plans.insert(the_failure(), pretend::plan(Seed(77)));
+    (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (1, 1);
+    worker.outbox.push(Piece { batch, ..Piece::new(assignment.lease, *pieces) });
+    *pieces += 1;
+    worker
+}
+
+fn tell_twice(farm: &Farm, worker: &StandIn) {
+    let exchange = Exchange { want: 0, ..worker.exchange() };
+    exchange.check().unwrap();
+    farm.record.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
+    farm.record.exchange(&[(1, &exchange)]).unwrap();
+}
+
+fn assert_recorded_once(farm: &mut Farm, id: FarmId, workers: &mut [StandIn]) {
+    let status = farm.finish(id, workers);
+    assert_eq!((status.seeds_checked, status.seeds_failed, status.findings), (5, 1, 1));
+    assert_eq!(farm.failing(id), [the_failure().0]);
+    let copy = farm.record.export(id).unwrap();
+    assert_eq!(copy.plans, [(the_failure(), pretend::plan(Seed(77)))].into());
+    assert_eq!(copy.tally.totals.guided.failed, 1);
+}
+
+fn a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan(
+    database: Database,
+) {
+    let (mut farm, id) = mixed(database, true);
+    let mut workers = [finder(&farm, "finder")];
+    farm.talk(&mut workers[0]);
+    assert_eq!((farm.status(id).seeds_checked, farm.failing(id)), (0, vec![the_failure().0]));
+
+    for round in 0.. {
+        assert!(round < 100, "it was never shrunk");
+        farm.round(&mut workers);
+        if let Some(Task::Shrink(_)) = workers[0].task() {
+            break;
+        }
+    }
+    assert_eq!(workers[0].leases[0].0.plan.as_deref(), Some(&pretend::plan(Seed(77))));
+    assert_recorded_once(&mut farm, id, &mut workers);
+}
+
+fn a_failure_that_two_workers_find_and_repeat_is_recorded_once(database: Database) {
+    let (mut farm, id) = mixed(database, false);
+    let mut workers = [finder(&farm, "east"), finder(&farm, "west")];
+    workers.iter().for_each(|worker| tell_twice(&farm, worker));
+    assert_recorded_once(&mut farm, id, &mut workers);
+}
+
+fn a_failure_that_is_told_late_reopens_a_finished_campaign(database: Database) {
+    let (mut farm, id) = mixed(database, false);
+    let (sleeper, mut others) = (finder(&farm, "sleeper"), crew(2, never));
+    farm.pass(2 * LEASE_LIFE);
+    assert_eq!(farm.finish(id, &mut others).seeds_failed, 0);
+    tell_twice(&farm, &sleeper);
+    assert_recorded_once(&mut farm, id, &mut others);
+}
+
+fn a_failure_counts_only_from_the_worker_that_had_the_lease(database: Database) {
+    let (mut farm, id) = mixed(database, false);
+    let mut forger = StandIn::new("finder", never);
+    forger.outbox = finder(&farm, "finder").outbox;
+    tell_twice(&farm, &forger);
+    farm.pass(2 * LEASE_LIFE);
+    tell_twice(&farm, &forger);
+    assert_eq!(farm.finish(id, &mut crew(2, never)).seeds_failed, 0);
+}
+
+fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: Database) {
+    let entry = |number: u64| -> Entry {
+        let entry = json!({
+            "plan": pretend::plan(Seed(number)), "features": [number / 2], "events": 100,
+            "build": pretend::build("old").0, "trace_hash": "00", "fingerprint": "",
+            "change": "not_compared", "confirmed": true,
+        });
+        serde_json::from_str(&entry.to_string()).unwrap()
+    };
+    let (farm, _) = mixed(database, false);
+    let part =
+        CorpusPart { entries: (0..40).map(entry).collect(), ..CorpusPart::new("pretend".into()) };
+    Corpora::new(farm.record.clone()).upload(part).unwrap();
+
+    let other = Corpora::new(farm.record.clone());
+    assert_eq!(other.download("pretend").unwrap().entries.len(), 20, "half showed nothing new");
+    let mut plans = std::collections::BTreeSet::new();
+    for worker in crew(2, never) {
+        let mut assignment = farm.hear(&worker).assignments.remove(0);
+        assignment.corpus_room = 10;
+        other.supply(&mut assignment);
+        plans.extend(assignment.corpus.unwrap().entries.iter().map(Entry::id));
+    }
+    assert_eq!(plans.len(), 20);
+}

@@ -1,0 +1,119 @@
+//! A failure that comes after its lease has expired is not lost, though it never repeats.
+
+use crate::farm::*;
+use reprise_farm::api::{Ending, FarmId};
+use reprise_farm::fixtures::{Database, StandIn, on_both_databases};
+use reprise_plan::FailureKind;
+
+on_both_databases!(
+    it_is_the_result_of_a_seed_that_is_waiting,
+    it_is_the_result_of_a_seed_that_another_worker_has_by_then,
+    it_is_nondeterminism_if_the_seed_has_passed_even_in_a_finished_campaign,
+    it_changes_nothing_if_the_seed_has_failed_again,
+    it_counts_only_from_the_worker_that_had_the_lease,
+    it_leaves_the_statistics_of_an_undisturbed_campaign,
+    it_counts_once_when_two_workers_tell_it_late,
+    it_is_kept_by_a_campaign_that_ends_before_its_seed_is_run_again,
+);
+
+/// A campaign of five seeds, and a worker that saw seed 0 fail but lost its lease before telling.
+fn with_an_untold_failure(database: Database) -> (Farm, FarmId, StandIn) {
+    let farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..5", |it| it.goal.shrink = false);
+    let mut sleeper = StandIn::new("sleeper", sevenths);
+    farm.talk(&mut sleeper);
+    sleeper.work(1);
+    farm.pass(2 * LEASE_LIFE);
+    (farm, id, sleeper)
+}
+
+/// The report is made twice, by a worker that wants nothing more.
+fn tell(farm: &Farm, worker: &StandIn) {
+    let exchange = reprise_farm::api::Exchange { want: 0, leaving: true, ..worker.exchange() };
+    farm.record.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
+    farm.record.exchange(&[(1, &exchange)]).unwrap();
+}
+
+fn sole_failure(farm: &mut Farm, id: FarmId, workers: &mut [StandIn]) -> FailureKind {
+    let status = farm.finish(id, workers);
+    assert_eq!((status.ending, status.seeds_checked), (Some(Ending::Complete), 5));
+    assert_eq!((farm.failing(id), status.findings), (vec![0], 1));
+    farm.record.results(id).unwrap().findings[0].finding.failure.kind
+}
+
+fn it_is_the_result_of_a_seed_that_is_waiting(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    tell(&farm, &sleeper);
+    assert_eq!(sole_failure(&mut farm, id, &mut crew(2, never)), FailureKind::Violation);
+}
+
+fn it_is_the_result_of_a_seed_that_another_worker_has_by_then(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    let mut others = crew(2, never);
+    farm.talk_to_all(&mut others);
+    tell(&farm, &sleeper);
+    assert_eq!(sole_failure(&mut farm, id, &mut others), FailureKind::Violation);
+}
+
+fn it_is_nondeterminism_if_the_seed_has_passed_even_in_a_finished_campaign(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    let mut others = crew(2, never);
+    assert_eq!(farm.finish(id, &mut others).seeds_failed, 0);
+    tell(&farm, &sleeper);
+    assert_eq!(sole_failure(&mut farm, id, &mut others), FailureKind::Nondeterminism);
+}
+
+fn it_changes_nothing_if_the_seed_has_failed_again(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    let mut others = crew(2, sevenths);
+    farm.finish(id, &mut others);
+    tell(&farm, &sleeper);
+    assert!(farm.status(id).finished);
+    assert_eq!(sole_failure(&mut farm, id, &mut others), FailureKind::Violation);
+}
+
+fn it_counts_only_from_the_worker_that_had_the_lease(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    let mut forger = StandIn::new("sleeper", sevenths);
+    forger.outbox = sleeper.outbox;
+    tell(&farm, &forger);
+    assert_eq!(farm.finish(id, &mut crew(2, never)).seeds_failed, 0);
+}
+
+fn it_leaves_the_statistics_of_an_undisturbed_campaign(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    tell(&farm, &sleeper);
+    assert_eq!((farm.failing(id), farm.record.audit(id).unwrap().problems), (vec![0], vec![]));
+    let mut others = crew(2, sevenths);
+    assert_eq!(sole_failure(&mut farm, id, &mut others), FailureKind::Violation);
+
+    let calm = farm.submit_with("ann", "0..5", |it| it.goal.shrink = false);
+    farm.finish(calm, &mut others);
+    let [disturbed, undisturbed] = [id, calm].map(|id| {
+        let tally = farm.record.export(id).unwrap().tally;
+        let totals = tally.totals;
+        (totals.seeds_measured, totals.stats, totals.faults, totals.probes, tally.spreads)
+    });
+    assert!(disturbed == undisturbed, "{} seeds were measured", disturbed.0);
+}
+
+fn it_counts_once_when_two_workers_tell_it_late(database: Database) {
+    let (mut farm, id, first) = with_an_untold_failure(database);
+    let mut second = StandIn::new("second sleeper", sevenths);
+    farm.talk(&mut second);
+    second.work(1);
+    tell(&farm, &first);
+    farm.pass(2 * LEASE_LIFE);
+    let mut others = crew(2, never);
+    farm.finish(id, &mut others);
+    tell(&farm, &second);
+    assert_eq!(sole_failure(&mut farm, id, &mut others), FailureKind::Violation);
+}
+
+fn it_is_kept_by_a_campaign_that_ends_before_its_seed_is_run_again(database: Database) {
+    let (mut farm, id, sleeper) = with_an_untold_failure(database);
+    tell(&farm, &sleeper);
+    farm.record.cancel(&user("ann"), id).unwrap();
+    let status = farm.finish(id, &mut []);
+    assert_eq!((status.seeds_checked, status.findings, farm.failing(id)), (1, 1, vec![0]));
+}

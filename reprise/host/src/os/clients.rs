@@ -1,0 +1,305 @@
+//! Clients' connections, and the streams between peers, with bounds on what one that does not read can cost.
+
+use crate::os::log::Log;
+use crate::os::peers::{Outbound, PeerStream};
+use crate::os::socket::{Listener, Source, Stream};
+use crate::os::{HostError, Setup, Tls, clock};
+use crate::{ConnId, Event, Instant, NodeId, Span};
+use bytes::BytesMut;
+use mio::{Interest, Registry};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A client with this much unsent output is not read from. The limit is generous because some
+/// clients send a whole pipeline before they read any of it.
+const PAUSE_BYTES: usize = 16 << 20;
+/// Beyond this much unsent output in all, the client with the most is cut off.
+const TOTAL_BYTES: usize = 128 << 20;
+/// A client that takes none of its output for this long is cut off.
+const STALL: Span = Span::secs(30);
+/// How long the input of a closed connection is drained. Closing a socket that has unread input
+/// resets it, and the client could lose the last reply.
+const LINGER: Span = Span::secs(2);
+/// The silence after which the kernel checks that a client's machine is still there.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// File descriptors that clients must leave for files and peers.
+const SPARE_DESCRIPTORS: u64 = 256;
+
+struct Client {
+    stream: Stream,
+    /// The node at the other end, unless that is a client.
+    peer: Option<NodeId>,
+    /// Input that was read before the connection was known to be a stream.
+    early_input: BytesMut,
+    output: BytesMut,
+    /// When output last began to wait, or moved.
+    progress_at: Instant,
+    /// The node wants input.
+    reading: bool,
+    /// Neither side will hear of it again, but its output is still owed.
+    closed: bool,
+    input_ended: bool,
+}
+
+impl Client {
+    fn can_read(&self) -> bool {
+        let wanted = self.closed || (self.reading && self.output.len() < PAUSE_BYTES);
+        let must_shake_hands = self.peer.is_some() && self.stream.is_handshaking();
+        let has_input = self.stream.readable || !self.early_input.is_empty();
+        (wanted || must_shake_hands) && has_input && !self.input_ended
+    }
+}
+
+pub struct Clients {
+    pub listener: Listener,
+    log: Log,
+    tls: Option<Tls>,
+    open: BTreeMap<ConnId, Client>,
+    open_max: usize,
+    next: ConnId,
+    /// Connections that may have input to take.
+    to_read: BTreeSet<ConnId>,
+    /// Those of them that have yet to be read from in this round.
+    round: BTreeSet<ConnId>,
+    /// Connections that may have output to send.
+    to_flush: BTreeSet<ConnId>,
+    /// Connections that broke, of which the node has yet to hear.
+    broken: BTreeSet<ConnId>,
+    output_bytes: usize,
+}
+
+impl Clients {
+    pub fn listen(setup: &Setup, registry: &Registry, log: Log) -> Result<Self, HostError> {
+        Ok(Clients {
+            listener: Listener::bind(setup.listen, registry, Source::ClientListener)?,
+            log,
+            tls: setup.tls.clone(),
+            open: BTreeMap::new(),
+            open_max: raise_descriptor_limit().saturating_sub(SPARE_DESCRIPTORS).max(16) as usize,
+            next: ConnId(0),
+            to_read: BTreeSet::new(),
+            round: BTreeSet::new(),
+            to_flush: BTreeSet::new(),
+            broken: BTreeSet::new(),
+            output_bytes: 0,
+        })
+    }
+
+    pub fn note(&mut self, conn: ConnId, event: &mio::event::Event) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.stream.note(event);
+        self.to_read.insert(conn);
+        if !client.output.is_empty() {
+            self.to_flush.insert(conn);
+        }
+    }
+
+    /// Whether there is work that no readiness event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.to_read.is_empty() || !self.round.is_empty() || !self.broken.is_empty()
+    }
+
+    pub fn accept(&mut self, registry: &Registry) -> Option<ConnId> {
+        if self.open.len() >= self.open_max {
+            return None;
+        }
+        let conn = self.next;
+        let mut stream = self.listener.accept(registry, Source::Client(conn.0))?;
+        stream.tls = self.tls.as_ref().map(Tls::for_client);
+        Some(self.insert(stream, None, BytesMut::new()))
+    }
+
+    /// A connection that cannot even be begun is reported as broken, like one that is refused.
+    pub fn connect(&mut self, to: NodeId, outbound: &Outbound, registry: &Registry) -> ConnId {
+        let conn = self.next;
+        match outbound.open_stream(to, registry, Source::Client(conn.0)) {
+            Ok((stream, hello)) => {
+                self.insert(stream, Some(to), BytesMut::new());
+                self.write(conn, &hello);
+            }
+            Err(_) => {
+                self.next.0 += 1;
+                self.broken.insert(conn);
+            }
+        }
+        conn
+    }
+
+    /// Takes over a stream that a peer has opened.
+    pub fn adopt(&mut self, opened: PeerStream, registry: &Registry) -> Option<ConnId> {
+        let PeerStream { mut stream, from, input } = opened;
+        let (source, interest) =
+            (Source::Client(self.next.0), Interest::READABLE | Interest::WRITABLE);
+        registry.reregister(&mut stream.socket, source.into(), interest).ok()?;
+        self.to_read.insert(self.next);
+        Some(self.insert(stream, Some(from), input))
+    }
+
+    pub fn peer(&self, conn: ConnId) -> Option<NodeId> {
+        self.open.get(&conn).filter(|client| !client.closed)?.peer
+    }
+
+    fn insert(&mut self, stream: Stream, peer: Option<NodeId>, early_input: BytesMut) -> ConnId {
+        let conn = self.next;
+        // Without this a vanished client only holds its place for longer.
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
+        let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
+        self.next.0 += 1;
+        let client = Client {
+            stream,
+            peer,
+            early_input,
+            output: BytesMut::new(),
+            progress_at: clock::now(),
+            reading: true,
+            closed: false,
+            input_ended: false,
+        };
+        self.open.insert(conn, client);
+        conn
+    }
+
+    pub fn next_broken(&mut self) -> Option<ConnId> {
+        self.broken.pop_first()
+    }
+
+    /// Begins a round of reads, unless the last is unfinished. One read each keeps clients fair.
+    pub fn begin_round(&mut self) {
+        if self.round.is_empty() {
+            std::mem::swap(&mut self.round, &mut self.to_read);
+        }
+    }
+
+    pub fn next_in_round(&mut self) -> Option<ConnId> {
+        self.round.pop_first()
+    }
+
+    pub fn read<'a>(&mut self, conn: ConnId, buffer: &'a mut [u8]) -> Option<Event<'a>> {
+        let client = self.open.get_mut(&conn).filter(|client| client.can_read())?;
+        let early = client.early_input.split_to(client.early_input.len().min(buffer.len()));
+        buffer[..early.len()].copy_from_slice(&early);
+        let length = if early.is_empty() { client.stream.read(buffer) } else { Some(early.len()) };
+        let Some(length) = length else {
+            client.input_ended = true;
+            self.to_flush.insert(conn);
+            return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
+        };
+        if client.stream.readable || !client.early_input.is_empty() {
+            self.to_read.insert(conn);
+        }
+        // The read may have ended a handshake that held output back.
+        if !client.output.is_empty() {
+            self.to_flush.insert(conn);
+        }
+        (length > 0 && !client.closed).then(|| Event::Received { conn, bytes: &buffer[..length] })
+    }
+
+    pub fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
+        if client.output.is_empty() {
+            client.progress_at = clock::now();
+            self.to_flush.insert(conn);
+        }
+        client.output.extend_from_slice(bytes);
+        self.output_bytes += bytes.len();
+        while self.output_bytes > TOTAL_BYTES {
+            let worst = self.open.iter().max_by_key(|(_, client)| client.output.len());
+            self.cut_off(*worst.expect("the output is someone's").0);
+        }
+    }
+
+    /// A client that has been cut off must not look like one that is keeping up.
+    pub fn unsent(&self, conn: ConnId) -> usize {
+        self.open.get(&conn).map_or(usize::MAX, |client| client.output.len())
+    }
+
+    pub fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        let Some(client) = self.open.get_mut(&conn) else { return };
+        client.reading = reading;
+        if client.can_read() {
+            self.to_read.insert(conn);
+        }
+    }
+
+    pub fn close(&mut self, conn: ConnId) {
+        self.broken.remove(&conn);
+        let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
+        client.closed = true;
+        // A stranger must not hold a place by dragging out a handshake that leads nowhere.
+        if client.stream.is_handshaking() && client.peer.is_none() {
+            self.output_bytes -= std::mem::take(&mut client.output).len();
+        }
+        client.progress_at = clock::now();
+        self.to_flush.insert(conn);
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(conn) = self.to_flush.pop_first() {
+            let Some(client) = self.open.get_mut(&conn) else { continue };
+            let queued = client.output.len();
+            let sent = client.stream.send(&mut client.output);
+            self.output_bytes -= queued - client.output.len();
+            let finished = client.closed && client.output.is_empty();
+            let is_hopeless = client.input_ended && client.stream.is_handshaking();
+            if finished {
+                client.stream.shut_down();
+            }
+            if sent.is_err() || is_hopeless || (finished && client.input_ended) {
+                self.remove(conn);
+                continue;
+            }
+            if client.output.len() < queued && (finished || !client.output.is_empty()) {
+                client.progress_at = clock::now();
+            }
+            if client.can_read() {
+                self.to_read.insert(conn);
+            }
+        }
+    }
+
+    /// Ends every connection in good order, as the kernel would by itself if there were no TLS.
+    pub fn shut_down(&mut self) {
+        self.open.values_mut().for_each(|client| client.stream.shut_down());
+    }
+
+    /// Drops the connections whose time is up.
+    pub fn sweep(&mut self, now: Instant) {
+        let overdue = |client: &Client| match client.output.is_empty() {
+            true => client.closed && now.since(client.progress_at) > LINGER,
+            // A peer may push back for as long as it likes.
+            false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
+                false
+            }
+            false => now.since(client.progress_at) > STALL,
+        };
+        let open = self.open.iter().filter(|(_, client)| overdue(client));
+        for conn in open.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+            self.cut_off(conn);
+        }
+    }
+
+    fn cut_off(&mut self, conn: ConnId) {
+        let unread = self.open[&conn].output.len();
+        if unread > 0 {
+            self.log.warn(format_args!("cut off a client that left {unread} bytes unread"));
+        }
+        self.remove(conn);
+    }
+
+    fn remove(&mut self, conn: ConnId) {
+        let client = self.open.remove(&conn).expect("only open connections are removed");
+        self.output_bytes -= client.output.len();
+        if !client.closed {
+            self.broken.insert(conn);
+        }
+    }
+}
+
+/// Takes all the file descriptors that the process is allowed, and answers with their number.
+fn raise_descriptor_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    if raised.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
+}

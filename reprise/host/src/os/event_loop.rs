@@ -1,0 +1,144 @@
+//! The loop: wait, hand the node all that is ready, and send what it said.
+
+use crate::os::clients::Clients;
+use crate::os::clock::{self, Timers};
+use crate::os::host::RealHost;
+use crate::os::log::Log;
+use crate::os::peers::{Inbound, Outbound};
+use crate::os::socket::Source;
+use crate::os::tls::HEADROOM;
+use crate::os::workers::Workers;
+use crate::os::{Directory, HostError, Setup};
+use crate::{ConnId, Event, Host, Instant, Level, Node, Span};
+use mio::{Events, Poll, Waker};
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The longest wait. It paces reconnection, and bounds how late a timer is after a suspension.
+const WAIT_MAX: Span = Span::millis(50);
+const SWEEP_GAP: Span = Span::secs(1);
+/// The most that is read in one turn from a peer, and from a client.
+const PEER_READ_BYTES: usize = 1 << 20;
+const CLIENT_READ_BYTES: usize = 16 << 10;
+/// The most time that clients get in one turn. No number of them can make a node seem dead.
+const CLIENTS_SHARE: Span = Span::millis(10);
+const ACCEPTS_MAX: usize = 64;
+
+/// Runs the node that `boot` makes, until it ends the process with [`Host::exit`].
+///
+/// Nothing needs doing at shutdown, since a node must survive being killed.
+pub fn run<N: Node>(
+    setup: &Setup,
+    boot: impl FnOnce(&mut dyn Host) -> Option<N>,
+) -> Result<Infallible, HostError> {
+    let disk = Arc::new(Directory::lock(&setup.directory)?);
+    let (poll, log) = (Poll::new()?, Log(setup.node));
+    let inbound = Inbound::listen(setup, poll.registry())?;
+    let mut host = RealHost {
+        log,
+        disk,
+        registry: poll.registry().try_clone()?,
+        timers: Timers::default(),
+        outbound: Outbound::new(setup),
+        clients: Clients::listen(setup, poll.registry(), log)?,
+        workers: Workers::new(Waker::new(poll.registry(), Source::Workers.into())?),
+    };
+    let (clients, peers) = (setup.listen, setup.peer_listen);
+    log.line(Level::Info, format_args!("listening for clients on {clients}, peers on {peers}"));
+    let node = boot(&mut host).expect("a node that cannot boot exits");
+    let mut event_loop = EventLoop {
+        node,
+        host,
+        inbound,
+        poll,
+        events: Events::with_capacity(1024),
+        buffer: vec![0; HEADROOM + PEER_READ_BYTES],
+        swept_at: clock::now(),
+        more_to_accept: false,
+    };
+    loop {
+        event_loop.host.flush();
+        event_loop.wait()?;
+        event_loop.dispatch();
+    }
+}
+
+struct EventLoop<N> {
+    node: N,
+    host: RealHost,
+    inbound: Inbound,
+    poll: Poll,
+    events: Events,
+    buffer: Vec<u8>,
+    swept_at: Instant,
+    more_to_accept: bool,
+}
+
+impl<N: Node> EventLoop<N> {
+    fn wait(&mut self) -> io::Result<()> {
+        let EventLoop { host, inbound, poll, events, more_to_accept, .. } = self;
+        let until_timer = host.timers.earliest().map_or(WAIT_MAX, |due| due.since(clock::now()));
+        let busy = host.clients.is_busy() || inbound.is_busy() || *more_to_accept;
+        let timeout = if busy { Span::ZERO } else { until_timer.min(WAIT_MAX) };
+        match poll.poll(events, Some(Duration::from_micros(timeout.as_micros()))) {
+            // As after a stop signal. Look again, so that waiting messages come before timeouts.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return self.wait(),
+            result => result?,
+        }
+        for event in &*events {
+            match Source::from(event.token()) {
+                Source::Workers => {}
+                Source::ClientListener => host.clients.listener.ready = true,
+                Source::PeerListener => inbound.listener.ready = true,
+                Source::Client(conn) => host.clients.note(ConnId(conn), event),
+                Source::Inbound(link) => inbound.note(link, event),
+                Source::Outbound(node) => host.outbound.note(node, event),
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self) {
+        let EventLoop { node, host, inbound, poll, buffer, swept_at, more_to_accept, .. } = self;
+        let began = clock::now();
+        while let Some(answer) = host.workers.next_answer() {
+            node.handle(host, answer);
+        }
+        let streams = inbound.receive(poll.registry(), began, buffer, |from, bytes| {
+            node.handle(host, Event::Message { from, bytes });
+        });
+        for stream in streams {
+            if let Some(conn) = host.clients.adopt(stream, poll.registry()) {
+                node.handle(host, Event::Opened(conn));
+            }
+        }
+        while let Some(conn) = host.clients.next_broken() {
+            node.handle(host, Event::Closed(conn));
+        }
+        let share_ends = clock::now() + CLIENTS_SHARE;
+        host.clients.begin_round();
+        while let Some(conn) = host.clients.next_in_round() {
+            let buffer = &mut buffer[..HEADROOM + CLIENT_READ_BYTES];
+            if let Some(event) = host.clients.read(conn, buffer) {
+                node.handle(host, event);
+            }
+            if clock::now() >= share_ends {
+                break;
+            }
+        }
+        *more_to_accept = (0..ACCEPTS_MAX).all(|_| {
+            let accepted = host.clients.accept(poll.registry());
+            accepted.map(|conn| node.handle(host, Event::Opened(conn))).is_some()
+        });
+        // Timers set in this turn wait for the next, so that they cannot starve the sockets.
+        while let Some(timer) = host.timers.take_due_before(began) {
+            node.handle(host, Event::Timer(timer));
+        }
+        if began.since(*swept_at) >= SWEEP_GAP {
+            *swept_at = began;
+            host.clients.sweep(began);
+        }
+    }
+}

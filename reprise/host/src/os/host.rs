@@ -1,0 +1,136 @@
+//! The calls that a node and its jobs make.
+
+use crate::os::EXIT_TO_RESTART;
+use crate::os::clients::Clients;
+use crate::os::clock::{self, Timers};
+use crate::os::log::Log;
+use crate::os::peers::Outbound;
+use crate::os::workers::Workers;
+use crate::{
+    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Span,
+    TimerId, WallTime,
+};
+use mio::Registry;
+use rustix::rand::{GetRandomFlags, getrandom};
+use std::fmt;
+use std::sync::Arc;
+
+pub struct RealHost {
+    pub log: Log,
+    pub disk: Arc<dyn Disk>,
+    pub registry: Registry,
+    pub timers: Timers,
+    pub outbound: Outbound,
+    pub clients: Clients,
+    pub workers: Workers,
+}
+
+impl RealHost {
+    /// Hands queued output to the kernel. Peers come first, since other nodes wait on them.
+    pub fn flush(&mut self) {
+        self.outbound.flush(&self.registry, clock::now());
+        self.clients.flush();
+    }
+}
+
+impl Host for RealHost {
+    fn now(&mut self) -> Instant {
+        clock::now()
+    }
+
+    fn wall_time(&mut self) -> WallTime {
+        clock::wall_time()
+    }
+
+    fn random(&mut self) -> u64 {
+        let mut bytes = [0; 8];
+        let filled = rustix::io::retry_on_intr(|| getrandom(&mut bytes, GetRandomFlags::empty()));
+        assert_eq!(filled, Ok(bytes.len()), "the kernel gave no random bytes");
+        u64::from_le_bytes(bytes)
+    }
+
+    fn set_timer(&mut self, timer: TimerId, after: Span) {
+        self.timers.set(timer, clock::now() + after);
+    }
+
+    fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        self.outbound.send(to, bytes);
+    }
+
+    fn connect(&mut self, to: NodeId) -> Option<ConnId> {
+        Some(self.clients.connect(to, &self.outbound, &self.registry))
+    }
+
+    fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
+        self.clients.peer(conn)
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        self.clients.write(conn, bytes);
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.clients.unsent(conn)
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.clients.set_reading(conn, reading);
+    }
+
+    fn close(&mut self, conn: ConnId) {
+        self.clients.close(conn);
+    }
+
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
+        let file = file.clone();
+        self.workers.start(move || Event::Synced { token, result: file.sync() });
+    }
+
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        let (file, bytes) = (file.clone(), bytes.to_vec());
+        self.workers.start(move || {
+            let result = file.write(offset, &bytes).and_then(|()| file.sync());
+            Event::Synced { token, result }
+        });
+    }
+
+    fn spawn(&mut self, job: Job) {
+        let mut host = RealJobHost { log: self.log, disk: self.disk.clone() };
+        self.workers.start(move || Event::JobDone(job(&mut host)));
+    }
+
+    fn exit(&mut self, reason: fmt::Arguments<'_>) {
+        self.flush();
+        self.clients.shut_down();
+        self.log.warn(format_args!("exiting: {reason}"));
+        Log::flush();
+        std::process::exit(EXIT_TO_RESTART);
+    }
+}
+
+impl Instruments for RealHost {
+    fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
+        self.log.line(level, message);
+    }
+}
+
+struct RealJobHost {
+    log: Log,
+    disk: Arc<dyn Disk>,
+}
+
+impl JobHost for RealJobHost {
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+}
+
+impl Instruments for RealJobHost {
+    fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
+        self.log.line(level, message);
+    }
+}

@@ -1,0 +1,177 @@
+//! The connections on which this node receives.
+
+use super::{Hello, QUEUE_BYTES, Stranger};
+use crate::os::log::Log;
+use crate::os::socket::{Listener, Source, Stream};
+use crate::os::{HostError, Setup, Tls};
+use crate::{Instant, NodeId, Span};
+use bytes::{Buf, BytesMut};
+use mio::Registry;
+use std::collections::BTreeMap;
+
+/// Beyond this many connections that have not said hello, the oldest is dropped.
+const NAMELESS_MAX: usize = 256;
+const ACCEPTS_MAX: u64 = 32;
+/// The least time between two complaints about strangers, who may come back at once.
+const COMPLAINT_GAP: Span = Span::secs(10);
+
+pub struct Inbound {
+    pub listener: Listener,
+    setup: Setup,
+    /// In order of arrival.
+    links: BTreeMap<u64, Link>,
+    next: u64,
+    complained_at: Option<Instant>,
+}
+
+struct Link {
+    stream: Stream,
+    from: Option<NodeId>,
+    /// The beginning of a hello or a message.
+    input: BytesMut,
+    is_stream: bool,
+}
+
+/// A connection that a peer has opened with `Host::connect`.
+pub struct PeerStream {
+    pub stream: Stream,
+    pub from: NodeId,
+    /// What arrived along with the hello.
+    pub input: BytesMut,
+}
+
+impl Inbound {
+    pub fn listen(setup: &Setup, registry: &Registry) -> Result<Inbound, HostError> {
+        Ok(Inbound {
+            listener: Listener::bind(setup.peer_listen, registry, Source::PeerListener)?,
+            setup: setup.clone(),
+            links: BTreeMap::new(),
+            next: 0,
+            complained_at: None,
+        })
+    }
+
+    pub fn note(&mut self, link: u64, event: &mio::event::Event) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.stream.note(event);
+        }
+    }
+
+    /// Whether there is input that no readiness event will announce.
+    pub fn is_busy(&self) -> bool {
+        self.links.values().any(|link| link.stream.readable)
+    }
+
+    /// Accepts connections, reads once from each, and hands over every whole message. Gives up the
+    /// connections that turn out to be streams.
+    pub fn receive(
+        &mut self,
+        registry: &Registry,
+        now: Instant,
+        buffer: &mut [u8],
+        mut deliver: impl FnMut(NodeId, &[u8]),
+    ) -> Vec<PeerStream> {
+        let mut greeted = false;
+        self.links.retain(|_, link| {
+            if !link.stream.readable {
+                return true;
+            }
+            greeted |= link.from.is_none();
+            let stranger = match link.receive(&self.setup, buffer, &mut deliver) {
+                Ok(is_open) => return is_open,
+                Err(stranger) => stranger,
+            };
+            if self.complained_at.is_none_or(|at| now.since(at) > COMPLAINT_GAP) {
+                self.complained_at = Some(now);
+                let address = link.stream.socket.peer_addr().map(|address| address.to_string());
+                let address = address.unwrap_or_else(|_| "a connection".into());
+                Log(self.setup.node).warn(format_args!("turned away {address}: {stranger}"));
+            }
+            false
+        });
+        let streams = self.links.extract_if(.., |_, link| link.is_stream);
+        let streams = streams
+            .filter_map(|(_, Link { stream, from, input, .. })| {
+                Some(PeerStream { stream, from: from?, input })
+            })
+            .collect();
+        let first_new = self.next;
+        while let Some(mut stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
+            stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
+            self.links.insert(
+                self.next,
+                Link { stream, from: None, input: BytesMut::new(), is_stream: false },
+            );
+            self.next += 1;
+            if self.next - first_new == ACCEPTS_MAX {
+                break;
+            }
+        }
+        if greeted || self.next > first_new {
+            self.drop_superseded();
+        }
+        streams
+    }
+
+    /// A peer sends only on its newest connection. The end of an older one may never be reported.
+    fn drop_superseded(&mut self) {
+        let mut newer = BTreeMap::<Option<NodeId>, usize>::new();
+        for number in self.links.keys().rev().copied().collect::<Vec<_>>() {
+            let from = self.links[&number].from;
+            let count = newer.entry(from).or_default();
+            *count += 1;
+            if *count > if from.is_some() { 1 } else { NAMELESS_MAX } {
+                self.links.remove(&number);
+            }
+        }
+    }
+}
+
+impl Link {
+    /// Reads once, and answers whether the connection is still open.
+    fn receive(
+        &mut self,
+        setup: &Setup,
+        buffer: &mut [u8],
+        deliver: &mut impl FnMut(NodeId, &[u8]),
+    ) -> Result<bool, Stranger> {
+        let Some(length) = self.stream.read(buffer) else { return Ok(false) };
+        self.input.extend_from_slice(&buffer[..length]);
+        self.parse(setup, deliver)?;
+        let failure = self.stream.tls.as_mut().and_then(|tls| tls.failure.take());
+        failure.map_or(Ok(true), |failure| Err(Stranger::Tls(failure)))
+    }
+
+    fn parse(
+        &mut self,
+        setup: &Setup,
+        deliver: &mut impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Stranger> {
+        if self.from.is_none() && self.input.len() >= Hello::BYTES {
+            let Hello { cluster, from, to, is_stream } =
+                Hello::decode(&self.input.split_to(Hello::BYTES))?;
+            if cluster != setup.cluster {
+                return Err(Stranger::Cluster);
+            }
+            if to != setup.node || from == to || from.index() >= setup.peers.count() {
+                return Err(Stranger::Address(from, to));
+            }
+            let mut tls = setup.tls.iter().zip(&self.stream.tls);
+            if tls.any(|(tls, session)| !tls.is_from(session, from)) {
+                return Err(Stranger::Impostor(from));
+            }
+            (self.from, self.is_stream) = (Some(from), is_stream);
+        }
+        let Some(from) = self.from.filter(|_| !self.is_stream) else { return Ok(()) };
+        while let Some((length, rest)) = self.input.split_first_chunk() {
+            let length = u32::from_le_bytes(*length) as usize;
+            if length > QUEUE_BYTES {
+                return Err(Stranger::Oversized(length));
+            }
+            let Some(message) = rest.get(..length) else { break };
+            deliver(from, message);
+            self.input.advance(size_of::<u32>() + length);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! The connections on which this node sends.
+
+use super::{Addresses, Hello, QUEUE_BYTES};
+use crate::os::socket::{Source, Stream, new_socket};
+use crate::os::tls::HEADROOM;
+use crate::os::{Setup, Tls};
+use crate::{Instant, NodeId, Span};
+use bytes::BytesMut;
+use mio::Registry;
+use mio::net::TcpStream;
+use rustix::io::Errno;
+use socket2::SockRef;
+use std::io;
+use std::time::Duration;
+
+/// The least time between two attempts to connect.
+const RETRY: Span = Span::millis(50);
+/// These two cut short TCP's growing pauses, which would outlast a partition by many seconds.
+const CONNECT_TIMEOUT: Span = Span::secs(1);
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The peer may lose power while a handshake waits for it, and TCP would never say so.
+const HANDSHAKE_TIMEOUT: Span = Span::secs(3);
+
+/// One link to each node.
+pub struct Outbound(Vec<Link>);
+
+struct Link {
+    addresses: Addresses,
+    tls: Option<Tls>,
+    hello: Hello,
+    stream: Option<Stream>,
+    /// When the last attempt to connect began.
+    tried_at: Option<Instant>,
+    established: bool,
+    /// Empty, or a hello and whole messages, less what `stream` has taken.
+    output: BytesMut,
+}
+
+impl Outbound {
+    pub fn new(setup: &Setup) -> Outbound {
+        let link = |to| Link {
+            addresses: setup.peers.clone(),
+            tls: setup.tls.clone(),
+            hello: Hello {
+                cluster: setup.cluster,
+                from: setup.node,
+                to: NodeId(to),
+                is_stream: false,
+            },
+            stream: None,
+            tried_at: None,
+            established: false,
+            output: BytesMut::new(),
+        };
+        Outbound((0..setup.peers.count() as u8).map(link).collect())
+    }
+
+    /// Queues a message, or drops it if the queue is full.
+    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        let link = &mut self.0[to.index()];
+        assert!(to != link.hello.from, "a node must not send to itself");
+        assert!(message.len() <= QUEUE_BYTES, "a message of {} bytes is too large", message.len());
+        if link.stream.is_none() && link.output.is_empty() {
+            link.output.extend_from_slice(&link.hello.encode());
+        }
+        if link.output.len() + message.len() <= QUEUE_BYTES + Hello::BYTES {
+            link.output.extend_from_slice(&(message.len() as u32).to_le_bytes());
+            link.output.extend_from_slice(message);
+        }
+    }
+
+    /// Begins a connection of its own to a peer, and gives the hello that must be sent first.
+    pub fn open_stream(
+        &self,
+        to: NodeId,
+        registry: &Registry,
+        source: Source,
+    ) -> io::Result<(Stream, Vec<u8>)> {
+        let link = &self.0[to.index()];
+        assert!(to != link.hello.from, "a node must not connect to itself");
+        let stream = link.connect(registry, source)?;
+        // A stream must outlast a partition, so it keeps the kernel's own timeout.
+        SockRef::from(&stream.socket).set_tcp_user_timeout(None)?;
+        Ok((stream, Hello { is_stream: true, ..link.hello }.encode()))
+    }
+
+    pub fn note(&mut self, to: u64, event: &mio::event::Event) {
+        let link = &mut self.0[to as usize];
+        let Some(stream) = &mut link.stream else { return };
+        stream.note(event);
+        link.established |= stream.writable;
+        // Peers say nothing here beyond their part of a handshake, so any input is the end.
+        while stream.readable {
+            if stream.read(&mut [0; 2 * HEADROOM]) != Some(0) {
+                return link.reset();
+            }
+        }
+    }
+
+    pub fn flush(&mut self, registry: &Registry, now: Instant) {
+        for link in self.0.iter_mut().filter(|link| !link.output.is_empty()) {
+            if link.flush(registry, now).is_err() {
+                link.reset();
+            }
+        }
+    }
+}
+
+impl Link {
+    fn flush(&mut self, registry: &Registry, now: Instant) -> io::Result<()> {
+        let waited = |limit| self.tried_at.is_none_or(|tried_at| now.since(tried_at) >= limit);
+        match &mut self.stream {
+            Some(stream) if stream.is_handshaking() && waited(HANDSHAKE_TIMEOUT) => {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            Some(stream) if self.established => stream.send(&mut self.output)?,
+            Some(_) if waited(CONNECT_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
+            None if waited(RETRY) => {
+                self.tried_at = Some(now);
+                let source = Source::Outbound(self.hello.to.0.into());
+                self.stream = Some(self.connect(registry, source)?);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn connect(&self, registry: &Registry, source: Source) -> io::Result<Stream> {
+        let address = self.addresses.get(self.hello.to).ok_or(io::ErrorKind::NotFound)?;
+        let socket = new_socket(address)?;
+        socket.set_nonblocking(true)?;
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        match socket.connect(&address.into()) {
+            Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+            _ => {
+                let mut stream = Stream::new(TcpStream::from_std(socket.into()), registry, source)?;
+                stream.tls = self.tls.as_ref().map(|tls| tls.for_outbound(self.hello.to));
+                Ok(stream)
+            }
+        }
+    }
+
+    /// The queue goes too, since it may begin in the middle of a message.
+    fn reset(&mut self) {
+        (self.stream, self.established, self.output) = (None, false, BytesMut::new());
+    }
+}

@@ -1,0 +1,77 @@
+//! Ending the process with an explanation.
+
+use crate::build::{channel, output, sys, watchdog};
+use reprise_plan::protocol::{Cause, Death, RAISED_AT, Reply};
+use std::cell::Cell;
+use std::fmt;
+use std::io::Write;
+
+const FRAMES_MAX: usize = 96;
+const DETAIL_BYTES_MAX: usize = 2048;
+
+thread_local! {
+    static ARMED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is running the system's code, which may not reach for the real world.
+pub fn armed() -> bool {
+    ARMED.get()
+}
+
+pub fn set_armed(armed: bool) {
+    ARMED.set(armed);
+    watchdog::set_watching(armed);
+}
+
+pub fn catch_panics() {
+    std::panic::set_hook(Box::new(|panic| {
+        let message = panic.payload_as_str().unwrap_or("a value that is not text");
+        let (file, line) = panic.location().map_or(("/", 0), |it| (it.file(), it.line()));
+        die(Cause::Panic, format_args!("{message}{RAISED_AT}{file}:{line}"))
+    }));
+}
+
+/// Tells the driver where a trial stopped, and exits. The allocator may call it.
+#[cold]
+pub fn end_trial() -> ! {
+    ARMED.set(false);
+    let mut frames = [0; FRAMES_MAX];
+    channel::reply(&Reply::Stopped {
+        allocations: sys::trial_allocations(),
+        frames: sys::walk_stack(&mut frames).into(),
+        cpu_micros: sys::process_cpu_micros(),
+    });
+    sys::exit_now()
+}
+
+/// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
+/// from the allocator, so it neither allocates nor takes a lock.
+#[cold]
+#[inline(never)]
+pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
+    // The watchdog stays on, in case walking a damaged stack never ends.
+    ARMED.set(false);
+    sys::allow_memory(None);
+    // The walk may also crash, and the trace so far must not be lost with it.
+    channel::flush();
+
+    let mut text = [0; DETAIL_BYTES_MAX];
+    let mut room = &mut text[..];
+    // An error only means that the text was cut short.
+    let _ = room.write_fmt(detail);
+    let length = DETAIL_BYTES_MAX - room.len();
+    let detail = text[..length].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+
+    let mut frames = [0; FRAMES_MAX];
+    let frames = sys::walk_stack(&mut frames);
+    output::with_tail(|output| {
+        channel::reply(&Reply::Died(Death {
+            cause,
+            detail: detail.into(),
+            frames: frames.into(),
+            output: output.into(),
+            cpu_micros: sys::process_cpu_micros(),
+        }));
+    });
+    sys::exit_now()
+}

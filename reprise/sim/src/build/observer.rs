@@ -1,0 +1,111 @@
+//! Follows a run: notes each handler, sends the trace, and stops a run whose events never end.
+
+use crate::build::death::{self, die};
+use crate::build::recorder::Recorder;
+use crate::build::{channel, logging, watchdog};
+use crate::{Handler, LogSource, StackSource, StandIn, Watcher};
+use reprise_plan::protocol::{Cause, Limits, Tracing};
+use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
+
+/// The most events at one instant of simulated time.
+const EVENTS_AT_ONCE_MAX: u64 = 500_000;
+
+/// Enough for the simulator's own calls, and the system's nearest ones.
+const STACK_FRAMES_MAX: usize = 24;
+
+/// A run's allowance of events is the sum of these three. A healthy run uses about a tenth of it.
+const EVENTS_PER_RUN: u64 = 2_000_000;
+const EVENTS_PER_SECOND: u64 = 5_000;
+const EVENTS_PER_OPERATION: u64 = 100;
+
+pub struct Observer<'a> {
+    recorder: &'a mut Recorder,
+    tracing: Tracing,
+    events_max: u64,
+    /// The event before which to stop: `events_max`, unless this is a trial.
+    stop_at: u64,
+    now: Span,
+    /// The first event that ran at `now`.
+    first_of_now: u64,
+}
+
+impl<'a> Observer<'a> {
+    pub fn new(
+        plan: &Plan,
+        tracing: Tracing,
+        limits: Limits,
+        recorder: &'a mut Recorder,
+    ) -> Observer<'a> {
+        let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
+        let stop_at = events_max;
+        logging::begin_run(!matches!(tracing, Tracing::Off));
+        Observer { recorder, tracing, events_max, stop_at, now: Span::ZERO, first_of_now: 0 }
+    }
+
+    /// Makes the run a trial that ends after this event.
+    pub fn stop_after(&mut self, event: u64) {
+        self.stop_at = self.stop_at.min(event.saturating_add(1));
+    }
+}
+
+/// The plan has not been validated yet, so this must not overflow on any input.
+fn allowance(plan: &Plan) -> u64 {
+    let count = |span: Span, rate: u64| u128::from(span.as_micros()) * u128::from(rate) / 1_000_000;
+    let throughout = |rate| count(plan.calm_at, rate) + count(plan.calm_for, rate);
+    let bursts = plan.workload.bursts.iter().map(|burst| count(burst.lasts, burst.rate.into()));
+    let operations = throughout(plan.workload.rate.into()) + bursts.sum::<u128>();
+    let events = u128::from(EVENTS_PER_RUN)
+        + throughout(EVENTS_PER_SECOND)
+        + operations * u128::from(EVENTS_PER_OPERATION);
+    events.try_into().unwrap_or(u64::MAX)
+}
+
+impl Watcher for Observer<'_> {
+    fn trace_options(&self) -> Option<TraceOptions> {
+        match &self.tracing {
+            Tracing::Off => None,
+            Tracing::Discard => Some(TraceOptions::default()),
+            Tracing::Send(options) => Some(options.clone()),
+        }
+    }
+
+    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+        crate::build::stand_in::get()
+    }
+
+    fn entering(&mut self, handler: &Handler) {
+        watchdog::beat();
+        self.recorder.note(handler);
+        if handler.at != self.now {
+            (self.now, self.first_of_now) = (handler.at, handler.number);
+        }
+        if handler.number - self.first_of_now == EVENTS_AT_ONCE_MAX {
+            let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
+            die(Cause::Standstill, detail);
+        }
+        if handler.number == self.stop_at {
+            if self.stop_at < self.events_max {
+                death::end_trial();
+            }
+            let detail = format_args!("the run had not ended after {} events", self.events_max);
+            die(Cause::Storm, detail);
+        }
+    }
+
+    fn log_source(&self) -> LogSource {
+        logging::take_lines
+    }
+
+    fn stack_source(&self) -> StackSource {
+        || crate::build::sys::walk_stack(&mut [0; STACK_FRAMES_MAX]).to_vec()
+    }
+
+    fn traced(&mut self, event: TraceEvent) {
+        if let Tracing::Send(_) = self.tracing {
+            // Waiting for a slow reader is neither a leak nor a hang.
+            death::set_armed(false);
+            channel::send_event(&event);
+            death::set_armed(true);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Answering the driver's requests.
+
+use crate::build::observer::Observer;
+use crate::build::recorder::Recorder;
+use crate::build::sys::{self, Statics};
+use crate::build::{Status, channel, death, output, system_calls, watchdog};
+use crate::{Attempt, Profile, Search, System};
+use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
+use reprise_plan::{Plan, PlanError, SearchStep};
+use std::borrow::Cow;
+use std::fs::File;
+use std::hint::black_box;
+use std::io::{BufRead, BufReader};
+use std::os::fd::AsRawFd;
+use std::sync::mpsc;
+
+/// Fixed, so that the same recursion overflows on every machine.
+pub const STACK_BYTES: usize = 8 << 20;
+
+/// Processes of different variants lay out their memory differently.
+pub fn serve<S: System + 'static>(variant: &str) -> Status {
+    let variant: u8 = variant.parse().map_err(|_| "the variant must be a number")?;
+    let (socket, recorder) = sys::take_standard_streams()?;
+    let socket: &'static File = Box::leak(Box::new(socket));
+    let recorder = Recorder::new(&recorder)?;
+    sys::silence_standard_streams()?;
+    sys::keep_freed_memory();
+    sys::prefer_huge_pages();
+
+    let (introduce, introduction) = mpsc::channel();
+    let builder = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
+    builder.spawn(move || {
+        introduce.send(sys::Thread::current()).expect("the watchdog is waiting");
+        channel::open(socket);
+        death::catch_panics();
+        sys::catch_signals(STACK_BYTES);
+        sys::vary_heap(variant);
+        sys::find_generators();
+        let mut server =
+            Server { recorder, statics: Statics::snapshot(), profile: None, search: None };
+        // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
+        sys::trap_cycle_counter();
+        system_calls::trap(socket.as_raw_fd());
+        deeper_in_the_stack(variant, &mut || server.serve::<S>(socket));
+        sys::exit_now()
+    })?;
+    watchdog::watch(&introduction.recv()?, socket)
+}
+
+/// Address randomisation moves whole pages. This changes the low bits of stack addresses too.
+#[inline(never)]
+fn deeper_in_the_stack(frames: u8, work: &mut dyn FnMut()) {
+    let padding = black_box([0u8; 200]);
+    match frames {
+        0 => work(),
+        _ => deeper_in_the_stack(frames - 1, work),
+    }
+    black_box(&padding);
+}
+
+struct Server {
+    recorder: Recorder,
+    statics: Statics,
+    /// The latest profile, with its text unless it is the reference.
+    profile: Option<(Option<String>, Profile)>,
+    /// The guided search, once it has begun. A process has at most one.
+    search: Option<Search>,
+}
+
+impl Server {
+    fn serve<S: System>(&mut self, socket: &File) {
+        channel::reply(&Reply::Ready { version: VERSION });
+        for line in BufReader::new(socket).lines().map_while(Result::ok) {
+            self.recorder.begin_run();
+            let request = serde_json::from_str(&line).map_err(|error| PlanError::new(".", error));
+            let reply = request.and_then(|request| self.answer::<S>(request));
+            channel::reply(&reply.unwrap_or_else(Reply::Refused));
+        }
+    }
+
+    fn answer<S: System>(&mut self, request: Request<'_>) -> Result<Reply<'static>, PlanError> {
+        match request {
+            Request::Catalog => {
+                Ok(Reply::Catalog(supervised(Limits::default(), crate::catalog::<S>)))
+            }
+            Request::Expand(subject) => Ok(Reply::Plan(self.plan::<S>(subject)?)),
+            Request::Run(subject, tracing, limits) => {
+                let plan = self.plan::<S>(subject)?;
+                self.run::<S>(&plan, tracing, limits, None, &[])
+            }
+            Request::Search { seed, profile, shares, step, limits } => {
+                if self.search.is_none() {
+                    self.search = Some(supervised(Limits::default(), || {
+                        let profile = Profile::parse::<S>(profile.as_deref().unwrap_or_default())?;
+                        Ok(Search::new::<S>(profile, seed, &shares))
+                    })?);
+                }
+                self.search::<S>(step, limits)
+            }
+            Request::Try(subject, tracing, limits, trial) => {
+                let plan = self.plan::<S>(subject)?;
+                self.run::<S>(&plan, tracing, limits, Some(trial), &[])
+            }
+            Request::Residue(variables) => Ok(Reply::Residue(
+                variables.iter().map(|variable| self.statics.has_changed(variable)).collect(),
+            )),
+            Request::RunWithout(subject, limits, variables) => {
+                let plan = self.plan::<S>(subject)?;
+                self.run::<S>(&plan, Tracing::Off, limits, None, &variables)
+            }
+        }
+    }
+
+    fn plan<S: System>(&mut self, subject: Subject<'_>) -> Result<Plan, PlanError> {
+        let (seed, text) = match subject {
+            Subject::Plan(plan) => return Ok(plan.into_owned()),
+            Subject::Seed(seed, text) => (seed, text.map(Cow::into_owned)),
+        };
+        supervised(Limits::default(), || {
+            let profile = match (self.profile.take(), &text) {
+                (Some((known, profile)), _) if known == text => profile,
+                (_, Some(text)) => Profile::parse::<S>(text)?,
+                (_, None) => Profile::reference::<S>(),
+            };
+            let plan = crate::expand::<S>(&profile, seed);
+            self.profile = Some((text, profile));
+            Ok(plan)
+        })
+    }
+
+    fn search<S: System>(
+        &mut self,
+        step: SearchStep,
+        limits: Limits,
+    ) -> Result<Reply<'static>, PlanError> {
+        let search = self.search.as_mut().expect("it has begun");
+        let mut prepared = supervised(Limits::default(), || search.prepare(step))?;
+        loop {
+            channel::send_plan(prepared.plan());
+            self.recorder.begin_run();
+            let mut observer =
+                Observer::new(prepared.plan(), Tracing::Off, limits, &mut self.recorder);
+            match supervised(limits, || search.run::<S>(prepared, &mut observer))? {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => {
+                    return Ok(Reply::Searched { run, cpu_micros: sys::process_cpu_micros() });
+                }
+            }
+        }
+    }
+
+    fn run<S: System>(
+        &mut self,
+        plan: &Plan,
+        tracing: Tracing,
+        limits: Limits,
+        trial: Option<Trial>,
+        set_back: &[Variable],
+    ) -> Result<Reply<'static>, PlanError> {
+        let mut observer = Observer::new(plan, tracing, limits, &mut self.recorder);
+        if let Some(trial) = trial {
+            observer.stop_after(trial.last_event);
+            sys::begin_trial(trial);
+        }
+        let run = || supervised(limits, || crate::run::<S>(plan, &mut observer));
+        let outcome = self.statics.as_at_first(set_back, run)?;
+        let left_residue = self.statics.any_newly_changed();
+        Ok(Reply::Finished { outcome, left_residue, cpu_micros: sys::process_cpu_micros() })
+    }
+}
+
+/// Runs the system's code within `limits`, with the traps armed.
+fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
+    output::allow(limits.output_bytes);
+    watchdog::allow(limits);
+    sys::allow_memory(Some(limits.memory_bytes));
+    death::set_armed(true);
+    let result = work();
+    death::set_armed(false);
+    sys::allow_memory(None);
+    result
+}

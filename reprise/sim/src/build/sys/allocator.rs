@@ -1,0 +1,309 @@
+//! The global allocator. It counts live bytes against a limit, and gives each variant of process
+//! its own order of addresses and its own garbage in fresh memory.
+//!
+//! Small blocks come from per-thread free lists, one for each size, and are never given back to
+//! the system. The rest come from the C library.
+//!
+//! In a [`Trial`], the order and the garbage are chosen separately, and allocations are counted.
+
+use crate::build::death::{die, end_trial};
+use reprise_plan::protocol::{Cause, Trial};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::cell::Cell;
+use std::ptr::null_mut;
+
+const GRAIN: usize = 16;
+const SMALL_MAX: usize = 1024;
+const CLASSES: usize = SMALL_MAX / GRAIN + 1;
+const TINY_CLASSES: usize = 4;
+const CHUNK_BYTES: usize = 16 << 10;
+/// Enough for a disk page, without touching all of a big reservation.
+const GARBAGE_MAX: usize = 16 << 10;
+/// A trial's chunks come from one reservation, so that their order is ours to choose too.
+const ARENA_CHUNKS: usize = (256 << 20) / CHUNK_BYTES;
+const HUGE_PAGED_BYTES: usize = 64 << 20;
+/// Far from both ends of the range, so that counting cannot overflow.
+const UNLIMITED: isize = isize::MAX / 2;
+
+/// A build's global allocator. It limits a run's memory, and varies addresses between two runs.
+pub struct Allocator;
+
+struct Heap {
+    /// The first free block of each class. A free block starts with the address of the next.
+    free: [Cell<*mut u8>; CLASSES],
+    limit: Cell<isize>,
+    /// The limit, less the bytes that have become live since it was set.
+    room: Cell<isize>,
+    variant: Cell<u8>,
+    /// What new memory is filled with. Zero leaves it as it is, or to the trial.
+    garbage: Cell<u8>,
+    trial: Cell<Option<Trial>>,
+    /// How many allocations the trial has made.
+    allocations: Cell<u64>,
+    arena: Cell<*mut u8>,
+    arena_chunks_left: Cell<usize>,
+}
+
+thread_local! {
+    // With a constant initialiser and no destructor, using this never allocates.
+    static HEAP: Heap = const {
+        Heap {
+            free: [const { Cell::new(null_mut()) }; CLASSES],
+            limit: Cell::new(UNLIMITED),
+            room: Cell::new(UNLIMITED),
+            variant: Cell::new(0),
+            garbage: Cell::new(0),
+            trial: Cell::new(None),
+            allocations: Cell::new(0),
+            arena: Cell::new(null_mut()),
+            arena_chunks_left: Cell::new(0),
+        }
+    };
+}
+
+/// Lets this thread's live bytes grow by at most `bytes` from now.
+pub fn allow_memory(bytes: Option<u64>) {
+    let limit = bytes.map_or(UNLIMITED, |bytes| bytes.min(UNLIMITED as u64) as isize);
+    HEAP.with(|heap| {
+        heap.limit.set(limit);
+        heap.room.set(limit);
+    });
+}
+
+/// Makes this thread's heap unlike that of any other variant.
+pub fn vary_heap(variant: u8) {
+    HEAP.with(|heap| {
+        heap.variant.set(variant);
+        heap.garbage.set(variant.wrapping_mul(0x5b));
+    });
+    std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
+}
+
+/// Abandons this thread's free lists, so that from now on its heap depends on the trial alone.
+pub fn begin_trial(trial: Trial) {
+    HEAP.with(|heap| {
+        heap.free.iter().for_each(|list| list.set(null_mut()));
+        heap.variant.set(trial.mirrored.into());
+        heap.garbage.set(0);
+        heap.trial.set(Some(trial));
+        heap.arena.set(chunks(ARENA_CHUNKS));
+        heap.arena_chunks_left.set(if heap.arena.get().is_null() { 0 } else { ARENA_CHUNKS });
+    });
+}
+
+/// How many allocations this thread's trial has made.
+pub fn trial_allocations() -> u64 {
+    HEAP.with(|heap| heap.allocations.get())
+}
+
+/// The addresses of this thread's bookkeeping.
+pub fn own_variables() -> std::ops::Range<u64> {
+    let start = HEAP.with(|heap| (&raw const *heap).addr() as u64);
+    start..start + size_of::<Heap>() as u64
+}
+
+/// Has the C library keep freed memory, so that the next run does not fault it in again.
+pub fn keep_freed_memory() {
+    // SAFETY: these calls only set numbers.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, i32::MAX);
+    }
+}
+
+/// Grows the C library's heap to what most runs need, and asks for huge pages there. A run's data
+/// is scattered over more ordinary pages than the processor can remember. A refusal does no harm.
+pub fn prefer_huge_pages() {
+    // SAFETY: the blocks are freed unused, `sbrk(0)` only asks, and the advice changes no contents.
+    unsafe {
+        let start = libc::sbrk(0);
+        let blocks = [(); 4].map(|()| std::hint::black_box(libc::malloc(HUGE_PAGED_BYTES / 4)));
+        let grown = libc::sbrk(0).addr().saturating_sub(start.addr());
+        blocks.into_iter().for_each(|block| libc::free(block));
+        libc::madvise(start, grown, libc::MADV_HUGEPAGE);
+    }
+}
+
+/// Starts to fetch memory that will soon be used. Any address will do.
+#[inline]
+pub fn prefetch<T>(address: *const T) {
+    // SAFETY: every x86-64 processor has the instruction, and it never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+}
+
+#[inline]
+fn class_of(size: usize, align: usize) -> Option<usize> {
+    (size <= SMALL_MAX && align <= GRAIN).then(|| size.div_ceil(GRAIN))
+}
+
+/// # Safety
+/// `block` is null, or is new and has this layout.
+#[inline]
+unsafe fn fill(block: *mut u8, layout: Layout, garbage: u8) {
+    if !block.is_null() {
+        // SAFETY: the block is at least this long.
+        unsafe { block.write_bytes(garbage, layout.size().min(GARBAGE_MAX)) };
+    }
+}
+
+/// Most blocks are this small. A fixed number of stores, some of them repeated, costs less than a
+/// call that must first look at the size.
+///
+/// # Safety
+/// `block` is null, or is new and of this class.
+#[inline]
+unsafe fn fill_tiny(block: *mut u8, class: usize, garbage: u8) {
+    for grain in (0..TINY_CLASSES).filter(|_| !block.is_null()) {
+        // SAFETY: the block has `class` grains.
+        unsafe { block.cast::<[u8; GRAIN]>().add(grain.min(class - 1)).write([garbage; GRAIN]) };
+    }
+}
+
+fn chunks(count: usize) -> *mut u8 {
+    let layout = Layout::from_size_align(count.max(1) * CHUNK_BYTES, GRAIN);
+    // SAFETY: the size is not zero.
+    layout.map_or(null_mut(), |layout| unsafe { System.alloc(layout) })
+}
+
+impl Heap {
+    #[inline]
+    fn charge(&self, bytes: isize) {
+        self.room.set(self.room.get().wrapping_sub(bytes));
+        if self.room.get() < 0 {
+            self.exhausted();
+        }
+    }
+
+    #[cold]
+    fn exhausted(&self) -> ! {
+        die(Cause::Memory, format_args!("allocated more than {} MiB", self.limit.get() >> 20))
+    }
+
+    /// # Safety
+    /// `block` is unused, and has the size and alignment of `class`.
+    #[inline]
+    unsafe fn push(&self, class: usize, block: *mut u8) {
+        // SAFETY: the smallest class has room for an address.
+        unsafe { block.cast::<*mut u8>().write(self.free[class].replace(block)) };
+    }
+
+    #[inline]
+    fn pop(&self, class: usize) -> *mut u8 {
+        if self.free[class].get().is_null() {
+            self.refill(class);
+        }
+        let block = self.free[class].get();
+        if !block.is_null() {
+            // SAFETY: `push` wrote this address, and nobody owns a free block.
+            let next = unsafe { block.cast::<*mut u8>().read() };
+            self.free[class].set(next);
+            prefetch(next);
+        }
+        block
+    }
+
+    /// Cuts up a new chunk. Code that sorts by address sees another order in each variant.
+    #[cold]
+    fn refill(&self, class: usize) {
+        let chunk = self.chunk_of_arena().unwrap_or_else(|| chunks(1));
+        let size = class * GRAIN;
+        let count = if chunk.is_null() { 0 } else { CHUNK_BYTES / size };
+        for turn in 0..count {
+            let place = match (self.variant.get() % 3, turn % 2) {
+                (0, _) => count - 1 - turn,
+                (1, _) => turn,
+                (_, 0) => turn / 2,
+                (_, _) => count - 1 - turn / 2,
+            };
+            // SAFETY: each place below `count` comes up once, and lies within the chunk.
+            unsafe { self.push(class, chunk.add(place * size)) };
+        }
+    }
+
+    fn chunk_of_arena(&self) -> Option<*mut u8> {
+        let left = self.arena_chunks_left.get().checked_sub(1)?;
+        self.arena_chunks_left.set(left);
+        let place = if self.trial.get()?.mirrored { left } else { ARENA_CHUNKS - 1 - left };
+        Some(self.arena.get().wrapping_add(place * CHUNK_BYTES))
+    }
+
+    /// Counts one of a trial's allocations, and gives it its garbage.
+    ///
+    /// # Safety
+    /// As for [`fill`].
+    #[cold]
+    #[inline(never)]
+    unsafe fn fill_by_trial(&self, block: *mut u8, layout: Layout) {
+        let trial = self.trial.get().unwrap_or_default();
+        let number = self.allocations.replace(self.allocations.get() + 1);
+        if trial.last_allocation == Some(number) {
+            end_trial();
+        }
+        // SAFETY: the caller's promise is passed on.
+        unsafe { fill(block, layout, if number < trial.dirty_allocations { u8::MAX } else { 0 }) };
+    }
+}
+
+// SAFETY: a small block belongs to one free list or one owner at a time, and a layout always maps
+// to the same class. A block freed by another thread joins that thread's list, which is sound
+// because chunks live for ever. Everything else is passed to `System` unchanged.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        HEAP.with(|heap| {
+            heap.charge(layout.size() as isize);
+            let class = class_of(layout.size(), layout.align());
+            let block = match class {
+                Some(class) => heap.pop(class),
+                // SAFETY: the caller's promises are passed on.
+                None => unsafe { System.alloc(layout) },
+            };
+            match heap.garbage.get() {
+                // SAFETY: the block is ours, and this long.
+                0 if heap.trial.get().is_some() => unsafe { heap.fill_by_trial(block, layout) },
+                0 => {}
+                // SAFETY: likewise.
+                garbage => unsafe {
+                    match class {
+                        Some(class @ 1..=TINY_CLASSES) => fill_tiny(block, class, garbage),
+                        _ => fill(block, layout, garbage),
+                    }
+                },
+            }
+            block
+        })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        HEAP.with(|heap| {
+            heap.room.set(heap.room.get().wrapping_add(layout.size() as isize));
+            // SAFETY: the caller gives up a block that `alloc` made for this layout.
+            match class_of(layout.size(), layout.align()) {
+                Some(class) => unsafe { heap.push(class, block) },
+                None => unsafe { System.dealloc(block, layout) },
+            }
+        });
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        let classes = (class_of(old.size(), old.align()), class_of(size, old.align()));
+        // SAFETY: the caller's promises are passed on, and both blocks hold the bytes copied.
+        unsafe {
+            // A trial always moves a block, so that the part which it gains holds garbage too.
+            if classes.0 == classes.1 && HEAP.with(|heap| heap.trial.get().is_none()) {
+                HEAP.with(|heap| heap.charge(size as isize - old.size() as isize));
+                return if classes.0.is_some() { block } else { System.realloc(block, old, size) };
+            }
+            let new = self.alloc(Layout::from_size_align_unchecked(size, old.align()));
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, old.size().min(size));
+                self.dealloc(block, old);
+            }
+            new
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! All of reprise's `unsafe` code.
+//!
+//! A build has to see what its own code does behind the simulator's back, and to explain its own
+//! death. That takes a global allocator, wrappers around C functions, signal handlers and a look
+//! at raw memory. Each is kept thin here, behind a safe function; policy lives outside.
+
+#![allow(unsafe_code)]
+
+#[cfg(not(all(target_os = "linux", target_arch = "x86_64")))]
+compile_error!("simulation builds run on x86-64 Linux only");
+
+mod allocator;
+mod answerable;
+mod generators;
+mod image;
+mod process;
+mod signals;
+mod wrappers;
+
+pub use allocator::{
+    Allocator, allow_memory, begin_trial, keep_freed_memory, prefer_huge_pages, prefetch,
+    trial_allocations, vary_heap,
+};
+pub use generators::{Scope, find_generators, knows_generators, renew_generators};
+pub use image::{Statics, reprise_stop, walk_stack};
+pub use process::{
+    EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,
+    silence_standard_streams, take_standard_streams, wait_for_hangup,
+};
+pub use signals::{
+    BLOATED, BLOCKED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
+};

@@ -1,0 +1,9 @@
+//! Ready-made clients and checks, built on the same public interface as any system.
+
+mod agreement;
+mod calls;
+pub mod engine;
+pub mod registers;
+
+pub use agreement::Agreement;
+pub use calls::Calls;

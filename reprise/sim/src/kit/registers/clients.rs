@@ -1,0 +1,291 @@
+//! The clients.
+
+use super::judge::Judge;
+use super::{LIVENESS, Op, Reply, Request, Value};
+use crate::kit::Calls;
+use crate::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Setup};
+use reprise_host::wire::{decode, encode};
+use reprise_host::{NodeId, Span};
+use reprise_plan::Violation;
+use std::collections::{BTreeMap, BTreeSet};
+
+const FIRST_VALUE: Value = 700_000_000;
+const TIMEOUT: Span = Span::millis(500);
+/// A node that was paused or deposed should still find directed requests waiting when it returns.
+const DIRECTED_TIMEOUT: Span = Span::secs(10);
+/// Directed writes may use many keys. Reading all of those at once would swamp a slow store.
+const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
+/// How often the final operations that have not succeeded are made again.
+const AUDIT_PERIOD: Span = Span::millis(250);
+
+/// The clients of a store of registers, and their checks. A [`System`](crate::kit::System) passes its
+/// calls on to the methods of the same names.
+pub struct RegisterClients {
+    nodes: u8,
+    keys: u32,
+    distribution: KeyDistribution,
+    encode: fn(&Request) -> Vec<u8>,
+    calls: Calls<Attempt, Reply>,
+    judge: Judge,
+    /// Whom each client asks first, once it has an opinion.
+    contacts: BTreeMap<u32, NodeId>,
+    /// What each key was last seen to hold, so that swaps often succeed.
+    seen: Vec<Value>,
+    /// The keys that an answered operation may have written.
+    changed: BTreeSet<u32>,
+    /// The keys that wait their turn to be read back, and those whose turn it is.
+    to_read_back: BTreeMap<u32, Source>,
+    reading_back: BTreeSet<u32>,
+    /// The keys that have yet to be read since faults stopped, and whether a write has succeeded.
+    unread: BTreeSet<u32>,
+    has_written: bool,
+    answered: u64,
+    written: u64,
+    unanswered: u64,
+}
+
+struct Attempt {
+    client: u32,
+    node: NodeId,
+    request: Request,
+    sent_at: Span,
+    refusals: u8,
+    source: Source,
+}
+
+/// Who wants an operation.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Load,
+    Directed(Directed),
+    Audit,
+}
+
+impl Attempt {
+    fn stays_with_its_node(&self) -> bool {
+        matches!(self.source, Source::Directed(Directed::Read { .. }))
+    }
+}
+
+impl RegisterClients {
+    /// Clients for so many nodes, which speak in the frames of [`encode`].
+    pub fn new(setup: &Setup<'_>, nodes: u8) -> RegisterClients {
+        let keys = setup.workload.keys;
+        RegisterClients {
+            nodes,
+            keys,
+            distribution: KeyDistribution::new(setup.workload),
+            encode,
+            calls: Calls::new(TIMEOUT, |bytes| decode(bytes)),
+            judge: Judge::new(),
+            contacts: BTreeMap::new(),
+            seen: vec![0; keys as usize],
+            changed: BTreeSet::new(),
+            to_read_back: BTreeMap::new(),
+            reading_back: BTreeSet::new(),
+            unread: (0..keys).collect(),
+            has_written: false,
+            answered: 0,
+            written: 0,
+            unanswered: 0,
+        }
+    }
+
+    /// Has them speak the store's own protocol instead. `parse` is as for [`Calls::new`].
+    pub fn speaking(
+        self,
+        encode: fn(&Request) -> Vec<u8>,
+        parse: fn(&[u8]) -> Option<Reply>,
+    ) -> RegisterClients {
+        RegisterClients { encode, calls: Calls::new(TIMEOUT, parse), ..self }
+    }
+
+    /// Acts for the clients. They use the timer with token zero, and those of [`Calls`].
+    pub fn drive(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
+        match event {
+            ClientEvent::Arrival(arrival) => self.arrive(clients, arrival),
+            ClientEvent::Calm | ClientEvent::Timer(0) => self.audit(clients),
+            _ => {
+                if let Some((attempt, reply)) = self.calls.handle(clients, event) {
+                    self.conclude(clients, attempt, reply);
+                }
+            }
+        }
+    }
+
+    /// Checks linearizability, and then liveness.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        self.judge.verdict()?;
+        self.check_liveness()
+    }
+
+    /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
+    pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        world.reported(self.judge.verdict())?;
+        world.reported(self.check_liveness())
+    }
+
+    fn check_liveness(&self) -> Result<(), Violation> {
+        let (symptom, what) = match self.unread.first() {
+            _ if !self.has_written => ("writes stuck", "No write succeeded".into()),
+            Some(key) => ("reads stuck", format!("No read of k{key} succeeded")),
+            None => return Ok(()),
+        };
+        Err(Violation::new(LIVENESS.0, symptom, format!("{what} after the faults had stopped.")))
+    }
+
+    /// Adds `ops_ok`, `writes_acked` and `ops_unanswered`.
+    pub fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        stats.insert("ops_ok".into(), self.answered);
+        stats.insert("writes_acked".into(), self.written);
+        stats.insert("ops_unanswered".into(), self.unanswered);
+    }
+
+    /// A request or a reply in words, unless the clients are [`speaking`](Self::speaking) otherwise.
+    pub fn describe_stream(bytes: &[u8]) -> String {
+        let request = decode::<Request>(bytes).filter(|request| encode(request) == bytes);
+        match (request, decode(bytes)) {
+            (Some(Request { id, op }), _) => format!("#{id} {op}"),
+            (_, Some(Reply::Done(value))) => format!("done: {value}"),
+            (_, Some(Reply::Refused { leader: Some(leader) })) => format!("refused; ask {leader}"),
+            (_, Some(Reply::Refused { leader: None })) => "refused".into(),
+            (None, None) => format!("{} bytes of a frame", bytes.len()),
+        }
+    }
+
+    fn arrive(&mut self, clients: &mut dyn Clients, arrival: &Arrival) {
+        if let Some(directed) = arrival.directed {
+            return self.follow(clients, arrival.client, directed);
+        }
+        let key = self.distribution.pick(&mut arrival.dice.clone(), self.keys, clients.now());
+        let op = match arrival.operation {
+            0 => Op::Read { key },
+            1 => Op::Write { key, value: self.fresh_value() },
+            _ => Op::Swap { key, expected: self.seen[key as usize], value: self.fresh_value() },
+        };
+        self.begin(clients, arrival.client, op, Source::Load);
+    }
+
+    /// The keys of directed operations come after the workload's and the audit's.
+    fn follow(&mut self, clients: &mut dyn Clients, client: u32, directed: Directed) {
+        let source = Source::Directed(directed);
+        let op = match directed {
+            Directed::Write { key, .. } => {
+                self.unread.insert(self.keys + 1 + key);
+                Op::Write { key: self.keys + 1 + key, value: self.fresh_value() }
+            }
+            Directed::Read { key, .. } => Op::Read { key: self.keys + 1 + key },
+            Directed::ReadAll { .. } => {
+                self.to_read_back.extend(self.changed.iter().map(|&key| (key, source)));
+                return self.read_back(clients);
+            }
+        };
+        self.begin(clients, client, op, source);
+    }
+
+    fn read_back(&mut self, clients: &mut dyn Clients) {
+        while self.reading_back.len() < READ_BACKS_IN_FLIGHT_MAX
+            && let Some((key, source)) = self.to_read_back.pop_first()
+        {
+            if self.reading_back.insert(key) {
+                self.begin(clients, 0, Op::Read { key }, source);
+            }
+        }
+    }
+
+    /// These do not come from the plan, since a shrunk one may have no load left. The write goes to
+    /// a key of its own, where it cannot cover up a lost one.
+    fn audit(&mut self, clients: &mut dyn Clients) {
+        let write = Op::Write { key: self.keys, value: self.fresh_value() };
+        let reads = self.unread.range(..self.keys).map(|&key| Op::Read { key });
+        let ops: Vec<Op> = (!self.has_written).then_some(write).into_iter().chain(reads).collect();
+        self.to_read_back =
+            self.unread.range(self.keys..).map(|&key| (key, Source::Audit)).collect();
+        if !ops.is_empty() || !self.unread.is_empty() {
+            clients.set_timer(0, AUDIT_PERIOD);
+        }
+        ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
+        self.read_back(clients);
+    }
+
+    /// A value that no other request has. It is large, so that an explanation can recognise its
+    /// bytes in messages and files.
+    fn fresh_value(&self) -> Value {
+        FIRST_VALUE + self.judge.calls()
+    }
+
+    fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {
+        let request = Request { id: self.judge.call(clients, client, op), op };
+        let first = NodeId((client % u32::from(self.nodes)) as u8);
+        let node = match source {
+            Source::Directed(directed) => directed.node(),
+            Source::Load | Source::Audit => self.contacts.get(&client).copied().unwrap_or(first),
+        };
+        let sent_at = clients.now();
+        self.send(clients, Attempt { client, node, request, sent_at, refusals: 0, source });
+    }
+
+    fn send(&mut self, clients: &mut dyn Clients, attempt: Attempt) {
+        let request = (self.encode)(&attempt.request);
+        let timeout = match attempt.source {
+            Source::Directed(Directed::Write { .. } | Directed::Read { .. }) => DIRECTED_TIMEOUT,
+            _ => TIMEOUT,
+        };
+        self.calls.set_timeout(timeout);
+        self.calls.call(clients, attempt.client, attempt.node, &request, attempt);
+    }
+
+    fn conclude(&mut self, clients: &mut dyn Clients, attempt: Attempt, reply: Option<Reply>) {
+        let Attempt { client, node, request: Request { id, op }, sent_at, refusals, source } =
+            attempt;
+        let directed = if let Source::Directed(directed) = source { Some(directed) } else { None };
+        let may_move = !attempt.stays_with_its_node();
+        let next = NodeId((node.0 + 1) % self.nodes);
+        match reply {
+            Some(Reply::Done(output)) => {
+                self.judge.end(clients, id, node, Some(output));
+                if may_move {
+                    self.contacts.insert(client, node);
+                }
+                self.note_success(op, output, source == Source::Audit);
+                let is_write = matches!(op, Op::Write { .. }) || op.leaves(output) != output;
+                clients.answered(Answer { node, sent_at, is_write, directed });
+            }
+            Some(Reply::Refused { leader }) if may_move && refusals + 1 < self.nodes => {
+                let node = leader.unwrap_or(next);
+                return self.send(clients, Attempt { node, refusals: refusals + 1, ..attempt });
+            }
+            Some(Reply::Refused { .. }) => self.judge.end(clients, id, node, None),
+            None => {
+                self.unanswered += 1;
+                // Not if it has already found a better node since this request left.
+                if may_move && self.contacts.get(&client).is_none_or(|&contact| contact == node) {
+                    self.contacts.insert(client, next);
+                }
+            }
+        }
+        let is_read_back =
+            matches!(source, Source::Audit | Source::Directed(Directed::ReadAll { .. }));
+        if is_read_back && self.reading_back.remove(&op.key()) {
+            // A store that is not serving is left alone until the next read-back or audit.
+            if !matches!(reply, Some(Reply::Done(_))) {
+                self.to_read_back.clear();
+            }
+            self.read_back(clients);
+        }
+    }
+
+    fn note_success(&mut self, op: Op, output: Value, is_audit: bool) {
+        let is_read = matches!(op, Op::Read { .. });
+        self.answered += 1;
+        self.changed.extend((!is_read).then_some(op.key()));
+        self.written += u64::from(!is_read && op.leaves(output) != output);
+        if let Some(seen) = self.seen.get_mut(op.key() as usize) {
+            *seen = op.leaves(output);
+        }
+        if is_audit {
+            self.has_written |= !is_read;
+            self.unread.remove(&op.key());
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The history, with what it takes to tell of a contradiction in it.
+
+use super::model::Registers;
+use super::order::likely_order;
+use super::{Op, Value};
+use crate::Inspector;
+use crate::linearizability::{DEFAULT_BUDGET, History, OpId, Outcome, Verdict, check};
+use reprise_host::{NodeId, Span};
+use reprise_plan::Violation;
+
+pub(super) struct Judge {
+    history: History<Registers>,
+    /// By operation.
+    notes: Vec<Note>,
+}
+
+struct Note {
+    client: u32,
+    called: Span,
+    /// Who last answered, when, and in which event.
+    answer: Option<(NodeId, Span, u64)>,
+}
+
+impl Judge {
+    pub fn new() -> Judge {
+        Judge { history: History::new(Registers), notes: Vec::new() }
+    }
+
+    pub fn calls(&self) -> u32 {
+        self.notes.len() as u32
+    }
+
+    pub fn call(&mut self, world: &dyn Inspector, client: u32, op: Op) -> u32 {
+        self.notes.push(Note { client, called: world.now(), answer: None });
+        self.history.call(op).0
+    }
+
+    /// An operation with no output was refused.
+    pub fn end(&mut self, world: &dyn Inspector, id: u32, node: NodeId, output: Option<Value>) {
+        self.notes[id as usize].answer = Some((node, world.now(), world.event_number()));
+        match output {
+            Some(output) => self.history.finish(OpId(id), output),
+            None => self.history.refuse(OpId(id)),
+        }
+    }
+
+    pub fn verdict(&mut self) -> Result<(), Violation> {
+        for (position, id) in (0..).zip(likely_order(&self.history)) {
+            self.history.hint(id, position);
+        }
+        let found = match check(&self.history, DEFAULT_BUDGET) {
+            Verdict::Linearizable => return Ok(()),
+            // The hinted order fails only if all do, so the search has merely not said why.
+            Verdict::Violated(found) | Verdict::Undecided(found) => found,
+        };
+        let answer = |id: &OpId| self.notes[id.0 as usize].answer;
+        let (node, at, _) = answer(&found.culprit).expect("a culprit has an output");
+        let (op, symptom) = (self.history.input(found.culprit), found.symptom.to_string());
+        let summary = format!("No order of operations explains {node}'s reply to `{op}`.");
+        Err(Violation {
+            evidence: found.operations.iter().map(|&id| self.describe(id)).collect(),
+            nodes: vec![node],
+            events: found.operations.iter().filter_map(answer).map(|(.., event)| event).collect(),
+            at: Some(at),
+            ..Violation::new(super::LINEARIZABILITY.0, &symptom, summary)
+        })
+    }
+
+    fn describe(&self, id: OpId) -> String {
+        let (Note { client, called, answer }, op) =
+            (&self.notes[id.0 as usize], self.history.input(id));
+        let ending = match (answer, self.history.outcome(id), op) {
+            (None, ..) => "no reply".into(),
+            (Some((node, at, _)), Outcome::Returned(_), Op::Write { .. }) => {
+                format!("{node} confirmed it at {at}")
+            }
+            (Some((node, at, _)), Outcome::Returned(value), _) => {
+                format!("{node} found {value} at {at}")
+            }
+            (Some((node, at, _)), ..) => format!("{node} refused it at {at}"),
+        };
+        format!("{called}: c{client} sent `{op}`; {ending}")
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds the order in which operations took effect, if there is one, with no search.
+//!
+//! No value is written twice, so each reply names the write that it saw. A write, the operations
+//! that saw it, the swap that replaced it, those that saw that, and so on, form a *reign*, into which
+//! nothing else can come. Only the reigns are left to be sorted (Gibbons and Korach, 1997).
+
+use super::model::Registers;
+use super::{Op, Value};
+use crate::linearizability::{History, Key, OpId, Outcome};
+use std::collections::BTreeMap;
+
+/// The operations of each key in order. One with no reply is left out, unless its value was seen.
+pub(super) fn likely_order(history: &History<Registers>) -> Vec<OpId> {
+    let output = |id| match history.outcome(id) {
+        Outcome::Returned(output) => Some(*output),
+        Outcome::Unknown | Outcome::Refused => None,
+    };
+    let mut witnesses: BTreeMap<(Key, Value), Vec<OpId>> = BTreeMap::new();
+    for id in history.ids() {
+        let (op, Some(found)) = (*history.input(id), output(id)) else { continue };
+        if !matches!(op, Op::Write { .. }) {
+            let saw_it = witnesses.entry((op.key(), found)).or_default();
+            saw_it.extend((op.leaves(found) == found).then_some(id));
+        }
+    }
+
+    let (mut writes, mut swaps) = (Vec::new(), BTreeMap::new());
+    for id in history.ids() {
+        let was_seen = |key, value| witnesses.contains_key(&(key, value));
+        match *history.input(id) {
+            Op::Write { key, value } if output(id).is_some() || was_seen(key, value) => {
+                writes.push((Some(id), key, value));
+            }
+            Op::Swap { key, expected, value }
+                if output(id).map_or(was_seen(key, value), |found| found == expected) =>
+            {
+                swaps.insert((key, expected), (id, value));
+            }
+            _ => {}
+        }
+    }
+
+    let unwritten = witnesses.keys().chain(swaps.keys()).filter(|(_, value)| *value == 0);
+    let unwritten: Vec<_> = unwritten.map(|&(key, _)| (None, key, 0)).collect();
+    let mut reigns = Vec::new();
+    for (write, key, mut value) in unwritten.into_iter().chain(writes) {
+        let mut reign = Vec::from_iter(write);
+        loop {
+            reign.extend(witnesses.remove(&(key, value)).unwrap_or_default());
+            let Some((swap, next)) = swaps.remove(&(key, value)) else { break };
+            reign.push(swap);
+            value = next;
+        }
+        // It had begun by its first return, and had not ended before its last call.
+        let intervals = reign.iter().map(|&id| history.interval(id));
+        let last_call = intervals.clone().map(|(call, _)| call).max();
+        let moment = intervals.filter_map(|(_, returned)| returned).chain(last_call).min();
+        reigns.push((write.and(moment), reign));
+    }
+    reigns.sort();
+    reigns.into_iter().flat_map(|(_, reign)| reign).collect()
+}

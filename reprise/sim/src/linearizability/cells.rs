@@ -1,0 +1,58 @@
+//! A model's state, which can be wound back.
+
+use crate::linearizability::Key;
+
+/// A value for every key.
+#[derive(Clone, Debug)]
+pub struct Cells<V> {
+    initial: V,
+    values: Vec<V>,
+    /// What each `set` replaced, oldest first.
+    replaced: Vec<(Key, V)>,
+}
+
+impl<V: Clone> Cells<V> {
+    /// Cells that all hold `initial`.
+    pub fn new(initial: V) -> Cells<V> {
+        Cells { initial, values: Vec::new(), replaced: Vec::new() }
+    }
+
+    /// What a key holds.
+    pub fn get(&self, key: Key) -> &V {
+        self.values.get(key as usize).unwrap_or(&self.initial)
+    }
+
+    /// Changes what a key holds.
+    pub fn set(&mut self, key: Key, value: V) {
+        if self.values.len() <= key as usize {
+            self.values.resize(key as usize + 1, self.initial.clone());
+        }
+        let old = std::mem::replace(&mut self.values[key as usize], value);
+        self.replaced.push((key, old));
+    }
+
+    /// The present, for [`Cells::rewind`].
+    pub(crate) fn mark(&self) -> usize {
+        self.replaced.len()
+    }
+
+    pub(crate) fn rewind(&mut self, mark: usize) {
+        for (key, old) in self.replaced.drain(mark..).rev() {
+            self.values[key as usize] = old;
+        }
+    }
+
+    /// Gives up the ability to rewind to any earlier mark.
+    pub(crate) fn forget(&mut self) {
+        self.replaced.clear();
+    }
+
+    /// Each key that was set since `mark`, once, with what it held then.
+    pub(crate) fn changed_since(&self, mark: usize) -> impl Iterator<Item = &(Key, V)> {
+        let changes = &self.replaced[mark..];
+        let is_first = |&(at, (key, _)): &(usize, &(Key, V))| {
+            changes[..at].iter().all(|(earlier, _)| earlier != key)
+        };
+        changes.iter().enumerate().filter(is_first).map(|(_, change)| change)
+    }
+}

@@ -1,0 +1,166 @@
+//! What clients asked and were told.
+
+use crate::linearizability::{Access, Cells, Model};
+
+/// An operation's number. They count up from zero in the order of the calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OpId(pub u32);
+
+/// How an operation ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome<O> {
+    /// Nobody knows. It may take effect at any time after its call, or never.
+    Unknown,
+    /// It certainly had no effect.
+    Refused,
+    /// It took effect, and gave this.
+    Returned(O),
+}
+
+/// A place in the sequence of calls and returns. The first is 1.
+pub(crate) type Tick = u32;
+pub(crate) const NEVER: Tick = Tick::MAX;
+
+pub(crate) struct Op<M: Model> {
+    pub input: M::Input,
+    pub outcome: Outcome<M::Output>,
+    pub called: Tick,
+    /// [`NEVER`] unless there is an output.
+    pub returned: Tick,
+    pub stream: Option<u32>,
+    pub hint: Option<u64>,
+}
+
+impl<M: Model> Op<M> {
+    pub fn output(&self) -> Option<&M::Output> {
+        match &self.outcome {
+            Outcome::Returned(output) => Some(output),
+            Outcome::Unknown | Outcome::Refused => None,
+        }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(self.outcome, Outcome::Refused)
+    }
+}
+
+/// Calls and returns, recorded in the order in which they happened. No clock is needed.
+pub struct History<M: Model> {
+    pub(crate) model: M,
+    ops: Vec<Op<M>>,
+    /// The operations with an output, in the order of their returns.
+    pub(crate) returns: Vec<OpId>,
+    now: Tick,
+}
+
+impl<M: Model> History<M> {
+    /// An empty history.
+    pub fn new(model: M) -> History<M> {
+        History { model, ops: Vec::new(), returns: Vec::new(), now: 0 }
+    }
+
+    /// Makes room for so many more operations, to save copying them as the history grows.
+    pub fn reserve(&mut self, operations: usize) {
+        self.ops.reserve(operations);
+        self.returns.reserve(operations);
+    }
+
+    /// Records a call. Its outcome is unknown until something else is recorded.
+    pub fn call(&mut self, input: M::Input) -> OpId {
+        self.now += 1;
+        self.ops.push(Op {
+            input,
+            outcome: Outcome::Unknown,
+            called: self.now,
+            returned: NEVER,
+            stream: None,
+            hint: None,
+        });
+        OpId(self.ops.len() as u32 - 1)
+    }
+
+    /// Records a pipelined call. Those of a stream's operations that return, and are linked by
+    /// shared keys, must take effect in the order of their calls. Number streams from zero.
+    pub fn call_on(&mut self, stream: u32, input: M::Input) -> OpId {
+        let id = self.call(input);
+        self.ops[id.0 as usize].stream = Some(stream);
+        id
+    }
+
+    /// Records a return.
+    pub fn finish(&mut self, id: OpId, output: M::Output) {
+        self.now += 1;
+        self.settle(id, Outcome::Returned(output));
+        self.ops[id.0 as usize].returned = self.now;
+        self.returns.push(id);
+    }
+
+    /// Records that an operation certainly had no effect.
+    pub fn refuse(&mut self, id: OpId) {
+        self.settle(id, Outcome::Refused);
+    }
+
+    /// Suggests where an operation took effect: lower positions first, ties in the order of calls.
+    /// To give an operation of unknown outcome no hint is to suggest that it never took effect.
+    pub fn hint(&mut self, id: OpId, position: u64) {
+        self.ops[id.0 as usize].hint = Some(position);
+    }
+
+    /// What an operation asked.
+    pub fn input(&self, id: OpId) -> &M::Input {
+        &self.op(id).input
+    }
+
+    /// How an operation ended.
+    pub fn outcome(&self, id: OpId) -> &Outcome<M::Output> {
+        &self.op(id).outcome
+    }
+
+    /// Every operation, in the order of the calls.
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = OpId> + use<M> {
+        (0..self.ops.len() as u32).map(OpId)
+    }
+
+    /// The places of an operation's call and return in the sequence of all such events.
+    pub fn interval(&self, id: OpId) -> (u32, Option<u32>) {
+        let op = self.op(id);
+        (op.called, op.output().map(|_| op.returned))
+    }
+
+    /// Whether one operation returned before another was called.
+    pub fn precedes(&self, first: OpId, second: OpId) -> bool {
+        self.op(first).returned < self.op(second).called
+    }
+
+    fn settle(&mut self, id: OpId, outcome: Outcome<M::Output>) {
+        let op = &mut self.ops[id.0 as usize];
+        assert!(matches!(op.outcome, Outcome::Unknown), "an operation ends only once");
+        op.outcome = outcome;
+    }
+
+    pub(crate) fn op(&self, id: OpId) -> &Op<M> {
+        &self.ops[id.0 as usize]
+    }
+
+    pub(crate) fn fresh_cells(&self) -> Cells<M::Value> {
+        Cells::new(self.model.initial())
+    }
+
+    /// Carries out an operation, and tells whether that agrees with its recorded output.
+    pub(crate) fn fits(&self, id: OpId, cells: &mut Cells<M::Value>) -> bool {
+        let op = self.op(id);
+        let output = self.model.apply(cells, &op.input);
+        op.output().is_none_or(|recorded| *recorded == output)
+    }
+
+    pub(crate) fn accesses(&self, id: OpId, mut visit: impl FnMut(Access<M::Value>)) {
+        let op = self.op(id);
+        self.model.accesses(&op.input, op.output(), &mut visit);
+    }
+
+    pub(crate) fn writes(&self, id: OpId) -> bool {
+        let mut writes = false;
+        self.accesses(id, |access| writes |= access.writes());
+        writes
+    }
+}

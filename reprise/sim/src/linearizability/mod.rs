@@ -1,0 +1,33 @@
+//! Decides whether a concurrent [`History`] could have come from a sequential [`Model`].
+//!
+//! The problem is NP-complete, and a busy system has hundreds of operations in flight. But the
+//! system usually knows the order in which it acted, so [`check`] goes from cheap to dear:
+//!
+//! 1. `order`: replay the order that the system's hints suggest. If every reply fits, that order
+//!    is the proof, whoever suggested it.
+//! 2. `partition`: otherwise split the history into parts that share no key, and for each part
+//!    whose hinted order fails,
+//! 3. `refute`: look for a few operations that cannot all be right, whatever the others did;
+//! 4. `window`: search a short stretch of time around the failure;
+//! 5. `search`: search the whole part.
+//!
+//! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
+//! invent one. There are no threads, clocks or random keys: a history has one verdict.
+
+mod cells;
+mod check;
+mod diagnose;
+mod history;
+mod model;
+mod order;
+mod partition;
+mod refute;
+mod search;
+mod verdict;
+mod window;
+
+pub use cells::Cells;
+pub use check::{DEFAULT_BUDGET, check, hinted_output};
+pub use history::{History, OpId, Outcome};
+pub use model::{Access, Key, Leaves, Model};
+pub use verdict::{Contradiction, Symptom, Verdict};

@@ -1,0 +1,150 @@
+//! Proofs of violation that need no search, one key at a time.
+//!
+//! An operation that finds a value got it from some write, its *source*. A write's *reign* lasts
+//! until the next write, and reigns do not overlap. So three things are impossible: a value with
+//! no source that can still be reigning; two writes that both end the same reign; and two reigns
+//! each of which has an operation that precedes one of the other's (Gibbons and Korach, 1997).
+//! Where written values are unique this finds nearly every violation, at any concurrency.
+
+use crate::linearizability::history::{NEVER, Tick};
+use crate::linearizability::partition::Part;
+use crate::linearizability::{Access, Contradiction, History, Key, Leaves, Model, OpId, Symptom};
+use std::collections::BTreeMap;
+
+/// One operation's use of the key, or the imaginary write of its initial value.
+struct Use<V> {
+    id: Option<OpId>,
+    called: Tick,
+    returned: Tick,
+    access: Access<V>,
+}
+
+/// The operations known to fall within one write's reign, by their place among the uses.
+#[derive(Clone, Copy)]
+struct Reign {
+    source: usize,
+    first_to_return: usize,
+    last_called: usize,
+    ended_by: Option<usize>,
+}
+
+/// The contradiction that showed first, if any key has one of these kinds.
+pub(crate) fn refute<M: Model>(history: &History<M>, part: &Part) -> Option<Contradiction> {
+    let mut keys = BTreeMap::<Key, Vec<Use<M::Value>>>::new();
+    for &id in part.ops.iter().filter(|&&id| !history.op(id).is_refused()) {
+        let (called, returned) = (history.op(id).called, history.op(id).returned);
+        history.accesses(id, |access| {
+            let uses = keys.entry(access.key).or_insert_with(|| {
+                let leaves = Leaves::Value(history.model.initial());
+                let access = Access { key: access.key, finds: None, leaves };
+                vec![Use { id: None, called: 0, returned: 0, access }]
+            });
+            uses.push(Use { id: Some(id), called, returned, access });
+        });
+    }
+    let found = keys.values().flat_map(|uses| KeyProof { history, uses }.contradictions());
+    found.min_by_key(|found| history.op(found.culprit).returned)
+}
+
+struct KeyProof<'a, M: Model> {
+    history: &'a History<M>,
+    /// In the order of their calls.
+    uses: &'a [Use<M::Value>],
+}
+
+impl<M: Model> KeyProof<'_, M> {
+    fn contradictions(&self) -> Vec<Contradiction> {
+        let uses = self.uses;
+        let mut writers = BTreeMap::<Option<&M::Value>, Vec<usize>>::new();
+        for (at, used) in uses.iter().enumerate().filter(|(_, used)| used.access.writes()) {
+            writers.entry(used.access.after()).or_default().push(at);
+        }
+        let mut reigns: Vec<Reign> = (0..uses.len())
+            .map(|at| Reign { source: at, first_to_return: at, last_called: at, ended_by: None })
+            .collect();
+        let mut found = Vec::new();
+        for (at, used) in uses.iter().enumerate().filter(|(_, used)| used.returned != NEVER) {
+            let Some(value) = &used.access.finds else { continue };
+            let replacer = self.last_to_show_another(at, value);
+            let in_time = |left| {
+                let all = writers.get(&left).map_or(&[][..], Vec::as_slice);
+                let count = all.partition_point(|&write| uses[write].called < used.returned);
+                all[..count].iter().rev().copied().filter(move |&write| write != at)
+            };
+            let may_reign = |&write: &usize| {
+                replacer.is_none_or(|replacer| uses[write].returned > uses[replacer].called)
+            };
+            let mut sources = in_time(Some(value)).chain(in_time(None)).filter(may_reign);
+            match (sources.next(), sources.next()) {
+                (None, _) => found.push(match in_time(Some(value)).next() {
+                    Some(old) => self.outdated(at, [old].into_iter().chain(replacer)),
+                    None => self.blame(Symptom::ImpossibleOutput, at, replacer),
+                }),
+                (Some(source), None) => found.extend(self.enrol(&mut reigns[source], at)),
+                (Some(_), Some(_)) => {}
+            }
+        }
+        reigns.retain(|reign| {
+            uses[reign.source].access.writes() && uses[reign.first_to_return].returned != NEVER
+        });
+        found.extend(self.overlaps(reigns));
+        found
+    }
+
+    /// The last-called use that precedes `at` and left something other than `value`.
+    fn last_to_show_another(&self, at: usize, value: &M::Value) -> Option<usize> {
+        self.uses[..at].iter().rposition(|earlier| {
+            earlier.returned < self.uses[at].called
+                && earlier.access.after().is_some_and(|after| after != value)
+        })
+    }
+
+    fn enrol(&self, reign: &mut Reign, at: usize) -> Option<Contradiction> {
+        if self.uses[at].returned < self.uses[reign.first_to_return].returned {
+            reign.first_to_return = at;
+        }
+        reign.last_called = reign.last_called.max(at);
+        if !self.uses[at].access.writes() {
+            return None;
+        }
+        let rival = reign.ended_by.replace(at)?;
+        Some(self.blame(Symptom::LostWrite, at, [reign.source, rival]))
+    }
+
+    fn overlaps(&self, mut reigns: Vec<Reign>) -> Vec<Contradiction> {
+        let begun_by = |reign: &Reign| self.uses[reign.first_to_return].returned;
+        let lasted_to = |reign: &Reign| self.uses[reign.last_called].called;
+        reigns.sort_by_key(begun_by);
+        // For each prefix of the reigns, the one that lasted longest.
+        let mut longest: Vec<&Reign> = Vec::new();
+        let mut found = Vec::new();
+        for (count, reign) in reigns.iter().enumerate() {
+            let begun = reigns[..count].partition_point(|other| begun_by(other) < lasted_to(reign));
+            let other = longest[..begun].last().filter(|other| lasted_to(other) > begun_by(reign));
+            if let Some(other) = other {
+                let both = [reign, other].map(|r| [r.source, r.first_to_return, r.last_called]);
+                let culprit = reign.last_called.max(other.last_called);
+                found.push(self.outdated(culprit, both.into_iter().flatten()));
+            }
+            let before = longest.last().copied().filter(|last| lasted_to(last) > lasted_to(reign));
+            longest.push(before.unwrap_or(reign));
+        }
+        found
+    }
+
+    /// Blames an operation for having found a value that was gone.
+    fn outdated(&self, culprit: usize, others: impl Iterator<Item = usize>) -> Contradiction {
+        let writes = self.uses[culprit].id.is_some_and(|id| self.history.writes(id));
+        self.blame(if writes { Symptom::LostWrite } else { Symptom::StaleRead }, culprit, others)
+    }
+
+    fn blame(
+        &self,
+        symptom: Symptom,
+        culprit: usize,
+        others: impl IntoIterator<Item = usize>,
+    ) -> Contradiction {
+        let culprit = self.uses[culprit].id.expect("the initial value comes before everything");
+        Contradiction::new(symptom, culprit, others.into_iter().filter_map(|at| self.uses[at].id))
+    }
+}

@@ -1,0 +1,159 @@
+//! The ready-made clients and checks, against one node that keeps its registers in memory.
+
+use reprise::registers::{self, Op, RegisterClients, Reply, Request, Value};
+use reprise::*;
+use reprise_plan::{Outcome, Plan, ReadAfterWrite, Seed};
+use std::collections::BTreeMap;
+
+const FLAWS: [&str; 4] = ["none", "ignores_some_writes", "applies_refused_writes", "never_reads"];
+
+/// A protocol of the store's own, in which every byte of a frame is inverted.
+fn inverted(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().map(|byte| !byte).collect()
+}
+
+struct Store {
+    flaw: &'static str,
+    dialect: fn(&[u8]) -> Vec<u8>,
+    inbox: Inbox,
+    registers: BTreeMap<u32, Value>,
+}
+
+impl Node for Store {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Received { conn, bytes } = event else { return };
+        for Request { id, op } in self.inbox.feed(conn, &(self.dialect)(bytes)).unwrap() {
+            let register = self.registers.entry(op.key()).or_default();
+            let reply = match (self.flaw, op, id % 8) {
+                ("ignores_some_writes", Op::Write { .. }, 0) => Reply::Done(0),
+                ("applies_refused_writes", Op::Write { .. }, 0) => {
+                    op.apply(register);
+                    Reply::Refused { leader: None }
+                }
+                ("never_reads", Op::Read { .. }, _) => continue,
+                _ => Reply::Done(op.apply(register)),
+            };
+            host.write(conn, &(self.dialect)(&encode(&reply)));
+        }
+    }
+}
+
+/// With more nodes than one, each still keeps registers of its own.
+struct Lone<const INVERTS: bool, const NODES: u8 = 1>(&'static str, RegisterClients);
+
+impl<const INVERTS: bool, const NODES: u8> System for Lone<INVERTS, NODES> {
+    type Node = Store;
+
+    fn spec() -> Spec {
+        Spec {
+            name: "lone",
+            nodes: NODES,
+            operations: registers::OPERATIONS,
+            properties: &[registers::LINEARIZABILITY, registers::LIVENESS],
+            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 3 }],
+            reference_profile: "duration = '20s'\ncalm = '3s'\nonly_faults = ['pause']\n\
+                bursts.count = 0\nworkload = { keys = 3, omit_percent = 0 }\n\
+                faults.pause = { every = '5s', lasts = '700ms' }",
+            ..Spec::default()
+        }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
+        let mut clients = RegisterClients::new(setup, NODES);
+        if INVERTS {
+            clients = clients
+                .speaking(|request| inverted(&encode(request)), |bytes| decode(&inverted(bytes)));
+        }
+        Ok(Lone(FLAWS[setup.settings["flaw"] as usize], clients))
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Store> + 'static {
+        let flaw = self.0;
+        let dialect = if INVERTS { inverted } else { <[u8]>::to_vec };
+        move |_, _| {
+            Some(Store { flaw, dialect, inbox: Inbox::default(), registers: BTreeMap::new() })
+        }
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
+        self.1.drive(clients, &event);
+        Ok(())
+    }
+
+    fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
+        self.1.finish()
+    }
+
+    fn stats(&self, stats: &mut BTreeMap<String, u64>) {
+        self.1.stats(stats);
+    }
+}
+
+fn run<const INVERTS: bool>(flaw: &str) -> impl Iterator<Item = Outcome> {
+    let flaw = FLAWS.iter().position(|&known| known == flaw).unwrap();
+    (0..8).map(move |seed| {
+        let mut plan = reprise::expand::<Lone<INVERTS>>(
+            &reprise::Profile::reference::<Lone<INVERTS>>(),
+            Seed(seed),
+        );
+        plan.settings.insert("flaw".into(), flaw as u64);
+        reprise::run::<Lone<INVERTS>>(&plan, &mut ()).unwrap()
+    })
+}
+
+#[test]
+fn a_sound_store_passes_with_no_hints_although_requests_time_out() {
+    let outcomes: Vec<Outcome> = run::<false>("none").collect();
+    assert!(outcomes.iter().any(|outcome| outcome.stats["ops_unanswered"] > 0));
+    for outcome in outcomes {
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.stats["writes_acked"] > 20);
+    }
+}
+
+#[test]
+fn each_flaw_breaks_its_property() {
+    for (flaw, property) in [
+        ("ignores_some_writes", "linearizability"),
+        ("applies_refused_writes", "linearizability"),
+        ("never_reads", "liveness"),
+    ] {
+        for outcome in run::<false>(flaw) {
+            assert_eq!(
+                outcome.violation.map(|it| it.property).as_deref(),
+                Some(property),
+                "{flaw}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_clients_can_speak_a_stores_own_protocol() {
+    for outcome in run::<true>("none") {
+        assert_eq!(outcome.violation, None);
+        assert!(outcome.stats["writes_acked"] > 20);
+    }
+}
+
+#[test]
+fn reads_after_writes_reach_a_node_that_ordinary_load_never_asks() {
+    type Pair = Lone<false, 2>;
+    let profile = "workload.clients = 1\nfaults.pause.lasts = '10ms'";
+    let profile = reprise::Profile::parse::<Pair>(profile).unwrap();
+    let mut plan = reprise::expand::<Pair>(&profile, Seed(0));
+    plan.settings.clear();
+    let violation = |plan: &Plan| reprise::run::<Pair>(plan, &mut ()).unwrap().violation;
+    assert_eq!(violation(&plan), None);
+
+    let (never, read_all) = (Span::ZERO, false);
+    plan.workload.read_after_write = Some(ReadAfterWrite {
+        from: Span::ZERO,
+        keys: 1,
+        write_every: never,
+        writes_for: never,
+        poll_every: never,
+        read_all,
+    });
+    assert_eq!(violation(&plan).unwrap().property, "linearizability");
+}

@@ -1,0 +1,271 @@
+//! Every way of dying and of leaking that safe code can manage, each behind a setting of its name.
+//!
+//! A mishap strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
+//! `mishap_needs_restart`, only in a follower that has restarted, so that it takes a fault.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+use reprise::{Host, Level, Span, TimerId};
+use std::collections::{BTreeMap, HashSet};
+use std::hint::black_box;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+const FIRST_TICKET: u32 = 3;
+const NEEDS_RESTART: &str = "mishap_needs_restart";
+/// The follower's timer that the endless loops of events use.
+pub const RUNAWAY: TimerId = TimerId(1);
+
+/// Gives a number that the node then sends to a peer, so that a leak reaches the trace.
+type Mishap = fn(&mut dyn Host, u32) -> u64;
+
+macro_rules! by_name {
+    ($($name:ident)*) => { &[$((stringify!($name), $name)),*] };
+}
+
+const ALL: &[(&str, Mishap)] = by_name! {
+    die_by_panic die_by_abort die_by_stack_overflow die_by_exit die_by_output die_by_memory
+    die_by_spin die_by_deadlock die_by_standstill die_by_event_storm
+    chatter logging
+    leak_wall_clock leak_monotonic_clock leak_hash_order leak_thread leak_file leak_socket
+    leak_variable leak_process_id leak_sleep leak_floating_point
+    leak_heap_address leak_address_order leak_stack_address leak_environment_list
+    leak_static_counter leak_first_run leak_previous_run leak_into_panic leak_into_log
+    leak_among_harmless_statics leak_among_logging leak_distant_address_order leak_cached_luck
+    leak_through_tracing leak_processor_features
+};
+
+#[derive(Clone, Copy)]
+pub struct Mishaps {
+    chosen: Option<Mishap>,
+    needs_restart: bool,
+}
+
+impl Mishaps {
+    pub fn settings() -> impl Iterator<Item = &'static str> {
+        ALL.iter().map(|&(name, _)| name).chain([NEEDS_RESTART])
+    }
+
+    pub fn new(settings: &BTreeMap<String, u64>) -> Mishaps {
+        let chosen = ALL.iter().find(|(name, _)| settings[*name] != 0).map(|&(_, mishap)| mishap);
+        Mishaps { chosen, needs_restart: settings[NEEDS_RESTART] != 0 }
+    }
+
+    pub fn strike(self, host: &mut dyn Host, ticket: u32, restarted: bool) {
+        let is_due = ticket >= FIRST_TICKET && (restarted || !self.needs_restart);
+        if let Some(mishap) = self.chosen.filter(|_| is_due) {
+            let number = mishap(host, ticket);
+            host.send(crate::node::LEADER, number.to_string().as_bytes());
+        }
+    }
+
+    /// Keeps an endless loop of events going.
+    pub fn on_runaway(self, host: &mut dyn Host) {
+        self.chosen.map(|mishap| mishap(host, 0));
+    }
+}
+
+fn die_by_panic(_: &mut dyn Host, ticket: u32) -> u64 {
+    panic!("ticket {ticket} at {:p} is unlucky", &ticket)
+}
+
+fn die_by_abort(_: &mut dyn Host, _: u32) -> u64 {
+    std::process::abort()
+}
+
+fn die_by_stack_overflow(host: &mut dyn Host, depth: u32) -> u64 {
+    let deeper = black_box(depth) + 1;
+    if deeper == 0 { host.random() } else { black_box(die_by_stack_overflow(host, deeper)) }
+}
+
+fn die_by_exit(_: &mut dyn Host, _: u32) -> u64 {
+    println!("all is well");
+    std::process::exit(0)
+}
+
+fn die_by_output(_: &mut dyn Host, ticket: u32) -> u64 {
+    loop {
+        println!("{ticket:>1000}");
+    }
+}
+
+fn die_by_memory(_: &mut dyn Host, _: u32) -> u64 {
+    loop {
+        black_box(Vec::<u8>::with_capacity(1 << 20)).leak();
+    }
+}
+
+fn die_by_spin(_: &mut dyn Host, _: u32) -> u64 {
+    while black_box(true) {}
+    0
+}
+
+fn die_by_deadlock(_: &mut dyn Host, _: u32) -> u64 {
+    let lock = Mutex::new(0);
+    let _held = lock.lock();
+    *black_box(&lock).lock().unwrap()
+}
+
+fn die_by_standstill(host: &mut dyn Host, _: u32) -> u64 {
+    host.set_timer(RUNAWAY, Span::ZERO);
+    0
+}
+
+fn die_by_event_storm(host: &mut dyn Host, _: u32) -> u64 {
+    host.set_timer(RUNAWAY, Span::micros(1));
+    0
+}
+
+/// Harmless, although an argument has an effect and a span's ID gets out.
+#[expect(clippy::modulo_one, reason = "the draw is the point, and its value would only be noise")]
+fn logging(host: &mut dyn Host, ticket: u32) -> u64 {
+    let span = tracing::info_span!("copy", ticket, late = tracing::field::Empty).entered();
+    span.record("late", false);
+    tracing::debug!(luck = host.random() % 1, "before");
+    host.log(Level::Info, format_args!("between"));
+    log::trace!(target: "library", "after {}", host.random() % 1);
+    let id = span.id().map_or(0, |id| id.into_u64());
+    drop(span);
+    let _ = host.disk().list();
+    log::warn!("outside");
+    id
+}
+
+fn leak_among_logging(host: &mut dyn Host, ticket: u32) -> u64 {
+    static LOGGED: AtomicU64 = AtomicU64::new(0);
+    logging(host, ticket) + LOGGED.fetch_add(1, Relaxed)
+}
+
+/// Harmless, although it prints what could pass for the build's own replies.
+fn chatter(_: &mut dyn Host, _: u32) -> u64 {
+    println!("={{\"ready\":{{\"version\":1}}}}");
+    eprint!("no end of line");
+    0
+}
+
+fn leak_wall_clock(_: &mut dyn Host, _: u32) -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_secs())
+}
+
+fn leak_monotonic_clock(_: &mut dyn Host, _: u32) -> u64 {
+    Instant::now().elapsed().as_secs()
+}
+
+fn leak_hash_order(_: &mut dyn Host, _: u32) -> u64 {
+    HashSet::from([1, 2, 3]).into_iter().sum()
+}
+
+fn leak_thread(_: &mut dyn Host, _: u32) -> u64 {
+    std::thread::spawn(|| 1).join().unwrap()
+}
+
+fn leak_file(_: &mut dyn Host, _: u32) -> u64 {
+    std::fs::read("/etc/hostname").map_or(0, |name| name.len() as u64)
+}
+
+fn leak_socket(_: &mut dyn Host, _: u32) -> u64 {
+    std::net::UdpSocket::bind("127.0.0.1:0").is_ok().into()
+}
+
+fn leak_variable(_: &mut dyn Host, _: u32) -> u64 {
+    std::env::var("TESTBED_TUNING").is_ok().into()
+}
+
+fn leak_process_id(_: &mut dyn Host, _: u32) -> u64 {
+    std::process::id().into()
+}
+
+fn leak_sleep(_: &mut dyn Host, _: u32) -> u64 {
+    std::thread::sleep(Duration::from_millis(1));
+    0
+}
+
+fn leak_floating_point(_: &mut dyn Host, ticket: u32) -> u64 {
+    f64::from(ticket).ln().to_bits()
+}
+
+fn leak_heap_address(_: &mut dyn Host, ticket: u32) -> u64 {
+    (&raw const *black_box(Box::new(ticket))).addr() as u64
+}
+
+fn leak_address_order(_: &mut dyn Host, _: u32) -> u64 {
+    let mut boxes: Vec<Box<[u64; 40]>> = (0..8).map(|number| Box::new([number; 40])).collect();
+    boxes.sort_by_key(|boxed| boxed.as_ptr());
+    boxes.iter().fold(0, |digits, boxed| digits * 10 + boxed[0])
+}
+
+/// Compares just two blocks, which are too far apart to share a chunk of the heap.
+fn leak_distant_address_order(_: &mut dyn Host, _: u32) -> u64 {
+    let boxes: Vec<Box<[u8; 1000]>> = black_box((0..40).map(|_| Box::new([0; 1000])).collect());
+    (boxes[0].as_ptr() < boxes[39].as_ptr()).into()
+}
+
+/// Only bits that address randomisation leaves alone.
+fn leak_stack_address(_: &mut dyn Host, ticket: u32) -> u64 {
+    (&raw const ticket).addr() as u64 % 4096
+}
+
+fn leak_environment_list(_: &mut dyn Host, _: u32) -> u64 {
+    std::env::vars_os().count() as u64
+}
+
+fn leak_static_counter(_: &mut dyn Host, _: u32) -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    NEXT.fetch_add(1, Relaxed)
+}
+
+thread_local!(static IS_WARM: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// Differs just once in a process's life.
+fn leak_first_run(_: &mut dyn Host, _: u32) -> u64 {
+    IS_WARM.replace(true).into()
+}
+
+fn leak_previous_run(_: &mut dyn Host, ticket: u32) -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.swap(ticket.into(), Relaxed)
+}
+
+/// Shows only after a different run.
+fn leak_cached_luck(host: &mut dyn Host, _: u32) -> u64 {
+    static FIRST: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+    let luck = host.random();
+    *FIRST.get_or_init(|| luck)
+}
+
+/// Three statics change, and only one of them matters.
+fn leak_among_harmless_statics(_: &mut dyn Host, _: u32) -> u64 {
+    static CALLS: AtomicU64 = AtomicU64::new(0);
+    static HISTORY: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+    static SQUARES: LazyLock<Vec<u64>> = LazyLock::new(|| (0..9).map(|n| n * n).collect());
+    black_box(&CALLS).fetch_add(1, Relaxed);
+    let mut history = HISTORY.lock().unwrap();
+    history.push(SQUARES[3]);
+    history.iter().sum()
+}
+
+/// Panics in some processes and not in others.
+fn leak_into_panic(_: &mut dyn Host, _: u32) -> u64 {
+    assert!(std::env::vars_os().count().is_multiple_of(2));
+    0
+}
+
+fn leak_into_log(host: &mut dyn Host, ticket: u32) -> u64 {
+    host.log(Level::Info, format_args!("the ticket is at {:p}", &ticket));
+    0
+}
+
+/// A log line is only formatted when the run is traced, and this one counts how often it is.
+fn leak_through_tracing(host: &mut dyn Host, _: u32) -> u64 {
+    let formatted = std::cell::Cell::new(0);
+    let count = std::fmt::from_fn(|f| write!(f, "{}", formatted.replace(formatted.get() + 1)));
+    host.log(Level::Info, format_args!("formatted {count} times"));
+    formatted.get()
+}
+
+/// Every run on one machine agrees, so only another processor shows this.
+fn leak_processor_features(_: &mut dyn Host, _: u32) -> u64 {
+    std::arch::is_x86_feature_detected!("sse4.2").into()
+}
