@@ -62,3 +62,32 @@ weaker bound. `memfd_create` stays forbidden, since its pages would escape even 
   log lines without listing them, so the probes were removed.
 - chainkv refuses plain text beyond loopback, and the ready-made clients speak no TLS. Every machine got
   a second address in 127.0.10.0/24, which also spares each run the TLS arithmetic.
+- TCP passed its scripted stories, and then failed three ways in its next tests. A sender that waited
+  for room never learnt that its peer had rebooted; neither did one whose refusal was lost; and a machine
+  that lost power still sent a reset.
+- The first hunt of chainkv's executable lost data after a failed sync. The store was right: it drops
+  its cache with `posix_fadvise`, which the simulator ignored.
+- Redis seemed stuck once in 10,000 seeds. It waits up to 10 s for its replicas on SIGTERM, and the
+  example's calm was 8 s. It now has the default of 15 s.
+
+## The examples
+
+At 215f35a, on AMD EPYC machines that had none of the programs installed. No seed's two runs differed,
+and none met an unsupported call. Seeds 1 to 100 of each example also gave the same trace file under
+`qemu-x86_64 -cpu Westmere`. No second kind of real processor was to hand.
+
+| Example | Checked seeds | CPU a seed | Failed | What failed |
+|---|--:|--:|--:|---|
+| chainkv | 10,000 | 145 ms | 0 | |
+| grpc | 10,000 | 38 ms | 0 | |
+| RocksDB | 10,000 | 97 ms | 13 | It will not open after its manifest is torn. |
+| Redis | 10,000 | 182 ms | 505 | 471 will not start, nearly all on a torn log; 32 serve garbage from one; 2 serve a write that is not yet synced, and then lose it. |
+| etcd | 1,000 | 2.9 s | 8 | It will not start on a torn log. |
+
+One or two seeds of most rows were traced, and none was reproduced outside the simulator. Most of the
+failures rest on a write that tears within a sector, which these systems may not claim to survive, so none
+is counted as a defect. As a control, RocksDB with syncing off lost a write in 41 of 50 seeds.
+
+A rolling upgrade of chainkv from 355af21 passed 4,000 seeds (runtime 77e4e8d). The two versions cannot
+talk to each other, so the upgrade is finished when faults stop. With the log's format changed on purpose,
+87 of 100 seeds failed, as one finding that shrank to a single `upgrade` fault.
