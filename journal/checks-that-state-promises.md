@@ -35,7 +35,8 @@ capped at the log's length when faults stopped, because the check's own retries 
 
 ## Profiles far from the reference
 
-Six profiles guard against false alarms. Blind seeds raised none. Guided search on `slow-links` did: with 60 ms
+Six profiles guard against false alarms. At `9849655`, 3,000 new seeds of each raised none. Of 3,000
+reference seeds with no fault and no planned stop, one changed its chain; the check did not judge it, and its cause was not traced. Guided search on `slow-links` did: with 60 ms
 links a write takes 480 ms, and the reference profile's shortest `request_timeout_ms` is 500. No store could meet
 that, so the profile now keeps that setting above 4 s. `liveness` still cannot tell settings that are impossible
 from a store that is broken.
