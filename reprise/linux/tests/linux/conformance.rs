@@ -39,8 +39,11 @@ fn conforms(options: &[&str]) {
                 "{suite} after {last:?}"
             );
             assert_eq!(run.lines.len(), expected.len());
-            let again = program.simulate(suite, luck, faults);
-            assert_eq!(again.outcome.trace_hash, run.outcome.trace_hash, "{suite} does not repeat");
+            let again = program.simulate_with(suite, luck, faults, true);
+            assert_eq!(
+                again.outcome.trace_hash, run.outcome.trace_hash,
+                "{suite} differs when traced"
+            );
         }
     }
 }

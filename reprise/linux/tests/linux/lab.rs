@@ -64,6 +64,10 @@ impl Program {
 
     /// Runs it for ten simulated seconds, or until it ends other than by a fault.
     pub fn simulate(&self, argument: &str, luck: u64, faults: Value) -> Run {
+        self.simulate_with(argument, luck, faults, false)
+    }
+
+    pub fn simulate_with(&self, argument: &str, luck: u64, faults: Value, is_traced: bool) -> Run {
         let plan = json!({
             "luck": luck.to_string(), "calm_at": "8s", "calm_for": "2s", "faults": faults,
             "workload": {
@@ -80,8 +84,10 @@ impl Program {
         // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
         let simulate = || {
             STARTS.set(Some((self.image.clone(), command)));
-            let outcome =
-                reprise::run::<Lab>(&Plan::from_json(&plan.to_string()).unwrap(), &mut ());
+            let outcome = reprise::run::<Lab>(
+                &Plan::from_json(&plan.to_string()).unwrap(),
+                &mut Tracer(is_traced),
+            );
             let (mut lines, mut reports) = (Vec::new(), Vec::new());
             for report in REPORTS.take() {
                 match report {
@@ -92,6 +98,14 @@ impl Program {
             Run { outcome: outcome.unwrap(), lines, reports }
         };
         std::thread::scope(|scope| scope.spawn(simulate).join().unwrap())
+    }
+}
+
+struct Tracer(bool);
+
+impl reprise::Watcher for Tracer {
+    fn trace_options(&self) -> Option<reprise_plan::TraceOptions> {
+        self.0.then(Default::default)
     }
 }
 

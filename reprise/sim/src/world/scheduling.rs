@@ -4,7 +4,7 @@
 //! strikes, with luck that is keyed by the fault, the node and the time, like that of any other.
 
 use super::triggers::Boundary;
-use super::{Context, World};
+use super::{Context, Power, World};
 use crate::luck::{Draws, Purpose};
 use reprise_host::{Instant, Interest, NodeId, Scheduling, Span, WallTime};
 use reprise_plan::{Action, Chance, Effect};
@@ -27,6 +27,14 @@ impl World<'_> {
 
     pub(super) fn end_preempting(&mut self, fault: usize, node: NodeId) {
         self.machine(node).threads.faults.retain(|&other| other != fault);
+    }
+}
+
+impl Context<'_, '_> {
+    /// For calls that are made only when somebody watches. They must not settle, because that
+    /// changes how disk calls are grouped in the hash.
+    fn is_running(&self) -> bool {
+        self.world.machines[self.node.index()].power == Power::Running
     }
 }
 
@@ -105,13 +113,13 @@ impl Scheduling for Context<'_, '_> {
     }
 
     fn reached_call_site(&mut self, site: u64) {
-        if self.settle(Boundary::None) && self.world.recorder.watcher.called(self.node, site) {
+        if self.is_running() && self.world.recorder.watcher.called(self.node, site) {
             self.world.survey_soon();
         }
     }
 
     fn trace(&mut self, line: String) {
-        if self.settle(Boundary::None) {
+        if self.is_running() {
             self.world.recorder.note(|| Effect::Call(line));
         }
     }

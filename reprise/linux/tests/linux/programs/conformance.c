@@ -195,6 +195,8 @@ static void mapped_files(void) {
     printf("%s, %s\n", shared, viewer);
     for (int page = 0; page < 100; page++) shared[page * PAGE + 100] = page;
     SHOW(msync(shared, 100 * PAGE, MS_SYNC) + pread(fd, buffer, 1, 99 * PAGE + 100) + buffer[0]);
+    shared[200] = 1;
+    SHOW(ftruncate(fd, 101 * PAGE));
     SHOW(pread(fd, shared + 50 * PAGE, 8, 0));
     TEXT(pread(fd, buffer, 8, 50 * PAGE));
     SHOW(pwrite(fd, "grown", 6, 150 * PAGE));
