@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const ATTEMPTS_MAX: usize = 3;
 /// If shrinking stops early with more faults than this, another failure may shrink better.
 const FEW_FAULTS: usize = 5;
+/// Beyond this many failures of an ignored symptom, only their seeds are kept, to save memory.
+const IGNORED_WITH_MARKS_MAX: usize = 10_000;
 
 /// Something worth telling at once.
 #[derive(Clone, Debug)]
@@ -52,7 +54,7 @@ pub struct Grouping {
 struct Symptom {
     example: Example,
     /// Empty if the symptom was seen only by a recheck.
-    failures: BTreeMap<Seed, Marks>,
+    failures: BTreeMap<Seed, Option<Marks>>,
 }
 
 enum Attempt {
@@ -91,7 +93,9 @@ impl Grouping {
         }
         for (seed, signature) in failures {
             let symptom = self.symptoms.get_mut(&signature.class).expect("it has an example");
-            symptom.failures.insert(seed, signature.marks);
+            let is_spare = symptom.failures.len() >= IGNORED_WITH_MARKS_MAX
+                && self.ignore.iter().any(|it| it.class == signature.class);
+            symptom.failures.insert(seed, (!is_spare).then_some(signature.marks));
         }
         for examination in examinations {
             let (seed, replayed) = (examination.seed, examination.replayed);
@@ -232,7 +236,9 @@ impl Grouping {
             ignored: self.is_ignored(class),
             class: class.clone(),
             seeds: symptom.failures.len() as u64,
-            sample: varied_sample(symptom.failures.iter().map(|(&seed, marks)| (seed, marks))),
+            sample: varied_sample(
+                symptom.failures.iter().filter_map(|(&seed, marks)| Some((seed, marks.as_ref()?))),
+            ),
             example_seed: seed,
             example_hash: hash,
             faults_before: plan.faults.len(),

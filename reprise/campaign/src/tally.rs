@@ -47,6 +47,9 @@ pub struct Totals {
     /// The guided search's part.
     #[serde(default)]
     pub guided: GuidedTotals,
+    /// The summary of the first of the [`GuidedTotals::planner_crashes`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planner_crash: Option<String>,
 }
 
 /// What the guided search did.
@@ -77,6 +80,8 @@ pub struct GuidedTotals {
     pub plans_repaired: u64,
     /// Those that could not be.
     pub plans_dropped: u64,
+    /// How often the build crashed while it made a plan, so that there was no run to report.
+    pub planner_crashes: u64,
 }
 
 impl GuidedTotals {
@@ -95,6 +100,7 @@ impl GuidedTotals {
             (&mut self.plans_diverged, other.plans_diverged),
             (&mut self.plans_repaired, other.plans_repaired),
             (&mut self.plans_dropped, other.plans_dropped),
+            (&mut self.planner_crashes, other.planner_crashes),
         ] {
             *sum = sum.saturating_add(more);
         }
@@ -218,6 +224,7 @@ impl Totals {
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
         self.guided.add(&other.guided);
+        self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.add_peak(other.peak_memory, other.peak_memory_seed);
         add_by_name(&mut self.stats, &other.stats, |sum, &count| sum.add(count));

@@ -1,7 +1,7 @@
 //! Coordinators as their clients see them, over real sockets, on both databases.
 
 use reprise_farm::api::{Client, Ending, Error, FarmId, NewToken, Role, Status};
-use reprise_farm::coordinator::{Config, Coordinator, Record, Tls};
+use reprise_farm::coordinator::{Config, Coordinator, Record, Tls, Tokens};
 use reprise_farm::fixtures::{Database, StandIn, on_both_databases, own_address, pretend};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 on_both_databases!(
     a_hunt_carries_on_through_another_coordinator,
     each_request_needs_the_right_token,
+    a_dump_of_the_database_does_not_open_the_dashboard,
+    a_database_of_another_version_is_refused_with_advice_and_left_unchanged,
     a_malformed_request_gets_a_clear_error_and_changes_nothing,
     over_tls_a_client_trusts_only_its_authority,
 );
@@ -210,4 +212,32 @@ fn a_coordinator_outlives_its_database_and_is_ready_only_while_it_can_write() {
     server.restart();
     until(|| check("/readyz") == 200);
     submit(&Client::new(coordinator.url(), &user, None).unwrap(), "0..1");
+}
+
+fn a_dump_of_the_database_does_not_open_the_dashboard(database: Database) {
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let secret = token(&database, "ann", Role::User);
+    let stored = database.text(match database {
+        Database::Sqlite(_) => "SELECT lower(hex(hash)) FROM tokens",
+        Database::Postgres(_) => "SELECT encode(hash, 'hex') FROM tokens",
+    });
+    let with_cookie = |value: &str| {
+        raw(&coordinator, "GET /", &format!("cookie: reprise_reader={value}\r\n"), "").0
+    };
+    let as_token = |value: &str| send(&coordinator, value, "GET /v1/campaigns", "").0;
+
+    let cookie = Tokens::fingerprint(&secret);
+    assert_eq!((with_cookie(&cookie), as_token(&cookie)), (200, 401));
+    assert_eq!((with_cookie(&stored), as_token(&stored)), (401, 401));
+}
+
+fn a_database_of_another_version_is_refused_with_advice_and_left_unchanged(database: Database) {
+    token(&database, "ann", Role::User);
+    database.execute("UPDATE farm SET layout = 4");
+    let query = "SELECT layout || ' ' || turns || ' ' || state || name FROM farm, tokens";
+    let before = database.text(query);
+
+    let error = Coordinator::start(config(&database)).err().unwrap().to_string();
+    assert!(error.contains("its layout is 4") && error.contains("--database"), "{error}");
+    assert_eq!(database.text(query), before);
 }

@@ -202,7 +202,7 @@ impl Searcher {
     ) -> Result<(), RunError> {
         batch.tally.totals.cpu += cpu;
         if plan.is_empty() {
-            return self.false_start(end);
+            return self.false_start(end, batch);
         }
         self.false_starts = 0;
         batch.tally.totals.guided.runs += 1;
@@ -235,8 +235,14 @@ impl Searcher {
         }
     }
 
-    fn false_start(&mut self, end: StepEnd) -> Result<(), RunError> {
+    /// Handles a step that ended before its run began. A crash here has no plan that could replay
+    /// it, so it is no finding, but the report warns of it.
+    fn false_start(&mut self, end: StepEnd, batch: &mut Batch) -> Result<(), RunError> {
         self.false_starts += 1;
+        if let StepEnd::Died(failure) = &end {
+            batch.tally.totals.guided.planner_crashes += 1;
+            batch.tally.totals.planner_crash = Some(failure.summary.chars().take(500).collect());
+        }
         let why = match end {
             StepEnd::Unsupported if self.mode == Mode::Mixed => {
                 (self.mode, self.credit) = (Mode::Blind, 0.0);
@@ -414,4 +420,25 @@ fn plan_of(entry: &Entry) -> Option<Box<Plan>> {
 fn parse(plan: &[u8]) -> Result<Plan, RunError> {
     serde_json::from_slice(plan)
         .map_err(|error| RunError::Process(format!("cannot understand the build's plan: {error}")))
+}
+
+#[test]
+fn a_crash_while_making_a_plan_is_counted_and_a_series_of_them_ends_the_hunt() {
+    let catalog = serde_json::from_value(serde_json::json!({
+        "system": "toy", "nodes": 1, "roles": [], "message_kinds": [], "operations": [],
+        "properties": [], "settings": [], "probes": [], "buggify_sites": [],
+    }));
+    let shared = Arc::new(Mutex::new(Shared::new(&BuildId::of(&[]), 1)));
+    let goal = Goal::new("0..1".parse().unwrap());
+    let mut searcher = Searcher::new(shared, catalog.unwrap(), &goal, Seed(0));
+    let failure = Failure::from(reprise_plan::Violation::new("panic", "index", "A panic."));
+    let mut all = Batch::default();
+    for crashes in 1..=FALSE_STARTS_MAX {
+        let mut step = Batch::default();
+        let result = searcher.false_start(StepEnd::Died(Box::new(failure.clone())), &mut step);
+        assert_eq!(result.is_err(), crashes == FALSE_STARTS_MAX);
+        all.append(step);
+    }
+    assert_eq!(all.tally.totals.guided.planner_crashes, u64::from(FALSE_STARTS_MAX));
+    assert_eq!(all.tally.totals.planner_crash.as_deref(), Some("A panic."));
 }

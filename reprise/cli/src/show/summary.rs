@@ -104,6 +104,11 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
         text += &line("short runs", &format!("{} made; {failed} failed", grouped(guided.runs)));
         text += &line("corpus", &corpus_news(guided));
     }
+    if let Some(first) = &totals.planner_crash {
+        let times = counted(guided.planner_crashes, "time");
+        let warning = format!("the guided search crashed {times} while making a plan. The first:");
+        text += &(line("warning", &style(warning).yellow().to_string()) + &line("", first));
+    }
     for IgnoredFinding { id, class } in &campaign.goal.ignore {
         text += &line("ignoring", &format!("{id}, {class}"));
     }
@@ -245,6 +250,8 @@ fn to_json(state: &State, report: &Report, status: &str) -> Value {
         "guided_failed": totals.guided.failed,
         "guided_failures_unrecorded": totals.guided.failures_unrecorded,
         "guided_failures_ignored": totals.guided.failures_ignored,
+        "guided_planner_crashes": totals.guided.planner_crashes,
+        "guided_first_planner_crash": totals.planner_crash,
         "guided_cpu_seconds": totals.guided.cpu.as_secs_f64(),
         "corpus": {
             "added": totals.guided.plans_added,

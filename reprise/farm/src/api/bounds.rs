@@ -146,6 +146,7 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let slowest = totals.slowest_run.map_or(Duration::ZERO, |(time, _)| time);
     let times = [totals.cpu, totals.elapsed, slowest];
     require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
+    within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let spreads = tally.spreads.values().flat_map(|spread| spread.values().copied());

@@ -15,12 +15,12 @@ use std::time::Duration;
 const TRUST: Duration = Duration::from_secs(2);
 
 impl App {
-    /// The token with this digest, if it has one of these roles.
-    pub async fn authorise(&self, digest: &str, roles: &[Role]) -> Result<TokenInfo, Refusal> {
+    /// The token with this fingerprint, if it has one of these roles.
+    pub async fn authorise(&self, fingerprint: &str, roles: &[Role]) -> Result<TokenInfo, Refusal> {
         // One that is not known may have been made just now, through another coordinator.
         for age in [TRUST, Duration::ZERO] {
             let fetch = self.ask(Lane::Read, Record::tokens_by_secret);
-            match in_time(self.tokens.get(age, fetch)).await?.find(digest) {
+            match in_time(self.tokens.get(age, fetch)).await?.find(fingerprint) {
                 Some(token) if roles.contains(&token.role) => return Ok(token.clone()),
                 Some(TokenInfo { role, .. }) => {
                     let why = format!("this needs a token for the role {}, not {role}", roles[0]);
@@ -50,7 +50,7 @@ macro_rules! askers {
             type Rejection = Refusal;
 
             async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Refusal> {
-                app.authorise(&Tokens::digest(bearer(parts)?), &$roles).await.map($name)
+                app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await.map($name)
             }
         }
     )*};

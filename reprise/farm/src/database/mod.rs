@@ -32,7 +32,7 @@ use state::Farm;
 use std::sync::{Arc, Mutex};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: i64 = 6;
+const LAYOUT: i64 = 7;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]
@@ -55,8 +55,13 @@ impl Record {
             sql.one("SELECT layout FROM farm", values![])
         })?;
         if layout != LAYOUT {
-            let why = format!("it has layout {layout}, from another version of reprise");
-            return Err(Error::Setup(why));
+            return Err(Error::Setup(format!(
+                "another version of reprise made it (its layout is {layout}, and this version's is \
+                 {LAYOUT}), and it has been left unchanged. To keep its results, serve it with that \
+                 version and copy each campaign with `reprise report CAMPAIGN --farm URL`. To run \
+                 this version, name an empty database with --database, or give `farm up` another \
+                 --state"
+            )));
         }
         let (settings, turns_taken) = Default::default();
         Ok(Record { database: Arc::new(database), settings, turns_taken })

@@ -1,29 +1,32 @@
-//! Tokens, of which only hashes are kept.
+//! Tokens, of which the database keeps only hashes.
+//!
+//! Two one-way steps lead from a token to its row: `secret -> fingerprint -> stored hash`. The API
+//! takes the secret, and the dashboard's cookie holds the fingerprint. So a stolen cookie cannot
+//! call the API, and a dump of the database opens neither the API nor the dashboard.
 
 use crate::api::{NewToken, Role, TokenInfo};
 use crate::database::sql::{Json, values};
 use crate::database::{Error, Record};
 use std::collections::HashMap;
 
-/// Every token, as it was at one moment.
+/// Every token, by its stored hash.
 #[derive(Default)]
 pub struct Tokens(HashMap<Vec<u8>, TokenInfo>);
 
 /// Secrets are long and random, so a fast hash without salt is enough.
-fn hash(secret: &str) -> Vec<u8> {
-    blake3::hash(secret.as_bytes()).as_bytes().into()
+fn stored_hash(fingerprint: &str) -> Vec<u8> {
+    blake3::derive_key("reprise farm stored token", fingerprint.as_bytes()).into()
 }
 
 impl Tokens {
-    /// A name for a token that only its holder can work out, and that does not give its secret away.
-    pub fn digest(secret: &str) -> String {
+    /// The fingerprint of the token with this secret.
+    pub fn fingerprint(secret: &str) -> String {
         blake3::hash(secret.as_bytes()).to_string()
     }
 
-    /// The token with this digest, unless it has been revoked.
-    pub fn find(&self, digest: &str) -> Option<&TokenInfo> {
-        let hash = blake3::Hash::from_hex(digest).ok()?;
-        self.0.get(hash.as_slice()).filter(|token| !token.revoked)
+    /// The token with this fingerprint, unless it has been revoked.
+    pub fn find(&self, fingerprint: &str) -> Option<&TokenInfo> {
+        self.0.get(&stored_hash(fingerprint)).filter(|token| !token.revoked)
     }
 }
 
@@ -32,14 +35,15 @@ impl Record {
     pub fn create_token(&self, token: &NewToken) -> Result<TokenInfo, Error> {
         token.check().map_err(Error::Invalid)?;
         let NewToken { name, role, secret } = token;
+        let hash = stored_hash(&Tokens::fingerprint(&secret.0));
         self.turn(|turn| {
             turn.sql.change(
                 "INSERT INTO tokens
                  VALUES ((SELECT count(*) + 1 FROM tokens), $1, $2, $3, $4, 0) ON CONFLICT DO NOTHING",
-                values![hash(&secret.0), &**name, Json(role), turn.now],
+                values![hash.clone(), &**name, Json(role), turn.now],
             );
             let query = "SELECT hash, id, name, role, created, revoked FROM tokens WHERE hash = $1";
-            let (_, made) = read(turn.sql.one(query, values![hash(&secret.0)])?);
+            let (_, made) = read(turn.sql.one(query, values![hash.clone()])?);
             if (&made.name, made.role, made.revoked) != (name, *role, false) {
                 return Err(Error::Invalid("that secret has been used before".into()));
             }

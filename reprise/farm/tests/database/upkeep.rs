@@ -110,8 +110,9 @@ fn a_user_at_the_quota_loses_spare_builds_or_is_refused_and_nobody_else_is(datab
 fn a_token_works_until_it_is_revoked_and_cannot_be_revived(database: Database) {
     let farm = Farm::on(database);
     let token = NewToken::new("ann", Role::User);
-    let find =
-        || farm.record.tokens_by_secret().unwrap().find(&Tokens::digest(&token.secret.0)).cloned();
+    let find = || {
+        farm.record.tokens_by_secret().unwrap().find(&Tokens::fingerprint(&token.secret.0)).cloned()
+    };
     let made = farm.record.create_token(&token).unwrap();
     assert_eq!(farm.record.create_token(&token).unwrap(), made);
     assert_eq!(find(), Some(made.clone()));

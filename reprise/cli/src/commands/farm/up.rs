@@ -105,7 +105,7 @@ fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<Strin
     let (record, path) =
         (Record::open(&folder.join(RECORD).display().to_string())?, folder.join(file));
     let kept = fs::read_to_string(&path).unwrap_or_default();
-    if record.tokens_by_secret()?.find(&Tokens::digest(kept.trim())).is_some() {
+    if record.tokens_by_secret()?.find(&Tokens::fingerprint(kept.trim())).is_some() {
         return Ok(kept.trim().into());
     }
     let token = NewToken::new(name, role);

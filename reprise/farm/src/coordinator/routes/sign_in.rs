@@ -1,6 +1,6 @@
 //! Who is reading the dashboard.
 //!
-//! The cookie holds a token's digest, which opens pages and nothing under `/v1`. Browsers send a
+//! The cookie holds a token's fingerprint, which opens pages and nothing under `/v1`. Browsers send a
 //! cookie to every port of a host, so it must not be the token itself.
 
 use super::Shared;
@@ -55,11 +55,11 @@ pub(super) async fn sign_in(
     };
     receive(body, FORM_BYTES_MAX, keep).await.map_err(turn_away)?;
     let token = form_urlencoded::parse(&form).find(|(field, _)| field == "token");
-    let digest = Tokens::digest(token.unwrap_or_default().1.trim());
-    app.authorise(&digest, &ROLES).await.map_err(turn_away)?;
+    let fingerprint = Tokens::fingerprint(token.unwrap_or_default().1.trim());
+    app.authorise(&fingerprint, &ROLES).await.map_err(turn_away)?;
     // The browser knows whether it used TLS, even if a proxy ended that.
     let secure = headers.get(ORIGIN).is_some_and(|origin| origin.as_bytes().starts_with(b"https:"));
-    let cookie = cookie(digest).secure(secure).max_age(cookie::time::Duration::days(30));
+    let cookie = cookie(fingerprint).secure(secure).max_age(cookie::time::Duration::days(30));
     Ok(([(SET_COOKIE, cookie.to_string())], Redirect::to(uri.path())).into_response())
 }
 

@@ -13,6 +13,9 @@ use std::time::Duration;
 
 /// Grouping holds a campaign's failures in a coordinator's memory, at 200 to 450 bytes each.
 const FAILURES_MAX: u64 = 1_000_000;
+/// Ignored failures do not count towards [`FAILURES_MAX`]. Grouping keeps little more than their
+/// seeds, but that too must have a bound.
+const IGNORED_FAILURES_MAX: u64 = 10_000_000;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 const LEASE_SEEDS_MAX: u64 = 10_000;
@@ -40,8 +43,8 @@ pub struct Progress {
     pub seeds_checked: u64,
     /// The failures on record, of seeds and of short runs.
     pub seeds_failed: u64,
-    /// Whether any of those has a symptom that is not ignored.
-    pub has_found: bool,
+    /// Those whose symptom the campaign was told to ignore.
+    pub seeds_ignored: u64,
     pub guided_runs: u64,
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
@@ -108,7 +111,7 @@ impl Progress {
             seeds_checked: 0,
             seeds_failed: 0,
             guided_runs: 0,
-            has_found: false,
+            seeds_ignored: 0,
             failed_ahead: RangeSet::new(),
             leases: 0,
             cpu: Duration::ZERO,
@@ -156,12 +159,13 @@ impl Progress {
     pub fn settle(&mut self, now: i64) {
         self.complaints.retain(|_, at| now - *at < COMPLAINT_LIFE);
         self.refusals.retain(|_, at| now - *at < REFUSAL_LIFE);
+        let reported = self.seeds_failed - self.seeds_ignored;
         let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
-            || (self.goal.first && self.has_found);
+            || (self.goal.first && reported > 0);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
-        } else if self.seeds_failed >= FAILURES_MAX {
+        } else if reported >= FAILURES_MAX || self.seeds_ignored >= IGNORED_FAILURES_MAX {
             Some(Ending::Flooded)
         } else {
             at_limit.then_some(Ending::Limit)
@@ -243,4 +247,17 @@ impl Progress {
             shrinking: self.shrinking,
         }
     }
+}
+
+#[test]
+fn ignored_failures_do_not_count_towards_the_limit_on_failures() {
+    let goal = Goal::new("0..100000000".parse().unwrap());
+    let mut progress = Progress::new("ann", "toy", BuildId::of(&[]), &goal, Priority::Normal, 0);
+    (progress.seeds_failed, progress.seeds_ignored) = (3 * FAILURES_MAX - 1, 2 * FAILURES_MAX);
+    progress.settle(0);
+    assert_eq!(progress.ending, None);
+
+    progress.seeds_failed += 1;
+    progress.settle(0);
+    assert_eq!(progress.ending, Some(Ending::Flooded));
 }

@@ -195,7 +195,7 @@ impl Turn<'_> {
         self.failures.push(values![seed, campaign, progress.seeds_failed, class, bits]);
         progress.seeds_failed += 1;
         let (mut ignored, digest) = (progress.goal.ignore.iter(), progress.classes[class]);
-        progress.has_found |= ignored.all(|finding| class_digest(&finding.class) != digest);
+        progress.seeds_ignored += u64::from(ignored.any(|it| class_digest(&it.class) == digest));
     }
 
     /// Notes that a worker could not do some work. Whose fault that is shows when others try.
