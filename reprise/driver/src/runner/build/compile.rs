@@ -17,8 +17,19 @@ use std::time::Duration;
 /// environment variables can override these.
 struct Profile(&'static str, &'static [&'static str]);
 
-const INCREMENTAL: Profile =
-    Profile("reprise-incremental", &["debug='line-tables-only'", "lto=false"]);
+/// rustc inlines far less in a crate that it compiles incrementally, and from such a crate. The
+/// simulator is not what the user edits, so it is compiled whole even if it is a path dependency.
+const INCREMENTAL: Profile = Profile(
+    "reprise-incremental",
+    &[
+        "debug='line-tables-only'",
+        "lto=false",
+        "incremental=true",
+        "package.reprise.incremental=false",
+        "package.reprise-host.incremental=false",
+        "package.reprise-plan.incremental=false",
+    ],
+);
 const OPTIMISED: Profile =
     Profile("reprise", &["debug='line-tables-only'", "lto='fat'", "codegen-units=1"]);
 const DEBUGGABLE: Profile = Profile("reprise-debug", &["debug=true", "lto='off'", "opt-level=0"]);
@@ -50,8 +61,12 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let output_directory = slot.directory.join("target");
 
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-    let is_incremental = source.mode == Mode::Incremental;
-    cargo.current_dir(&tree).env("CARGO_INCREMENTAL", if is_incremental { "1" } else { "0" });
+    cargo.current_dir(&tree);
+    // This variable overrides the profile, for every package.
+    match source.mode {
+        Mode::Incremental => cargo.env_remove("CARGO_INCREMENTAL"),
+        Mode::Optimised | Mode::Debuggable => cargo.env("CARGO_INCREMENTAL", "0"),
+    };
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
     cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);
