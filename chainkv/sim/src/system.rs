@@ -126,8 +126,10 @@ impl System for ChainKv {
         clients: &mut dyn Clients,
         event: ClientEvent<'_>,
     ) -> Result<(), Violation> {
-        if let ClientEvent::Timer(SWEEP) = event {
-            self.checks.every_second(clients, &self.record);
+        match event {
+            ClientEvent::Start => self.checks.begin(clients),
+            ClientEvent::Timer(SWEEP) => self.checks.every_second(clients, &self.record),
+            _ => {}
         }
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));

@@ -74,6 +74,9 @@ pub const PROPERTIES: &[(&str, &str)] = &[
 
 pub struct Checks {
     pub chains: Chains,
+    /// False if the plan reports only properties that the clients' own history decides. The checks
+    /// of disks, messages and announcements are then not run at all.
+    watches_nodes: bool,
     durability: Durability,
     agreement: Agreement,
     leases: Leases,
@@ -161,6 +164,7 @@ impl Checks {
         });
         Checks {
             chains: Chains::default(),
+            watches_nodes: true,
             durability: Durability::new(config.clone()),
             agreement: Agreement::default(),
             leases: Leases::default(),
@@ -184,6 +188,13 @@ impl Checks {
         }
     }
 
+    /// The run has begun.
+    pub fn begin(&mut self, world: &dyn Inspector) {
+        let from_history = [linearizability::PROPERTY, liveness::PROPERTY, replies::PROPERTY];
+        let mut others = PROPERTIES.iter().filter(|property| !from_history.contains(property));
+        self.watches_nodes = others.any(|(name, _)| world.reports(name));
+    }
+
     /// A client was told that an operation was carried out.
     pub fn answered(
         &mut self,
@@ -191,6 +202,9 @@ impl Checks {
         record: &Record,
         op: OpId,
     ) -> Result<(), Violation> {
+        if !self.watches_nodes {
+            return Ok(());
+        }
         if record.history.input(op).is_read() {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.efficiency.read(record, op, world.now());
@@ -219,7 +233,7 @@ impl Checks {
     }
 
     pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
-        if self.has_low_latency {
+        if self.has_low_latency && self.watches_nodes {
             let verdict = self.availability.check(view!(self, world, record));
             self.defer(world, verdict);
         }
@@ -236,6 +250,9 @@ impl Checks {
         fact: &Fact,
     ) -> Result<(), Violation> {
         self.chains.announced(world, node, fact);
+        if !self.watches_nodes {
+            return Ok(());
+        }
         let scene = &Scene { world, record, chains: &self.chains };
         match *fact {
             Fact::Applied { request, index, reply_hash, .. } => {
@@ -308,7 +325,7 @@ impl Checks {
         (from, to): (NodeId, NodeId),
         bytes: &[u8],
     ) -> Result<(), Violation> {
-        let Some(kind) = Message::kind(bytes) else { return Ok(()) };
+        let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return Ok(()) };
         match self.watched[kind] {
             Watched::Nothing => return Ok(()),
             Watched::Probed | Watched::Probe => return self.decode_sent(world, from, bytes),
@@ -354,7 +371,7 @@ impl Checks {
     }
 
     pub fn delivered(&mut self, world: &dyn Inspector, from: NodeId, to: NodeId, bytes: &[u8]) {
-        let Some(kind) = Message::kind(bytes) else { return };
+        let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return };
         if self.watched[kind] == Watched::Snapshot {
             self.log_size.transferring(to, world.now());
         } else if self.watched[kind] == Watched::Probed
@@ -371,6 +388,9 @@ impl Checks {
         node: NodeId,
     ) -> Result<(), Violation> {
         self.chains.down(world.now(), node);
+        if !self.watches_nodes {
+            return Ok(());
+        }
         self.files.forget(node);
         self.silence.down(node);
         self.leases.down(node);
@@ -395,7 +415,7 @@ impl Checks {
         world.reported(linearizability::check(record))?;
         world.reported(self.check_disks(world, record, workload))?;
         world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
-        if let Some(rest) = workload.prover.rests_from() {
+        if let Some(rest) = workload.prover.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }
         self.deferred.take().or(self.handlers.violation.take()).map_or(Ok(()), Err)
@@ -434,6 +454,8 @@ impl Checks {
             ("members_left_out", self.churn.shortened.len() as u64),
             ("repeats_in_a_second", self.storms.most.into()),
         ];
-        into.extend(counts.map(|(name, count)| (name.into(), count)));
+        if self.watches_nodes {
+            into.extend(counts.map(|(name, count)| (name.into(), count)));
+        }
     }
 }

@@ -20,8 +20,11 @@ use std::time::Duration;
 const GUIDED_PER_REFERENCE: f64 = 2.75;
 /// In a hunt with no reference seeds, a seed stands for this many short runs.
 const STEPS_PER_SEED: u32 = 200;
-/// One step in so many may be the second run of a candidate for the corpus.
-const STEPS_PER_CONFIRMATION: u64 = 8;
+/// One step in so many may be the second run of a candidate for the corpus. Early in a search most
+/// runs are candidates, and a second run finds nothing but leaks, so the rest wait their turn.
+const STEPS_PER_CONFIRMATION: u64 = 32;
+/// The CPU seconds of short runs that a hunt for the first failure makes before its first seed.
+const ADVANCE_SECONDS: f64 = 1.0;
 /// One in so many of the short runs that neither fail nor enter the corpus is run twice.
 const PASSES_PER_SAMPLE: u64 = 100;
 /// A searcher remembers this many entries for a farm to share. A local hunt never asks for them.
@@ -71,6 +74,8 @@ pub struct Searcher {
     process: Option<(SearchProcess, Schedule)>,
     /// What is left of the search's turn: seconds of CPU time if mixed, and otherwise steps.
     credit: f64,
+    /// The seconds that it was given before any seed had earned them.
+    advance: f64,
     steps: u64,
     false_starts: u32,
     /// The entries that this searcher has confirmed or run on a new build, for a farm to share.
@@ -89,6 +94,7 @@ impl Searcher {
             rng: Rng::with_seed(seed.0),
             process: None,
             credit: 0.0,
+            advance: 0.0,
             steps: 0,
             false_starts: 0,
             news: VecDeque::new(),
@@ -100,8 +106,17 @@ impl Searcher {
         self.credit = match self.mode {
             Mode::Blind => 0.0,
             Mode::Guided => STEPS_PER_SEED.into(),
-            Mode::Mixed => self.credit.min(0.0) + cpu.as_secs_f64() * GUIDED_PER_REFERENCE,
+            Mode::Mixed => {
+                let debt = std::mem::take(&mut self.advance) - self.credit.min(0.0);
+                cpu.as_secs_f64() * GUIDED_PER_REFERENCE - debt
+            }
         };
+    }
+
+    /// Gives the search a turn before any seed, which is taken from its later turns. An easy bug
+    /// costs short runs less than a single reference seed.
+    pub fn begin_advance_turn(&mut self) {
+        (self.credit, self.advance) = (ADVANCE_SECONDS, ADVANCE_SECONDS);
     }
 
     /// Whether the turn has steps left.

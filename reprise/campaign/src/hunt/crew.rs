@@ -126,7 +126,7 @@ impl Crew {
         let Campaign { goal, catalog, .. } = &self.campaign;
         let (mut runner, mut searcher) = (Runner::new(&self.build), None);
         loop {
-            let core = self.cores.take_to_search();
+            let mut core = self.cores.take_to_search();
             if self.is_stopped() {
                 return Ok(());
             }
@@ -136,6 +136,19 @@ impl Crew {
                 continue;
             }
             let Some(seed) = self.ledger().search.next() else { return Ok(()) };
+            let is_first_seed = searcher.is_none();
+            let searcher = searcher
+                .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
+            if is_first_seed && goal.first && goal.mode == Mode::Mixed {
+                drop(core);
+                searcher.begin_advance_turn();
+                self.take_guided_turn(&mut runner, searcher, seed)?;
+                core = self.cores.take_to_search();
+                if self.is_stopped() || self.ledger().search.has_found {
+                    self.ledger().search.landed();
+                    return Ok(());
+                }
+            }
             let mut results = Batch::default();
             if goal.mode != Mode::Guided {
                 let run =
@@ -143,8 +156,6 @@ impl Crew {
                 results.add(catalog, seed, run);
                 self.ledger().search.landed();
             }
-            let searcher = searcher
-                .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
             searcher.begin_turn(results.tally.totals.cpu);
             self.ledger().add(results);
             drop(core);

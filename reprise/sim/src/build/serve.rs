@@ -90,6 +90,8 @@ impl Server {
             }
             Request::Search { seed, profile, shares, step, limits } => {
                 if self.search.is_none() {
+                    // Second runs are made in other processes, which still fill theirs.
+                    sys::stop_filling_blocks();
                     self.search = Some(supervised(Limits::default(), || {
                         let profile = Profile::parse::<S>(profile.as_deref().unwrap_or_default())?;
                         Ok(Search::new::<S>(profile, seed, &shares))

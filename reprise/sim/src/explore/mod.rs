@@ -27,6 +27,9 @@ use strategy::{Candidate, Strategy};
 
 /// One run in so many is given the whole calm at once, in case the harm shows only late in it.
 const RUNS_PER_WHOLE_CALM: u64 = 32;
+/// The short calm settles where so many runs pass for each that must be made again with the whole
+/// calm. An idle second costs far less than a retry, so retries are kept rare.
+const PASSES_PER_RETRY: u64 = 48;
 const RUNS_PER_SHARES_REPORT: u64 = 256;
 
 /// The part of a guided search that lives in a build's process. What it does depends only on the
@@ -113,11 +116,10 @@ impl Search {
         let (outcome, observation) = self.strategy.run::<S>(&prepared.candidate, &mut watcher)?;
         let Fingerprinter { fingerprint, diverged, .. } = watcher;
 
-        // These two steps balance when one run in seventeen needs a second try.
         let step = self.short_calm / 256 + Span::micros(1);
         let failed = outcome.violation.is_some();
         if failed && prepared.plan().calm_for < self.rules.calm {
-            self.short_calm = (self.short_calm + step * 16).min(self.rules.calm);
+            self.short_calm = (self.short_calm + step * PASSES_PER_RETRY).min(self.rules.calm);
             prepared.candidate.plan.calm_for = self.rules.calm;
             return Ok(Attempt::Again(Box::new(prepared)));
         }
@@ -125,7 +127,8 @@ impl Search {
         let mut features = Vec::new();
         if failed {
             // The short calm was not to blame, so a common failure must not lengthen it.
-            self.short_calm = self.short_calm.saturating_sub(step * 15).max(self.rules.calm / 64);
+            let shorter = self.short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
+            self.short_calm = shorter.max(self.rules.calm / 64);
         } else if outcome.ignored.is_none() {
             self.short_calm = self.short_calm.saturating_sub(step).max(self.rules.calm / 64);
             features = self.strategy.learn(prepared.candidate, observation, &outcome);

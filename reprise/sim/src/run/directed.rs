@@ -9,10 +9,10 @@ use reprise_plan::{Actor, EventKind};
 impl Simulation<'_, '_> {
     #[inline]
     pub(super) fn watch_roles(&mut self, node: NodeId, has_restarted: bool) {
-        if self.world.roles.is_needed && self.world.machine(node).power == Power::Running {
-            let roles = self.world.vocabulary.spec.roles.iter().zip(0..u32::BITS);
-            let held = roles.filter(|(role, _)| self.processes.has_role(node, role));
-            let held = held.map(|(_, bit)| 1 << bit).sum();
+        // Neither a fault nor directed load follows a change of role once the calm has begun.
+        let is_needed = self.world.roles.is_needed && self.world.now < self.world.calm_at;
+        if is_needed && self.world.machine(node).power == Power::Running {
+            let held = self.processes.roles(node, self.world.vocabulary.spec.roles);
             self.world.note_roles(node, held, has_restarted);
         }
     }

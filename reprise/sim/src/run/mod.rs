@@ -135,9 +135,9 @@ impl Simulation<'_, '_> {
             }
             self.world.report_margins();
             if self.world.now >= self.world.next_survey {
-                let processes = &*self.processes;
-                let has_role = |node, role: &str| processes.has_role(node, role);
-                self.world.survey(&has_role, &|node| processes.describe(node));
+                let (processes, names) = (&*self.processes, self.world.vocabulary.spec.roles);
+                self.world
+                    .survey(|node| processes.roles(node, names), &|it| processes.describe(it));
             }
         }
     }

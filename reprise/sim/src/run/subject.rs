@@ -42,6 +42,8 @@ pub(super) trait Processes {
     fn running(&mut self, node: NodeId) -> &mut dyn Node;
     fn kill(&mut self, node: NodeId);
     fn has_role(&self, node: NodeId, role: &str) -> bool;
+    /// A bit for each of the first 32 of `roles` that the node has.
+    fn roles(&self, node: NodeId, roles: &[&str]) -> u32;
     fn describe(&self, node: NodeId) -> Option<String>;
 }
 
@@ -72,6 +74,12 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
 
     fn has_role(&self, node: NodeId, role: &str) -> bool {
         self.processes[node.index()].as_ref().is_some_and(|process| S::has_role(process, role))
+    }
+
+    fn roles(&self, node: NodeId, roles: &[&str]) -> u32 {
+        let Some(process) = &self.processes[node.index()] else { return 0 };
+        let roles = roles.iter().zip(0..u32::BITS);
+        roles.fold(0, |held, (role, bit)| held | u32::from(S::has_role(process, role)) << bit)
     }
 
     fn describe(&self, node: NodeId) -> Option<String> {

@@ -36,7 +36,7 @@ impl World<'_> {
     }
 
     #[cold]
-    pub fn survey(&mut self, has_role: &dyn Fn(NodeId, &str) -> bool, describe: Describe<'_>) {
+    pub fn survey(&mut self, roles: impl Fn(NodeId) -> u32, describe: Describe<'_>) {
         self.next_survey = self.now + SURVEY_EVERY;
         let mut nodes = [Condition::default(); 16];
         for (node, condition) in self.nodes().zip(&mut nodes) {
@@ -44,10 +44,8 @@ impl World<'_> {
             condition.down = machine.power != Power::Running;
             condition.stopped = machine.was_paused;
             condition.scar = machine.mount.drive().files.scar;
-            let roles = self.vocabulary.spec.roles.iter().zip(0..u32::BITS);
             // A process that was cut off has run on, so its state never existed.
-            let held = roles.filter(|(role, _)| !condition.down && has_role(node, role));
-            condition.roles = held.map(|(_, bit)| 1 << bit).sum();
+            condition.roles = if condition.down { 0 } else { roles(node) };
         }
         for state in self.faults.iter().filter(|state| state.active) {
             if matches!(state.fault.action, Action::Partition { .. } | Action::Swizzle) {

@@ -80,6 +80,11 @@ pub fn vary_heap(variant: u8) {
     std::mem::forget(std::hint::black_box(vec![0u8; 2048 + 1104 * usize::from(variant)]));
 }
 
+/// Leaves this thread's new blocks holding whatever they last held, which costs nothing.
+pub fn stop_filling_blocks() {
+    HEAP.with(|heap| heap.garbage.set(0));
+}
+
 /// Abandons this thread's free lists, so that from now on its heap depends on the trial alone.
 pub fn begin_trial(trial: Trial) {
     HEAP.with(|heap| {

@@ -19,7 +19,7 @@ mod wrappers;
 
 pub use allocator::{
     Allocator, allow_memory, begin_trial, keep_freed_memory, prefer_huge_pages, prefetch,
-    trial_allocations, vary_heap,
+    stop_filling_blocks, trial_allocations, vary_heap,
 };
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{Statics, reprise_stop, walk_stack};
