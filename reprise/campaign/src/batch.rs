@@ -1,9 +1,9 @@
-//! Results on their way to the record.
+//! Results on their way to the database.
 
 use crate::{Recheck, Tally};
 use rangemap::RangeSet;
 use reprise_driver::runner::{Run, RunHash};
-use reprise_driver::triage::{Class, ShrunkFailure, Signature};
+use reprise_driver::triage::{FailureType, ShrunkFailure, Signature};
 use reprise_plan::{Catalog, Failure, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,18 +21,18 @@ pub struct Batch {
     /// The plans of the short runs among those, which no seed could give again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub plans: BTreeMap<Seed, Plan>,
-    /// The first of those in each class.
+    /// The first of those in each failure type.
     #[serde(with = "as_pairs")]
-    pub examples: BTreeMap<Class, Example>,
+    pub examples: BTreeMap<FailureType, Example>,
     /// What came of shrinking seeds of this batch or of earlier ones.
-    pub examinations: Vec<Examination>,
+    pub analyses: Vec<Analysis>,
     /// What became of other builds' findings.
     pub rechecks: Vec<Recheck>,
     /// What all this did and cost.
     pub tally: Tally,
 }
 
-/// A failing seed with its particulars, which speaks for its class until one is shrunk.
+/// A failing seed with its particulars, which speaks for its failure type until one is shrunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Example {
     /// The seed.
@@ -48,25 +48,27 @@ pub struct Example {
 
 /// What came of shrinking a failing seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Examination {
+pub struct Analysis {
     /// The seed.
     pub seed: Seed,
     /// The shrunk failure, or why there is none.
-    pub sample: Result<ShrunkFailure, String>,
+    #[serde(rename = "sample")]
+    pub shrunk: Result<ShrunkFailure, String>,
     /// Whether a fresh process repeated the shrunk failure.
     pub replayed: bool,
 }
 
-impl Examination {
+impl Analysis {
     /// A shrunk seed. `replay` is a check of the shrunk plan.
-    pub fn shrunk(seed: Seed, sample: ShrunkFailure, replay: &Run) -> Examination {
-        let same = replay.failure.as_ref().map(Class::of) == Some(Class::of(&sample.failure));
-        Examination { seed, sample: Ok(sample), replayed: same && replay.replayed }
+    pub fn shrunk(seed: Seed, shrunk: ShrunkFailure, replay: &Run) -> Analysis {
+        let same =
+            replay.failure.as_ref().map(FailureType::of) == Some(FailureType::of(&shrunk.failure));
+        Analysis { seed, shrunk: Ok(shrunk), replayed: same && replay.replayed }
     }
 
     /// A seed that could not be shrunk.
-    pub fn given_up(seed: Seed, why: impl ToString) -> Examination {
-        Examination { seed, sample: Err(why.to_string()), replayed: false }
+    pub fn given_up(seed: Seed, why: impl ToString) -> Analysis {
+        Analysis { seed, shrunk: Err(why.to_string()), replayed: false }
     }
 }
 
@@ -97,7 +99,7 @@ impl Batch {
         let hash = run.hash();
         if let Some((signature, failure)) = Signature::of(catalog, &run).zip(run.failure) {
             let example = Example { seed, failure, replayed: run.replayed, hash };
-            self.examples.entry(signature.class.clone()).or_insert(example);
+            self.examples.entry(signature.failure_type.clone()).or_insert(example);
             self.failures.push((seed, signature));
         }
     }
@@ -107,27 +109,27 @@ impl Batch {
         self.checked.extend(later.checked);
         self.failures.extend(later.failures);
         self.plans.extend(later.plans);
-        for (class, example) in later.examples {
-            self.examples.entry(class).or_insert(example);
+        for (failure_type, example) in later.examples {
+            self.examples.entry(failure_type).or_insert(example);
         }
-        self.examinations.extend(later.examinations);
+        self.analyses.extend(later.analyses);
         self.rechecks.extend(later.rechecks);
         self.tally.add(&later.tally);
     }
 }
 
-/// JSON's keys can only be strings, and a class is not one.
+/// JSON's keys can only be strings, and a failure type is not one.
 mod as_pairs {
-    use super::{BTreeMap, Class, Deserialize, Example};
+    use super::{BTreeMap, Deserialize, Example, FailureType};
     use serde::{Deserializer, Serializer};
 
-    type Examples = BTreeMap<Class, Example>;
+    type Examples = BTreeMap<FailureType, Example>;
 
     pub fn serialize<S: Serializer>(examples: &Examples, to: S) -> Result<S::Ok, S::Error> {
         to.collect_seq(examples)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Examples, D::Error> {
-        Ok(Vec::<(Class, Example)>::deserialize(from)?.into_iter().collect())
+        Ok(Vec::<(FailureType, Example)>::deserialize(from)?.into_iter().collect())
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
-use reprise_driver::triage::Class;
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Catalog, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -126,8 +126,8 @@ impl Goal {
     }
 
     /// Whether failures with this symptom are to be hunted past.
-    pub fn ignores(&self, class: &Class) -> bool {
-        self.ignore.iter().any(|finding| finding.class == *class)
+    pub fn ignores(&self, failure_type: &FailureType) -> bool {
+        self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
     }
 
     /// The plan of one of its reference seeds.

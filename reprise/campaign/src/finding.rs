@@ -2,7 +2,7 @@
 
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
-use reprise_driver::triage::{Class, FindingId, Variations};
+use reprise_driver::triage::{FailureType, FindingId, Variations};
 use reprise_plan::{Failure, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -20,7 +20,8 @@ pub struct Finding {
     /// Whether the campaign was told to hunt past it.
     pub ignored: bool,
     /// The symptom.
-    pub class: Class,
+    #[serde(rename = "class")]
+    pub failure_type: FailureType,
     /// How many of the campaign's failures have it. With none, only a recheck has shown it.
     pub seeds: u64,
     /// Some of them, unusual ones first, to be run on the next build.
@@ -52,7 +53,7 @@ impl Finding {
         self.id == *id || self.aliases.contains(id)
     }
 
-    /// Itself, with the plan of the first of its `earlier` sightings that was shrunk, unless it was.
+    /// Itself, with the plan of the first of its `earlier` occurrences that was shrunk, unless it was.
     pub fn with_shrunk_plan(self, mut earlier: impl Iterator<Item = Finding>) -> Finding {
         match earlier.find(|earlier| earlier.shrunk && !self.shrunk) {
             Some(earlier) => Finding { seeds: self.seeds, sample: self.sample, ..earlier },
@@ -85,7 +86,7 @@ impl fmt::Display for Label {
 
 /// A finding, with all that it takes to replay it.
 #[derive(Clone, Debug)]
-pub struct Sighting {
+pub struct StoredFinding {
     /// The finding.
     pub finding: Finding,
     /// The campaign that saw it.
@@ -104,7 +105,7 @@ pub struct EarlierFinding {
     /// Its name.
     pub id: FindingId,
     /// Its symptom.
-    pub class: Class,
+    pub failure_type: FailureType,
     /// That campaign's build.
     pub build_id: BuildId,
 }
@@ -115,5 +116,6 @@ pub struct IgnoredFinding {
     /// Its name.
     pub id: FindingId,
     /// Its symptom.
-    pub class: Class,
+    #[serde(rename = "class")]
+    pub failure_type: FailureType,
 }

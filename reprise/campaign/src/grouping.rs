@@ -9,7 +9,9 @@ use crate::{
     Batch, EarlierFinding, Example, Finding, Goal, IgnoredFinding, Label, Presence, Recheck,
 };
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::{Class, FindingId, Marks, ShrunkFailure, varied_sample};
+use reprise_driver::triage::{
+    FailureFeatures, FailureType, FindingId, ShrunkFailure, varied_sample,
+};
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,11 +21,11 @@ const ATTEMPTS_MAX: usize = 3;
 /// If shrinking stops early with more faults than this, another failure may shrink better.
 const FEW_FAULTS: usize = 5;
 /// Beyond this many failures of an ignored symptom, only their seeds are kept, to save memory.
-const IGNORED_WITH_MARKS_MAX: usize = 10_000;
+const IGNORED_WITH_FEATURES_MAX: usize = 10_000;
 
 /// Something worth telling at once.
 #[derive(Clone, Debug)]
-pub enum News {
+pub enum Notice {
     /// A seed is the first to fail in its way.
     Failing(Box<Example>),
     /// A seed could not be shrunk, for this reason.
@@ -42,7 +44,7 @@ pub struct Grouping {
     /// The latest first.
     earlier: Vec<EarlierFinding>,
     rechecks: BTreeMap<FindingId, Recheck>,
-    symptoms: BTreeMap<Class, Symptom>,
+    symptoms: BTreeMap<FailureType, Symptom>,
     /// Each seed that has been handed out for shrinking, and what came of that.
     attempts: BTreeMap<Seed, Attempt>,
     /// The plans of examples, kept so that the build is asked for each only once.
@@ -54,7 +56,7 @@ pub struct Grouping {
 struct Symptom {
     example: Example,
     /// Empty if the symptom was seen only by a recheck.
-    failures: BTreeMap<Seed, Option<Marks>>,
+    failures: BTreeMap<Seed, Option<FailureFeatures>>,
 }
 
 enum Attempt {
@@ -80,45 +82,46 @@ impl Grouping {
     }
 
     /// Takes in a batch that has been recorded.
-    pub fn add(&mut self, batch: Batch) -> Vec<News> {
-        let Batch { failures, examples, examinations, rechecks, .. } = batch;
-        self.changed |= !(failures.is_empty() && examinations.is_empty() && rechecks.is_empty());
-        let mut news = Vec::new();
-        for (class, example) in examples {
-            if self.symptoms.get(&class).is_none_or(|symptom| symptom.failures.is_empty()) {
-                news.push(News::Failing(Box::new(example.clone())));
+    pub fn add(&mut self, batch: Batch) -> Vec<Notice> {
+        let Batch { failures, examples, analyses, rechecks, .. } = batch;
+        self.changed |= !(failures.is_empty() && analyses.is_empty() && rechecks.is_empty());
+        let mut notices = Vec::new();
+        for (failure_type, example) in examples {
+            if self.symptoms.get(&failure_type).is_none_or(|symptom| symptom.failures.is_empty()) {
+                notices.push(Notice::Failing(Box::new(example.clone())));
                 self.plans.remove(&example.seed);
-                self.symptoms.insert(class, Symptom { example, failures: BTreeMap::new() });
+                self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
             }
         }
         for (seed, signature) in failures {
-            let symptom = self.symptoms.get_mut(&signature.class).expect("it has an example");
-            let is_spare = symptom.failures.len() >= IGNORED_WITH_MARKS_MAX
-                && self.ignore.iter().any(|it| it.class == signature.class);
-            symptom.failures.insert(seed, (!is_spare).then_some(signature.marks));
+            let symptom =
+                self.symptoms.get_mut(&signature.failure_type).expect("it has an example");
+            let is_spare = symptom.failures.len() >= IGNORED_WITH_FEATURES_MAX
+                && self.ignore.iter().any(|it| it.failure_type == signature.failure_type);
+            symptom.failures.insert(seed, (!is_spare).then_some(signature.features));
         }
-        for examination in examinations {
-            let (seed, replayed) = (examination.seed, examination.replayed);
-            let attempt = match examination.sample {
+        for analysis in analyses {
+            let (seed, replayed) = (analysis.seed, analysis.replayed);
+            let attempt = match analysis.shrunk {
                 Ok(shrunk) => Attempt::Shrunk { shrunk: Box::new(shrunk), replayed },
                 Err(why) => {
-                    news.push(News::CannotShrink(seed, why));
+                    notices.push(Notice::CannotShrink(seed, why));
                     Attempt::GivenUp
                 }
             };
             self.attempts.insert(seed, attempt);
         }
         self.rechecks.extend(rechecks.into_iter().map(|it| (it.id.clone(), it)));
-        news
+        notices
     }
 
     /// Says that no more seeds will be checked and no more rechecks made. A symptom that only a
     /// recheck has shown then becomes a finding too.
     pub fn end_search(&mut self) {
         for remaining in self.rechecks.values().flat_map(|recheck| &recheck.remaining) {
-            let class = Class::of(&remaining.failure);
+            let failure_type = FailureType::of(&remaining.failure);
             let Some(plan) =
-                remaining.plan.as_ref().filter(|_| !self.symptoms.contains_key(&class))
+                remaining.plan.as_ref().filter(|_| !self.symptoms.contains_key(&failure_type))
             else {
                 continue;
             };
@@ -129,7 +132,7 @@ impl Grouping {
             }
             let example =
                 Example { seed, failure: remaining.failure.clone(), replayed: true, hash: None };
-            self.symptoms.insert(class, Symptom { example, failures: BTreeMap::new() });
+            self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });
             self.plans.insert(seed, plan.clone());
             self.changed = true;
         }
@@ -143,11 +146,11 @@ impl Grouping {
             return None;
         }
         let mut waiting: Vec<_> = (self.symptoms.iter())
-            .filter(|(class, _)| class.kind != FailureKind::Nondeterminism)
-            .filter(|(class, _)| !(self.first_only && self.is_ignored(class)))
+            .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
+            .filter(|(failure_type, _)| !(self.first_only && self.is_ignored(failure_type)))
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
-        waiting.sort_by_key(|(class, _)| self.is_ignored(class));
+        waiting.sort_by_key(|(failure_type, _)| self.is_ignored(failure_type));
         let (seed, plan) = waiting.into_iter().find_map(|(_, symptom)| {
             let seed = symptom.seeds().find(|seed| !self.attempts.contains_key(seed))?;
             Some((seed, symptom.failures.is_empty().then(|| self.plans[&seed].clone())))
@@ -179,9 +182,9 @@ impl Grouping {
     }
 
     /// A symptom is no longer ignored once the bug that was known to cause it has gone.
-    fn is_ignored(&self, class: &Class) -> bool {
+    fn is_ignored(&self, failure_type: &FailureType) -> bool {
         let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
-        self.ignore.iter().any(|it| it.class == *class && stands(it))
+        self.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
     }
 
     fn presence(&self, id: &FindingId) -> Presence {
@@ -190,7 +193,7 @@ impl Grouping {
 
     /// Whether some failure of the campaign is not ignored.
     pub fn has_found_any(&self) -> bool {
-        self.symptoms.keys().any(|class| !self.is_ignored(class))
+        self.symptoms.keys().any(|failure_type| !self.is_ignored(failure_type))
     }
 
     /// Whether anything that bears on the findings has come since they were last asked for.
@@ -211,9 +214,9 @@ impl Grouping {
             }
         }
         let (mut findings, mut taken) = (Vec::new(), BTreeSet::new());
-        for (class, symptom) in &self.symptoms {
+        for (failure_type, symptom) in &self.symptoms {
             let seeds = symptom.failures.keys().copied().collect();
-            findings.push((self.finding(class, symptom, &mut taken), seeds));
+            findings.push((self.finding(failure_type, symptom, &mut taken), seeds));
         }
         findings.sort_by_key(|(it, _)| (it.ignored, !it.shrunk, std::cmp::Reverse(it.seeds)));
         Ok(findings)
@@ -221,23 +224,26 @@ impl Grouping {
 
     fn finding(
         &self,
-        class: &Class,
+        failure_type: &FailureType,
         symptom: &Symptom,
         taken: &mut BTreeSet<FindingId>,
     ) -> Finding {
-        let (label, id, aliases) = self.name(class, taken);
+        let (label, id, aliases) = self.name(failure_type, taken);
         let Example { seed, failure, replayed, hash } = symptom.example.clone();
         let mut plan = self.plans[&seed].clone();
-        plan.report.stop_ignoring(&class.property, &class.symptom);
+        plan.report.stop_ignoring(&failure_type.property, &failure_type.symptom);
         let unshrunk = Finding {
             id,
             aliases,
             label,
-            ignored: self.is_ignored(class),
-            class: class.clone(),
+            ignored: self.is_ignored(failure_type),
+            failure_type: failure_type.clone(),
             seeds: symptom.failures.len() as u64,
             sample: varied_sample(
-                symptom.failures.iter().filter_map(|(&seed, marks)| Some((seed, marks.as_ref()?))),
+                symptom
+                    .failures
+                    .iter()
+                    .filter_map(|(&seed, features)| Some((seed, features.as_ref()?))),
             ),
             example_seed: seed,
             example_hash: hash,
@@ -274,16 +280,17 @@ impl Grouping {
     /// recognises it is one of those, since somebody may have seen that.
     fn name(
         &self,
-        class: &Class,
+        failure_type: &FailureType,
         taken: &mut BTreeSet<FindingId>,
     ) -> (Label, FindingId, Vec<FindingId>) {
-        let is_anothers =
-            |id: &FindingId| self.earlier.iter().any(|it| it.id == *id && it.class != *class);
-        let own = FindingId::candidates(class, &self.build)
+        let is_anothers = |id: &FindingId| {
+            self.earlier.iter().any(|it| it.id == *id && it.failure_type != *failure_type)
+        };
+        let own = FindingId::candidates(failure_type, &self.build)
             .find(|id| !is_anothers(id) && taken.insert(id.clone()))
             .expect("names do not run out");
         let recognised = self.earlier.iter().filter(|it| {
-            it.class == *class
+            it.failure_type == *failure_type
                 && (it.build_id == self.build || self.presence(&it.id) == Presence::Present)
         });
         let label = if recognised.clone().next().is_some() { Label::Known } else { Label::New };

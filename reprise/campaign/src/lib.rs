@@ -1,4 +1,4 @@
-//! Hunts over many seeds, and the record of what they found.
+//! Hunts over many seeds, and the database of what they found.
 //!
 //! A [`Campaign`] is a build and a [`Goal`]. [`hunt`] works towards that goal on this machine's
 //! cores, and writes to a [`State`] directory as it goes. A [`Report`] is read from there alone,
@@ -10,29 +10,29 @@
 mod batch;
 mod campaign;
 mod error;
-pub mod figures;
 mod finding;
 mod grouping;
 pub mod guided;
 mod hunt;
 mod lock;
-mod pace;
+pub mod numbers;
 mod range;
 mod recheck;
 mod report;
 mod state;
 mod tally;
+mod throttle;
 
-pub use batch::{Batch, Examination, Example};
+pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, Goal, Mode, ParseCampaignError, Profile};
 pub use error::Error;
-pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, Sighting};
-pub use grouping::{Grouping, News};
+pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
+pub use grouping::{Grouping, Notice};
 pub use hunt::{Progress, Resources, hunt};
 pub use lock::Lock;
-pub use pace::Pace;
 pub use range::{RangeError, SeedRange};
 pub use recheck::{Presence, Recheck, RecheckTask, Remaining};
-pub use report::{Coverage, Firings, Report, Stat};
+pub use report::{Coverage, HitCount, Report, Stat};
 pub use state::{Import, Origin, State};
 pub use tally::{Count, GuidedTotals, Tally, Totals};
+pub use throttle::Throttle;

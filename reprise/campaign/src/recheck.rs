@@ -4,10 +4,10 @@
 //! there if that plan, or enough of its variations, fail in the same way. The finding's other
 //! failures are run again too. Those that outlive a fix belong to some other bug.
 
-use crate::figures::{counted, grouped};
+use crate::numbers::{counted, grouped};
 use crate::{Finding, Label, Profile};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
-use reprise_driver::triage::{Class, FindingId, SAMPLE_MAX};
+use reprise_driver::triage::{FailureType, FindingId, SAMPLE_MAX};
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -94,11 +94,11 @@ impl Recheck {
             (false, passed) => format!("{} pass", grouped(passed)),
         }];
         for Remaining { count, failure, .. } in &self.remaining {
-            let class = Class::of(failure);
-            let name = match listed.clone().find(|finding| finding.class == class) {
+            let failure_type = FailureType::of(failure);
+            let name = match listed.clone().find(|finding| finding.failure_type == failure_type) {
                 Some(Finding { id, label: Label::New, .. }) => format!("the new finding {id}"),
                 Some(finding) => finding.id.to_string(),
-                None => class.to_string(),
+                None => failure_type.to_string(),
             };
             let verb = if *count == 1 { "remains" } else { "remain" };
             parts.push(format!("{} {verb} as {name}", grouped(*count)));
@@ -147,7 +147,7 @@ impl RecheckTask {
         let mut recheck = Recheck { id, presence, rerun: 0, passed: 0, remaining: Vec::new() };
         runs.rerun_failures(&mut recheck)?;
 
-        let is_own = |it: &Remaining| Class::of(&it.failure) == self.finding.class;
+        let is_own = |it: &Remaining| FailureType::of(&it.failure) == self.finding.failure_type;
         let alike = recheck.remaining.iter().find(|it| is_own(it)).map_or(0, |it| it.count);
         // Where the variations cannot tell, as for a hang, the failures themselves decide.
         if presence != Presence::Present && !self.finding.variations.is_decisive() {
@@ -186,8 +186,9 @@ enum End {
 
 impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn look_for_the_bug(&mut self) -> Result<Presence, RunError> {
-        let Finding { class, plan, failure, variations, .. } = &self.task.finding;
-        let is_alike = |end: &End| matches!(end, End::Failed(it) if Class::of(it) == *class);
+        let Finding { failure_type, plan, failure, variations, .. } = &self.task.finding;
+        let is_alike =
+            |end: &End| matches!(end, End::Failed(it) if FailureType::of(it) == *failure_type);
         let run = self.runner.check_again(plan, Some(failure));
         let own = self.account(run)?;
         if is_alike(&own) {
@@ -230,9 +231,13 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
                 End::Refused => continue,
                 End::Passed => recheck.passed += 1,
                 End::Failed(failure) => {
-                    let (class, remaining) = (Class::of(&failure), &mut recheck.remaining);
+                    let (failure_type, remaining) =
+                        (FailureType::of(&failure), &mut recheck.remaining);
                     let is_full = remaining.len() >= Recheck::SYMPTOMS_MAX;
-                    match remaining.iter_mut().find(|it| Class::of(&it.failure) == class) {
+                    match remaining
+                        .iter_mut()
+                        .find(|it| FailureType::of(&it.failure) == failure_type)
+                    {
                         Some(alike) => alike.count += 1,
                         None if is_full => {}
                         None => {
@@ -248,7 +253,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     }
 
     fn run(&mut self, plan: &Plan) -> Result<End, RunError> {
-        let run = match self.task.finding.class.kind {
+        let run = match self.task.finding.failure_type.kind {
             // It takes two runs to differ.
             FailureKind::Nondeterminism => self.runner.check(&Input::Plan(plan)),
             _ => self.runner.run(&Input::Plan(plan)),
@@ -265,7 +270,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         self.stopped |= !(self.charge)(run.cpu);
         // A finding that its own campaign ignored is still failing if its plans note it.
         let ignored = run.outcome.and_then(|outcome| outcome.ignored).map(Failure::from);
-        let own = ignored.filter(|failure| Class::of(failure) == self.task.finding.class);
+        let own =
+            ignored.filter(|failure| FailureType::of(failure) == self.task.finding.failure_type);
         Ok(run.failure.or(own).map_or(End::Passed, |failure| End::Failed(Box::new(failure))))
     }
 }

@@ -1,6 +1,6 @@
-//! What a campaign has found and done, read from the record alone.
+//! What a campaign has found and done, read from the database alone.
 
-use crate::{Campaign, CampaignId, Count, Error, Recheck, Sighting, State, Tally, Totals};
+use crate::{Campaign, CampaignId, Count, Error, Recheck, State, StoredFinding, Tally, Totals};
 use reprise_plan::{Action, Catalog, SiteInfo};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -13,9 +13,9 @@ pub struct Report {
     /// Its sums.
     pub totals: Totals,
     /// What its seeds found, the most important first.
-    pub findings: Vec<Sighting>,
-    /// What became of other builds' findings, each with its last sighting before this campaign.
-    pub earlier: Vec<(Recheck, Sighting)>,
+    pub findings: Vec<StoredFinding>,
+    /// What became of other builds' findings, each with its last occurrence before this campaign.
+    pub earlier: Vec<(Recheck, StoredFinding)>,
     /// The work done, by the stat's name.
     pub stats: BTreeMap<String, Stat>,
     /// What was exercised.
@@ -39,16 +39,16 @@ pub struct Stat {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Coverage {
     /// Each kind of fault, counted when it made a difference.
-    pub faults: Vec<Firings>,
+    pub faults: Vec<HitCount>,
     /// Each `buggify!` site.
-    pub buggify_sites: Vec<Firings>,
+    pub buggify_sites: Vec<HitCount>,
     /// Each `sometimes!` probe.
-    pub probes: Vec<Firings>,
+    pub probes: Vec<HitCount>,
 }
 
 /// How often one thing happened.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Firings {
+pub struct HitCount {
     /// Its name.
     pub name: String,
     /// Its file and line, if it is in the system's code.
@@ -80,14 +80,14 @@ impl Report {
     }
 }
 
-fn earlier(state: &State, campaign: CampaignId) -> Result<Vec<(Recheck, Sighting)>, Error> {
+fn earlier(state: &State, campaign: CampaignId) -> Result<Vec<(Recheck, StoredFinding)>, Error> {
     let mut earlier = Vec::new();
     for recheck in state.rechecks(campaign)? {
-        let sightings = state.sightings(&recheck.id)?;
-        let before = sightings.into_iter().find(|sighting| sighting.campaign < campaign);
-        earlier.extend(before.map(|sighting| (recheck, sighting)));
+        let history = state.history(&recheck.id)?;
+        let before = history.into_iter().find(|stored| stored.campaign < campaign);
+        earlier.extend(before.map(|stored| (recheck, stored)));
     }
-    earlier.sort_by_key(|(_, sighting)| std::cmp::Reverse(sighting.finding.seeds));
+    earlier.sort_by_key(|(_, stored)| std::cmp::Reverse(stored.finding.seeds));
     Ok(earlier)
 }
 
@@ -106,12 +106,12 @@ fn share(seeds: u64, totals: &Totals) -> f64 {
 impl Coverage {
     /// What the seeds that made `totals` exercised.
     pub fn of(catalog: &Catalog, totals: &Totals) -> Coverage {
-        let firings = |name: &str, location: Option<&String>, count: Option<&Count>| {
+        let hits = |name: &str, location: Option<&String>, count: Option<&Count>| {
             let Count { seeds, total } = count.copied().unwrap_or_default();
             let (location, share) = (location.cloned(), share(seeds, totals));
-            Firings { name: name.into(), location, seeds, share, total }
+            HitCount { name: name.into(), location, seeds, share, total }
         };
-        let site = |site: &SiteInfo, count| firings(&site.name, Some(&site.location), count);
+        let site = |site: &SiteInfo, count| hits(&site.name, Some(&site.location), count);
         // Most systems cannot have these, so they are listed only if they struck.
         const FOR_EXECUTABLES: [&str; 5] =
             ["upgrade", "downgrade", "terminate", "preempt", "thread_stall"];
@@ -121,7 +121,7 @@ impl Coverage {
                 .filter(|&kind| {
                     !FOR_EXECUTABLES.contains(&kind) || totals.faults.contains_key(kind)
                 })
-                .map(|kind| firings(kind, None, totals.faults.get(kind)))
+                .map(|kind| hits(kind, None, totals.faults.get(kind)))
                 .collect(),
             buggify_sites: (catalog.buggify_sites.iter())
                 .map(|info| site(info, buggify(info)))

@@ -13,7 +13,7 @@ pub struct Tally {
     pub totals: Totals,
     /// For each stat, how many seeds had each value other than zero, cut to three significant
     /// digits. That is enough for a median, and bounds the size.
-    pub spreads: BTreeMap<String, BTreeMap<u64, u64>>,
+    pub histograms: BTreeMap<String, BTreeMap<u64, u64>>,
 }
 
 /// The sums of a [`Tally`].
@@ -165,7 +165,7 @@ impl Tally {
         for (name, &value) in &outcome.stats {
             slot(&mut totals.stats, name).add(Count::of_one_seed(value));
             if value > 0 {
-                *slot(&mut self.spreads, name).entry(three_digits(value)).or_default() += 1;
+                *slot(&mut self.histograms, name).entry(three_digits(value)).or_default() += 1;
             }
         }
         let mut effects = BTreeMap::<&str, u64>::new();
@@ -181,8 +181,8 @@ impl Tally {
     /// Adds the tally of other seeds.
     pub fn add(&mut self, other: &Tally) {
         self.totals.add(&other.totals);
-        add_by_name(&mut self.spreads, &other.spreads, |sum, spread| {
-            for (&value, &seeds) in spread {
+        add_by_name(&mut self.histograms, &other.histograms, |sum, histogram| {
+            for (&value, &seeds) in histogram {
                 *sum.entry(three_digits(value.max(1))).or_default() += seeds;
             }
         });
@@ -190,9 +190,9 @@ impl Tally {
 
     /// A stat's lower median over the measured seeds. It is never overstated.
     pub fn median(&self, stat: &str) -> u64 {
-        let Some(spread) = self.spreads.get(stat) else { return 0 };
+        let Some(histogram) = self.histograms.get(stat) else { return 0 };
         let mut above = self.totals.seeds_measured / 2;
-        for (&value, &seeds) in spread.iter().rev() {
+        for (&value, &seeds) in histogram.iter().rev() {
             if seeds > above {
                 return value;
             }

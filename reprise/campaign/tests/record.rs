@@ -1,4 +1,4 @@
-//! The record's own guarantees, whoever writes to it.
+//! The database's own guarantees, whoever writes to it.
 
 use reprise_campaign::{Batch, CampaignId, Error, Goal, State};
 use reprise_driver::runner::Run;
@@ -53,7 +53,7 @@ fn a_batch_that_repeats_a_seed_is_refused_whole() {
 }
 
 #[test]
-fn a_flood_leaves_one_range_and_a_small_row_for_each_failure() {
+fn a_mass_leaves_one_range_and_a_small_row_for_each_failure() {
     let directory = tempfile::tempdir().unwrap();
     let state = State::open(directory.path()).unwrap();
     let campaign = begin(&state);

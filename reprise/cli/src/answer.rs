@@ -30,7 +30,7 @@ impl Answer {
 
     /// Gives a service's answer now that it is ready, since it will run until it is stopped.
     /// Returns what the service's command should, which prints nothing more.
-    pub fn give_early(self, cx: &crate::Context) -> Answer {
+    pub fn print_now(self, cx: &crate::Context) -> Answer {
         use std::io::Write;
         let text = if cx.json { format!("{}\n", self.json) } else { self.text };
         let _ = std::io::stdout().write_all(text.as_bytes());

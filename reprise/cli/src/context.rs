@@ -22,7 +22,7 @@ pub struct Context {
 }
 
 impl Context {
-    /// Opens the record of campaigns and findings.
+    /// Opens the database of campaigns and findings.
     pub fn state(&self) -> anyhow::Result<State> {
         State::open(&self.state).context("--state")
     }

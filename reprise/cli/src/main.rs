@@ -46,10 +46,10 @@ const INCONCLUSIVE: u8 = 3;
 const BISECT_SKIP: u8 = 125;
 
 fn main() -> ExitCode {
-    reprise_farm::worker::assist_if_asked();
+    reprise_farm::worker::run_helper_if_asked();
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
-        Err(error) => return refuse_arguments(&error),
+        Err(error) => return reject_arguments(&error),
     };
     exit_on_panic(context.json);
     allow_more_open_files();
@@ -62,7 +62,7 @@ fn main() -> ExitCode {
             match std::io::stdout().write_all(text.as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
                 Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
-                    complain(&format!("cannot write the answer: {error}"), false);
+                    print_error(&format!("cannot write the answer: {error}"), false);
                     COULD_NOT.into()
                 }
                 _ if is_unsupported => COULD_NOT.into(),
@@ -73,13 +73,13 @@ fn main() -> ExitCode {
             }
         }
         Err(error) => {
-            complain(&format!("{error:#}"), context.json);
+            print_error(&format!("{error:#}"), context.json);
             if context.bisect { BISECT_SKIP.into() } else { COULD_NOT.into() }
         }
     }
 }
 
-fn refuse_arguments(error: &clap::Error) -> ExitCode {
+fn reject_arguments(error: &clap::Error) -> ExitCode {
     let _ = error.print();
     if !error.use_stderr() {
         return ExitCode::SUCCESS;
@@ -103,12 +103,12 @@ fn exit_on_panic(json: bool) {
     let describe = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         describe(panic);
-        complain("reprise itself has a bug; the results recorded so far are kept", json);
+        print_error("reprise itself has a bug; the results recorded so far are kept", json);
         std::process::exit(COULD_NOT.into());
     }));
 }
 
-fn complain(message: &str, json: bool) {
+fn print_error(message: &str, json: bool) {
     show::note(format_args!("{} {message}", console::style("error:").red().bold().for_stderr()));
     if json {
         print_json_error(message);

@@ -5,7 +5,7 @@ use crate::build_choice::BuildChoice;
 use crate::profile::{self, ProfileChoice};
 use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use reprise_campaign::{Profile, Sighting};
+use reprise_campaign::{Profile, StoredFinding};
 use reprise_driver::runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
 use reprise_plan::{Failure, Plan, Seed};
 use std::path::{Path, PathBuf};
@@ -36,7 +36,7 @@ pub enum Named {
     /// A short run that failed in a guided search, by its ID, with its plan.
     Guided(Seed, Box<Plan>),
     /// A finding, as it was last seen.
-    Finding(Box<Sighting>),
+    Finding(Box<StoredFinding>),
     /// A plan file.
     Plan(PathBuf, Box<Plan>),
 }
@@ -64,12 +64,12 @@ impl SubjectChoice {
     pub fn resolve(&self, cx: &Context) -> Result<Subject> {
         let named = self.name(cx)?;
         let build = match &named {
-            Named::Finding(sighting) => self.build_for(cx, sighting)?,
+            Named::Finding(stored) => self.build_for(cx, stored)?,
             _ => self.build.get(cx)?,
         };
         let mut plan = match &named {
             Named::Seed(seed, profile) => profile::expand(&build, *seed, profile)?,
-            Named::Finding(sighting) => sighting.finding.plan.clone(),
+            Named::Finding(stored) => stored.finding.plan.clone(),
             Named::Guided(_, plan) | Named::Plan(_, plan) => Plan::clone(plan),
         };
         if let Some(hash) = hash_in_hunt(cx, &named, &build) {
@@ -122,16 +122,16 @@ impl SubjectChoice {
         Ok(Named::Seed(seed, self.profile.read()?))
     }
 
-    fn build_for(&self, cx: &Context, sighting: &Sighting) -> Result<Build> {
+    fn build_for(&self, cx: &Context, stored: &StoredFinding) -> Result<Build> {
         if !self.tree && !self.build.is_explicit() {
-            return own_build(cx, sighting);
+            return own_build(cx, stored);
         }
         let build = self.build.get(cx)?;
-        if *build.id() != sighting.build_id {
+        if *build.id() != stored.build_id {
             note(format_args!(
                 "note: {} was found on build {}, and may behave differently on build {}",
-                sighting.finding.id,
-                sighting.build_id.short(),
+                stored.finding.id,
+                stored.build_id.short(),
                 build.id().short()
             ));
         }
@@ -143,7 +143,7 @@ impl Named {
     /// How it was seen to fail, if it is a finding.
     pub fn failure(&self) -> Option<&Failure> {
         match self {
-            Named::Finding(sighting) => Some(&sighting.finding.failure),
+            Named::Finding(stored) => Some(&stored.finding.failure),
             _ => None,
         }
     }
@@ -179,10 +179,10 @@ impl Subject {
             options
         };
         let named = match &self.named {
-            Named::Finding(sighting) if sighting.build_id == *self.build.id() => {
-                return sighting.finding.id.to_string();
+            Named::Finding(stored) if stored.build_id == *self.build.id() => {
+                return stored.finding.id.to_string();
             }
-            Named::Finding(sighting) => sighting.finding.id.to_string(),
+            Named::Finding(stored) => stored.finding.id.to_string(),
             Named::Seed(seed, profile) => format!("{seed}{}", option(profile)),
             Named::Guided(id, _) => format!("{id} --guided"),
             Named::Plan(path, _) => quoted(path),
@@ -205,7 +205,7 @@ impl std::fmt::Display for Named {
             Named::Seed(seed, None) => write!(f, "seed {seed}"),
             Named::Seed(seed, Some(profile)) => write!(f, "seed {seed} of {}", profile.name),
             Named::Guided(id, _) => write!(f, "short run {id}"),
-            Named::Finding(sighting) => write!(f, "finding {}", sighting.finding.id),
+            Named::Finding(stored) => write!(f, "finding {}", stored.finding.id),
             Named::Plan(path, _) => write!(f, "plan {}", path.display()),
         }
     }
@@ -213,7 +213,7 @@ impl std::fmt::Display for Named {
 
 /// The hash that a finding's example seed had in its hunt, if that is the run that was named.
 fn hash_in_hunt(cx: &Context, named: &Named, build: &Build) -> Option<RunHash> {
-    let is_example = |seen: &Sighting| match named {
+    let is_example = |seen: &StoredFinding| match named {
         Named::Seed(seed, profile) => {
             seen.finding.example_seed == *seed
                 && Profile::text(&seen.profile) == Profile::text(profile)
@@ -222,37 +222,39 @@ fn hash_in_hunt(cx: &Context, named: &Named, build: &Build) -> Option<RunHash> {
         Named::Finding(named) => seen.finding.plan == named.finding.plan && !seen.finding.shrunk,
         Named::Plan(..) => false,
     };
-    // A replay does not need the record, so one that cannot be read is no error here.
+    // A replay does not need the database, so one that cannot be read is no error here.
     let state = cx.state().ok()?;
-    let mut sightings = state.latest_sightings().ok()?.into_iter();
-    let seen = sightings.find(|seen| seen.build_id == *build.id() && is_example(seen))?;
+    let mut history = state.latest_findings().ok()?.into_iter();
+    let seen = history.find(|seen| seen.build_id == *build.id() && is_example(seen))?;
     // A hunt that ignores a finding runs on past it, where a replay would stop.
     let ignored_nothing = state.campaign(seen.campaign).ok()?.goal.ignore.is_empty();
     seen.finding.example_hash.filter(|_| ignored_nothing)
 }
 
 /// The build on which a finding was seen, if it is still there and intact.
-pub fn own_build(cx: &Context, sighting: &Sighting) -> Result<Build> {
-    cx.builds().find(sighting.build_id.as_str()).with_context(|| {
+pub fn own_build(cx: &Context, stored: &StoredFinding) -> Result<Build> {
+    cx.builds().find(stored.build_id.as_str()).with_context(|| {
         format!(
             "finding {} needs its own build (ask for another with --tree, --patch or --build)",
-            sighting.finding.id
+            stored.finding.id
         )
     })
 }
 
-/// A finding's latest sighting, or its latest on `build` if it has one there. Among those
+/// A finding's latest occurrence, or its latest on `build` if it has one there. Among those
 /// on one build, a shrunk one is preferred.
-pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<Sighting> {
+pub fn find(cx: &Context, id: &str, build: Option<&str>) -> Result<StoredFinding> {
     let state = cx.state()?;
-    let sightings = match id.parse() {
-        Ok(id) => state.sightings(&id)?,
+    let history = match id.parse() {
+        Ok(id) => state.history(&id)?,
         Err(_) => Vec::new(),
     };
-    let on_build = |seen: &&Sighting| build.is_some_and(|b| seen.build_id.as_str().starts_with(b));
-    let best = sightings.iter().find(on_build).or(sightings.first()).map(|latest| {
-        let shrunk = |seen: &&Sighting| seen.finding.shrunk && seen.build_id == latest.build_id;
-        sightings.iter().find(shrunk).unwrap_or(latest)
+    let on_build =
+        |seen: &&StoredFinding| build.is_some_and(|b| seen.build_id.as_str().starts_with(b));
+    let best = history.iter().find(on_build).or(history.first()).map(|latest| {
+        let shrunk =
+            |seen: &&StoredFinding| seen.finding.shrunk && seen.build_id == latest.build_id;
+        history.iter().find(shrunk).unwrap_or(latest)
     });
     best.cloned().with_context(|| {
         format!(

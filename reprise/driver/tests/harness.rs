@@ -53,7 +53,7 @@ fn a_failing_seed_is_shrunk_explained_and_fit_to_be_a_regression() {
 }
 
 #[test]
-fn leaks_and_deaths_fail_a_test_as_they_would_a_hunt() {
+fn nondeterminism_and_crashes_fail_a_test_as_they_would_a_hunt() {
     let report = complaint(|| testbed_with("leak_heap_address").check_seeds(0..4));
     assert!(report.contains("NONDETERMINISM"), "{report}");
     let report = complaint(|| testbed_with("die_by_abort").check_seeds(0..4));
@@ -61,7 +61,7 @@ fn leaks_and_deaths_fail_a_test_as_they_would_a_hunt() {
 }
 
 #[test]
-fn a_story_strikes_when_it_says() {
+fn a_story_fires_when_it_says() {
     let story = Story::new().wait("1s").partition(1).wait("500ms").crash("leader").wait("1s");
     let story = story.heal().restart("leader").wait("2s").reaches("boot.recovered");
     for outcome in testbed().check_story(&story, 0..4) {

@@ -1,8 +1,8 @@
 //! Coordinators as their clients see them, over real sockets, on both databases.
 
 use reprise_farm::api::{Client, Ending, Error, FarmId, NewToken, Role, Status};
-use reprise_farm::coordinator::{Config, Coordinator, Record, Tls, Tokens};
-use reprise_farm::fixtures::{Database, StandIn, on_both_databases, own_address, pretend};
+use reprise_farm::coordinator::{Config, Coordinator, Database, Tls, Tokens};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases, own_address};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -16,13 +16,13 @@ on_both_databases!(
     over_tls_a_client_trusts_only_its_authority,
 );
 
-fn config(database: &Database) -> Config {
+fn config(database: &TestDatabase) -> Config {
     Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&database.location()) }
 }
 
-fn token(database: &Database, name: &str, role: Role) -> String {
+fn token(database: &TestDatabase, name: &str, role: Role) -> String {
     let token = NewToken::new(name, role);
-    Record::open(&database.location()).unwrap().create_token(&token).unwrap();
+    Database::open(&database.location()).unwrap().create_token(&token).unwrap();
     token.secret.0
 }
 
@@ -36,18 +36,23 @@ fn until(mut condition: impl FnMut() -> bool) {
 
 fn submit(user: &Client, seeds: &str) -> FarmId {
     user.upload(b"build").unwrap();
-    user.submit(&pretend::submission("build", seeds)).unwrap().id
+    user.submit(&fake::submission("build", seeds)).unwrap().id
 }
 
-fn stand_in(name: &str) -> StandIn {
-    StandIn::new(name, |seed| seed.0.is_multiple_of(5).then(|| "lost write".into()))
+fn fake_worker(name: &str) -> FakeWorker {
+    FakeWorker::new(name, |seed| seed.0.is_multiple_of(5).then(|| "lost write".into()))
 }
 
-fn work_until(user: &Client, id: FarmId, crew: &mut [(Client, StandIn)], done: fn(Status) -> bool) {
+fn work_until(
+    user: &Client,
+    id: FarmId,
+    fake_workers: &mut [(Client, FakeWorker)],
+    done: fn(Status) -> bool,
+) {
     until(|| {
-        for (client, worker) in &mut *crew {
+        for (client, worker) in &mut *fake_workers {
             worker.work(u64::MAX);
-            worker.obey(client.exchange(&worker.exchange()).unwrap());
+            worker.apply(client.exchange(&worker.exchange()).unwrap());
         }
         done(user.status(id).unwrap())
     });
@@ -69,34 +74,35 @@ fn send(coordinator: &Coordinator, token: &str, request: &str, body: &str) -> (u
     raw(coordinator, request, &headers, body)
 }
 
-fn a_hunt_carries_on_through_another_coordinator(database: Database) {
+fn a_hunt_carries_on_through_another_coordinator(database: TestDatabase) {
     let first = Coordinator::start(Config { listen: own_address(), ..config(&database) }).unwrap();
     // Nothing answers at the second address yet, so every client settles on the first.
     let second = std::net::TcpListener::bind(own_address()).unwrap().local_addr().unwrap();
     let urls = format!("{},http://{second}", first.url());
     let client = |name, role| Client::new(&urls, &token(&database, name, role), None).unwrap();
     let user = client("ann", Role::User);
-    let mut crew = ["a", "b", "c"].map(|name| (client(name, Role::Worker), stand_in(name)));
+    let mut fake_workers =
+        ["a", "b", "c"].map(|name| (client(name, Role::Worker), fake_worker(name)));
     let id = submit(&user, "0..200");
-    work_until(&user, id, &mut crew, |status| status.seeds_checked > 30);
+    work_until(&user, id, &mut fake_workers, |status| status.seeds_checked > 30);
 
     first.stop();
     let _second = Coordinator::start(Config { listen: second, ..config(&database) }).unwrap();
-    work_until(&user, id, &mut crew, |status| status.finished);
+    work_until(&user, id, &mut fake_workers, |status| status.finished);
     let status = user.status(id).unwrap();
     assert_eq!((status.ending, status.findings_shrunk), (Some(Ending::Complete), 1));
     assert!(user.failing_seeds(id).unwrap().iter().map(|it| it.0).eq((0..200).step_by(5)));
     assert_eq!(user.audit(id).unwrap().problems, [""; 0]);
-    assert_eq!(crew[0].0.download(&status.build_id).unwrap(), b"build");
+    assert_eq!(fake_workers[0].0.download(&status.build_id).unwrap(), b"build");
 }
 
-fn each_request_needs_the_right_token(database: Database) {
+fn each_request_needs_the_right_token(database: TestDatabase) {
     let coordinator = Coordinator::start(config(&database)).unwrap();
     let roles =
         [("ann", Role::User), ("crew", Role::Worker), ("root", Role::Admin), ("bob", Role::User)];
     let [user, worker, admin, other] = roles.map(|(name, role)| token(&database, name, role));
     let client = |token| Client::new(coordinator.url(), token, None).unwrap();
-    let (id, build) = (submit(&client(&user), "0..9"), pretend::build("build").0);
+    let (id, build) = (submit(&client(&user), "0..9"), fake::build("build").0);
 
     let about = ["", "/audit", "/export", "/failing", "/results"];
     let mut requests =
@@ -128,17 +134,17 @@ fn each_request_needs_the_right_token(database: Database) {
     until(|| matches!(client(&user).status(id), Err(Error::Refused { status: 401, .. })));
 }
 
-fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: Database) {
+fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: TestDatabase) {
     let coordinator = Coordinator::start(config(&database)).unwrap();
-    let [user, crew] = [Role::User, Role::Worker].map(|role| token(&database, "ann", role));
+    let [user, fake_workers] = [Role::User, Role::Worker].map(|role| token(&database, "ann", role));
     let client = |token| Client::new(coordinator.url(), token, None).unwrap();
     let id = submit(&client(&user), "0..9");
-    let mut worker = stand_in("worker");
-    worker.obey(client(&crew).exchange(&worker.exchange()).unwrap());
+    let mut worker = fake_worker("worker");
+    worker.apply(client(&fake_workers).exchange(&worker.exchange()).unwrap());
     worker.work(1);
     let report = serde_json::to_string(&worker.exchange()).unwrap();
-    let submission = serde_json::to_string(&pretend::submission("build", "5..6")).unwrap();
-    let upload = format!("PUT /v1/builds/{}", pretend::build("other").0);
+    let submission = serde_json::to_string(&fake::submission("build", "5..6")).unwrap();
+    let upload = format!("PUT /v1/builds/{}", fake::build("other").0);
     let (submit, exchange) = ("POST /v1/campaigns", "POST /v1/exchange");
 
     for (token, request, body, complaint) in [
@@ -150,11 +156,21 @@ fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: Database
         (&user, "GET /v1/campaigns/farm-99", String::new(), "farm-99 is unknown"),
         (&user, "GET /v2/campaigns", String::new(), "speaks version 1"),
         (&user, &upload, "not a build".into(), "not compressed with zstd"),
-        (&crew, exchange, report.replace("\"cores\":1", "\"cores\":0"), "`cores` must be"),
-        (&crew, exchange, report.replace("\"0..1\"", "\"1..2\""), "one of the piece's seeds"),
-        (&crew, exchange, report.replace("\"seeds_failed\":1", "\"seeds_failed\":0"), "must count"),
+        (&fake_workers, exchange, report.replace("\"cores\":1", "\"cores\":0"), "`cores` must be"),
         (
-            &crew,
+            &fake_workers,
+            exchange,
+            report.replace("\"0..1\"", "\"1..2\""),
+            "one of the piece's seeds",
+        ),
+        (
+            &fake_workers,
+            exchange,
+            report.replace("\"seeds_failed\":1", "\"seeds_failed\":0"),
+            "must count",
+        ),
+        (
+            &fake_workers,
             exchange,
             report.replace("\"secs\":1,", "\"secs\":18446744073709551615,"),
             "a week",
@@ -169,11 +185,11 @@ fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: Database
     }
     let [status] = &client(&user).campaigns().unwrap()[..] else { panic!("not one campaign") };
     assert_eq!((status.id, status.seeds_checked, status.leases), (id, 0, 1));
-    assert_eq!(send(&coordinator, &crew, exchange, &report).0, 200);
+    assert_eq!(send(&coordinator, &fake_workers, exchange, &report).0, 200);
     assert_eq!(client(&user).status(id).unwrap().seeds_failed, 1);
 }
 
-fn over_tls_a_client_trusts_only_its_authority(database: Database) {
+fn over_tls_a_client_trusts_only_its_authority(database: TestDatabase) {
     let folder = tempfile::tempdir().unwrap();
     let [real, impostor] = ["real", "impostor"].map(|name| {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
@@ -191,17 +207,17 @@ fn over_tls_a_client_trusts_only_its_authority(database: Database) {
     assert!(client(url, Some(&real.certificate)).campaigns().is_ok());
     for wrong in [client(url, Some(&impostor.certificate)), client(url, None), client(&plain, None)]
     {
-        assert!(wrong.with_patience(Duration::ZERO).campaigns().is_err());
+        assert!(wrong.with_timeout(Duration::ZERO).campaigns().is_err());
     }
 }
 
 #[test]
 fn a_coordinator_outlives_its_database_and_is_ready_only_while_it_can_write() {
-    let mut database = Database::postgres();
+    let mut database = TestDatabase::postgres();
     let coordinator = Coordinator::start(config(&database)).unwrap();
     let user = token(&database, "ann", Role::User);
     let check = |path| raw(&coordinator, &format!("GET {path}"), "", "").0;
-    let Database::Postgres(server) = &mut database else { unreachable!() };
+    let TestDatabase::Postgres(server) = &mut database else { unreachable!() };
 
     server.crash();
     until(|| check("/readyz") == 503);
@@ -214,12 +230,12 @@ fn a_coordinator_outlives_its_database_and_is_ready_only_while_it_can_write() {
     submit(&Client::new(coordinator.url(), &user, None).unwrap(), "0..1");
 }
 
-fn a_dump_of_the_database_does_not_open_the_dashboard(database: Database) {
+fn a_dump_of_the_database_does_not_open_the_dashboard(database: TestDatabase) {
     let coordinator = Coordinator::start(config(&database)).unwrap();
     let secret = token(&database, "ann", Role::User);
     let stored = database.text(match database {
-        Database::Sqlite(_) => "SELECT lower(hex(hash)) FROM tokens",
-        Database::Postgres(_) => "SELECT encode(hash, 'hex') FROM tokens",
+        TestDatabase::Sqlite(_) => "SELECT lower(hex(hash)) FROM tokens",
+        TestDatabase::Postgres(_) => "SELECT encode(hash, 'hex') FROM tokens",
     });
     let with_cookie = |value: &str| {
         raw(&coordinator, "GET /", &format!("cookie: reprise_reader={value}\r\n"), "").0
@@ -231,10 +247,10 @@ fn a_dump_of_the_database_does_not_open_the_dashboard(database: Database) {
     assert_eq!((with_cookie(&stored), as_token(&stored)), (401, 401));
 }
 
-fn a_database_of_another_version_is_refused_with_advice_and_left_unchanged(database: Database) {
+fn a_database_of_another_version_is_refused_with_advice_and_left_unchanged(database: TestDatabase) {
     token(&database, "ann", Role::User);
     database.execute("UPDATE farm SET layout = 4");
-    let query = "SELECT layout || ' ' || turns || ' ' || state || name FROM farm, tokens";
+    let query = "SELECT layout || ' ' || transactions || ' ' || state || name FROM farm, tokens";
     let before = database.text(query);
 
     let error = Coordinator::start(config(&database)).err().unwrap().to_string();

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use reprise_driver::runner::{
     BuildId, Input, RunError, Runner, SearchProcess, StepEnd, StepResult, unrepeated_in_search,
 };
-use reprise_driver::triage::Class;
+use reprise_driver::triage::FailureType;
 use reprise_plan::{
     Catalog, Failure, GuidedRun, NodeId, Plan, RunPoint, SearchStep, Seed, TraceHash,
 };
@@ -28,7 +28,7 @@ const ADVANCE_SECONDS: f64 = 1.0;
 /// One in so many of the short runs that neither fail nor enter the corpus is run twice.
 const PASSES_PER_SAMPLE: u64 = 100;
 /// A searcher remembers this many entries for a farm to share. A local hunt never asks for them.
-const NEWS_MAX: usize = 512;
+const UNSHARED_MAX: usize = 512;
 /// So many processes in a row may end before they begin a run.
 const FALSE_STARTS_MAX: u32 = 8;
 
@@ -39,18 +39,18 @@ pub struct Shared {
     pub corpus: Corpus,
     /// The short runs that are on record as failing, by their [IDs](failure_id).
     pub recorded: HashSet<Seed>,
-    failures: BTreeMap<Class, u64>,
-    recorded_per_class: u64,
+    failures: BTreeMap<FailureType, u64>,
+    recorded_per_failure_type: u64,
 }
 
 impl Shared {
     /// An empty corpus for a hunt on `build`, and no failures.
     ///
     /// A common bug can fail short runs by the million. Beyond `recorded_per_class` failures of one
-    /// class, the `n`th is recorded with a chance of that number over `n`, and the rest are counted.
-    pub fn new(build: &BuildId, recorded_per_class: u64) -> Shared {
+    /// failure type, the `n`th is recorded with a chance of that number over `n`, and the rest are counted.
+    pub fn new(build: &BuildId, recorded_per_failure_type: u64) -> Shared {
         let (recorded, failures) = Default::default();
-        Shared { corpus: Corpus::new(build), recorded, failures, recorded_per_class }
+        Shared { corpus: Corpus::new(build), recorded, failures, recorded_per_failure_type }
     }
 }
 
@@ -79,7 +79,7 @@ pub struct Searcher {
     steps: u64,
     false_starts: u32,
     /// The entries that this searcher has confirmed or run on a new build, for a farm to share.
-    news: VecDeque<Arc<Entry>>,
+    unshared: VecDeque<Arc<Entry>>,
 }
 
 impl Searcher {
@@ -97,12 +97,12 @@ impl Searcher {
             advance: 0.0,
             steps: 0,
             false_starts: 0,
-            news: VecDeque::new(),
+            unshared: VecDeque::new(),
         }
     }
 
     /// Gives the search its turn after a seed, whose reference runs took `cpu` if it had any.
-    pub fn begin_turn(&mut self, cpu: Duration) {
+    pub fn add_credit(&mut self, cpu: Duration) {
         self.credit = match self.mode {
             Mode::Blind => 0.0,
             Mode::Guided => STEPS_PER_SEED.into(),
@@ -115,25 +115,25 @@ impl Searcher {
 
     /// Gives the search a turn before any seed, which is taken from its later turns. An easy bug
     /// costs short runs less than a single reference seed.
-    pub fn begin_advance_turn(&mut self) {
+    pub fn advance_credit(&mut self) {
         (self.credit, self.advance) = (ADVANCE_SECONDS, ADVANCE_SECONDS);
     }
 
     /// Whether the turn has steps left.
-    pub fn has_turn(&self) -> bool {
+    pub fn has_credit(&self) -> bool {
         self.credit > 0.0
     }
 
     /// The entries that other machines should hear of, up to `count`: first those whose run this
     /// build has changed, and then the most valuable. The rest wait for the next call.
-    pub fn take_news(&mut self, count: usize) -> Vec<Entry> {
-        let mut news = Vec::from(std::mem::take(&mut self.news));
+    pub fn take_unshared(&mut self, count: usize) -> Vec<Entry> {
+        let mut unshared = Vec::from(std::mem::take(&mut self.unshared));
         let shared = self.shared();
         let is_diverged = |entry: &Entry| matches!(entry.change, Change::Diverged(_));
-        news.sort_by_cached_key(|entry| (is_diverged(entry), shared.corpus.value(entry)));
+        unshared.sort_by_cached_key(|entry| (is_diverged(entry), shared.corpus.value(entry)));
         drop(shared);
-        let best = news.split_off(news.len().saturating_sub(count));
-        self.news = news.into();
+        let best = unshared.split_off(unshared.len().saturating_sub(count));
+        self.unshared = unshared.into();
         best.iter().rev().map(|entry| Entry::clone(entry)).collect()
     }
 
@@ -146,7 +146,7 @@ impl Searcher {
             Some(entry) => self.confirm(runner, &entry, &mut results)?,
             None => self.explore(runner, &mut results)?,
         }
-        self.news.drain(..self.news.len().saturating_sub(NEWS_MAX));
+        self.unshared.drain(..self.unshared.len().saturating_sub(UNSHARED_MAX));
         let totals = &mut results.tally.totals;
         totals.guided.cpu = totals.cpu;
         self.credit -= if self.mode == Mode::Mixed { totals.cpu.as_secs_f64() } else { 1.0 };
@@ -167,7 +167,7 @@ impl Searcher {
 
     fn explore(&mut self, runner: &mut Runner, batch: &mut Batch) -> Result<(), RunError> {
         let (mut process, mut schedule) = match self.process.take() {
-            Some(running) if !running.0.is_spent() => running,
+            Some(running) if !running.0.is_retired() => running,
             _ => {
                 let (seed, shares) = (Seed(self.rng.u64(..)), self.shared().corpus.shares.clone());
                 (runner.start_search(seed, Profile::text(&self.profile), shares)?, Schedule::new())
@@ -302,7 +302,7 @@ impl Searcher {
             let refreshed = self.shared().corpus.refresh(id, run);
             totals.plans_compared += u64::from(refreshed.is_some());
             totals.plans_diverged += u64::from(refreshed.is_some() && run.diverged.is_some());
-            self.news.extend(refreshed.filter(|it| it.confirmed));
+            self.unshared.extend(refreshed.filter(|it| it.confirmed));
         } else if run.trace_hash == entry.trace_hash {
             self.note_confirmed(id, batch);
         } else {
@@ -339,7 +339,7 @@ impl Searcher {
     fn note_confirmed(&mut self, id: EntryId, batch: &mut Batch) {
         let confirmed = self.shared().corpus.confirm(id);
         batch.tally.totals.guided.plans_added += u64::from(confirmed.is_some());
-        self.news.extend(confirmed);
+        self.unshared.extend(confirmed);
     }
 
     /// Runs a plan again in another process, and says whether it had the same trace. If it did not,
@@ -371,12 +371,12 @@ impl Searcher {
     ) -> Result<Plan, RunError> {
         let calm_for = self.reference_plan(runner)?.calm_for;
         let whole = Plan { calm_for, ..plan.clone() };
-        let run = runner.run_impatiently(&Input::Plan(&whole))?;
+        let run = runner.run_with_tight_limits(&Input::Plan(&whole))?;
         batch.tally.totals.cpu += run.cpu;
         Ok(if run.failure.is_some() { whole } else { plan })
     }
 
-    /// Confirms a failure that the search's process saw, and records it unless its class is common.
+    /// Confirms a failure that the search's process saw, and records it unless its failure type is common.
     fn check_failure(
         &mut self,
         runner: &mut Runner,
@@ -387,15 +387,15 @@ impl Searcher {
         if self.shared().recorded.contains(&failure_id(&plan)) {
             return Ok(());
         }
-        let class = Class::of(&seen);
-        let earlier = self.shared().failures.get(&class).copied().unwrap_or(0);
-        let recorded_per_class = self.shared().recorded_per_class;
-        if self.rng.u64(0..=earlier) >= recorded_per_class {
+        let failure_type = FailureType::of(&seen);
+        let earlier = self.shared().failures.get(&failure_type).copied().unwrap_or(0);
+        let recorded_per_failure_type = self.shared().recorded_per_failure_type;
+        if self.rng.u64(0..=earlier) >= recorded_per_failure_type {
             let run = runner.run(&Input::Plan(&plan))?;
             batch.tally.totals.cpu += run.cpu;
             batch.tally.totals.guided.second_runs += 1;
-            if run.failure.is_some_and(|failure| Class::of(&failure) == class) {
-                *self.shared().failures.entry(class).or_default() += 1;
+            if run.failure.is_some_and(|failure| FailureType::of(&failure) == failure_type) {
+                *self.shared().failures.entry(failure_type).or_default() += 1;
                 batch.tally.totals.guided.failures_unrecorded += 1;
                 return Ok(());
             }
@@ -421,7 +421,7 @@ impl Searcher {
         let Some(failure) = &run.failure else { return Ok(()) };
         let (id, mut shared) = (failure_id(&plan), self.shared());
         if shared.recorded.insert(id) {
-            *shared.failures.entry(Class::of(failure)).or_default() += 1;
+            *shared.failures.entry(FailureType::of(failure)).or_default() += 1;
             batch.add_guided_failure(&self.catalog, id, plan, run);
         }
         Ok(())

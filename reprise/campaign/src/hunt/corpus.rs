@@ -2,17 +2,17 @@
 
 use super::Resources;
 use crate::guided::{CorpusFile, Shared};
-use crate::{Campaign, News};
+use crate::{Campaign, Notice};
 use reprise_plan::Seed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// See [`Shared::new`].
-const RECORDED_PER_CLASS: u64 = 256;
+const RECORDED_PER_FAILURE_TYPE: u64 = 256;
 /// The least time between saves, and so about the most learning that a kill can waste.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// A save waits at least this many times as long as the last one took, over the number of cores.
-const REST: u32 = 100;
+const IDLE_FACTOR: u32 = 100;
 
 pub(super) struct HuntCorpus {
     /// One for each core. They are all the same one, unless the cores are isolated.
@@ -28,7 +28,7 @@ impl HuntCorpus {
         let name = campaign.goal.corpus_name(&campaign.catalog.system);
         let mut file = name.map(|name| CorpusFile::new(resources.corpus, &name));
         let mut new = || {
-            let mut shared = Shared::new(&campaign.build_id, RECORDED_PER_CLASS);
+            let mut shared = Shared::new(&campaign.build_id, RECORDED_PER_FAILURE_TYPE);
             shared.recorded.extend(failed);
             file.iter_mut().for_each(|file| file.load(&mut shared.corpus));
             Arc::new(Mutex::new(shared))
@@ -45,21 +45,21 @@ impl HuntCorpus {
         self.shared.clone()
     }
 
-    pub fn save_if_due(&mut self) -> Option<News> {
+    pub fn save_if_due(&mut self) -> Option<Notice> {
         (Instant::now() >= self.next_save).then(|| self.save())?
     }
 
     /// A corpus can be recomputed, so trouble in saving it is told once and stops nothing.
-    pub fn save(&mut self) -> Option<News> {
+    pub fn save(&mut self) -> Option<Notice> {
         let (file, start) = (self.file.as_mut()?, Instant::now());
         let saved = file.update(|others| {
             let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
             corpus.merge(others);
             (corpus.shares.clone(), corpus.best())
         });
-        let rest = start.elapsed() * REST / self.shared.len() as u32;
+        let rest = start.elapsed() * IDLE_FACTOR / self.shared.len() as u32;
         self.next_save = Instant::now() + rest.max(SAVE_EVERY);
         let error = saved.err()?;
-        Some(News::CorpusNotSaved(format!("{}: {error}", self.file.take()?.path().display())))
+        Some(Notice::CorpusNotSaved(format!("{}: {error}", self.file.take()?.path().display())))
     }
 }

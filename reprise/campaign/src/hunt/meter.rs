@@ -5,15 +5,15 @@ use nix::sys::time::TimeValLike;
 use std::time::{Duration, Instant};
 
 /// Measures the real time, and the CPU time that runs do not report themselves.
-pub(super) struct Meter {
+pub(super) struct CpuMeter {
     read_at: Instant,
     own: Duration,
     all_at_start: Duration,
 }
 
-impl Meter {
-    pub fn start() -> Meter {
-        Meter { read_at: Instant::now(), own: cpu(UsageWho::RUSAGE_SELF), all_at_start: all() }
+impl CpuMeter {
+    pub fn start() -> CpuMeter {
+        CpuMeter { read_at: Instant::now(), own: cpu(UsageWho::RUSAGE_SELF), all_at_start: all() }
     }
 
     /// The real time since this was last asked.

@@ -1,18 +1,18 @@
 //! Works towards a campaign's goal on this machine.
 //!
-//! A crew of threads checks seeds and shrinks failures. The calling thread only wakes a few times
+//! A thread pool of threads checks seeds and shrinks failures. The calling thread only wakes a few times
 //! a second, to record what they have done and to choose what to shrink.
 
 mod cores;
 mod corpus;
-mod crew;
 mod meter;
+mod pool;
 mod search;
 
-use crate::{Campaign, CampaignId, Error, Grouping, Mode, News, Pace, State};
+use crate::{Campaign, CampaignId, Error, Grouping, Mode, Notice, State, Throttle};
 use corpus::HuntCorpus;
-use crew::Crew;
-use meter::Meter;
+use meter::CpuMeter;
+use pool::ThreadPool;
 use reprise_driver::runner::{Build, Runner};
 use reprise_plan::{Plan, Seed};
 use search::Search;
@@ -28,7 +28,7 @@ const GRACE: Duration = Duration::from_secs(3);
 /// A shrinker guesses ahead to use several cores, and wastes more with each.
 const JOBS_PER_SHRINKER: usize = 8;
 /// Keeps publishing findings to a hundredth of a core.
-const REST: u32 = 100;
+const IDLE_FACTOR: u32 = 100;
 
 /// How a hunt stands. The counts are for the whole campaign.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +52,7 @@ pub struct Progress<'a> {
     /// Whether the hunt is only waiting for its last runs, after an interruption.
     pub stopping: bool,
     /// What has happened since the last call.
-    pub news: &'a [News],
+    pub notices: &'a [Notice],
 }
 
 /// What a hunt may use on this machine.
@@ -83,7 +83,7 @@ pub fn hunt(
     if campaign.finished {
         return Ok(());
     }
-    let meter = Meter::start();
+    let meter = CpuMeter::start();
     let totals = state.totals(campaign.id)?;
     let mut search = Search::new(&campaign.goal, &state.checked(campaign.id)?, &totals);
     let mut grouping =
@@ -94,17 +94,23 @@ pub fn hunt(
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
-        crew: Crew::start(campaign, build.clone(), search, to_recheck, corpus.for_each_core()),
+        pool: ThreadPool::start(
+            campaign,
+            build.clone(),
+            search,
+            to_recheck,
+            corpus.for_each_core(),
+        ),
         corpus,
         jobs,
         grouping,
         findings: 0,
         meter,
         cpu_before: totals.cpu,
-        publishing: Pace::default(),
+        publishing: Throttle::default(),
     };
     let hunted = hunt.run(interrupted, watch);
-    hunt.crew.stop();
+    hunt.pool.stop();
     hunted
 }
 
@@ -123,16 +129,16 @@ fn plan_of(
 
 struct Hunt<'a> {
     state: &'a State,
-    crew: Arc<Crew>,
+    pool: Arc<ThreadPool>,
     corpus: HuntCorpus,
     jobs: usize,
     grouping: Grouping,
     /// How many findings were last published.
     findings: usize,
-    meter: Meter,
+    meter: CpuMeter,
     /// What the campaign had cost before it was resumed.
     cpu_before: Duration,
-    publishing: Pace,
+    publishing: Throttle,
 }
 
 impl Hunt<'_> {
@@ -143,55 +149,55 @@ impl Hunt<'_> {
     ) -> Result<(), Error> {
         let mut stopped_at = None;
         loop {
-            if interrupted.load(Ordering::Relaxed) || self.crew.ledger().error.is_some() {
-                self.crew.stop();
+            if interrupted.load(Ordering::Relaxed) || self.pool.pool_state().error.is_some() {
+                self.pool.stop();
                 stopped_at.get_or_insert_with(Instant::now);
             }
-            // Asked first, so that all that an idle crew did is in the batch.
+            // Asked first, so that all that an idle thread pool did is in the batch.
             let was_idle = self.is_idle();
-            let mut news = self.record()?;
-            if was_idle && !self.crew.is_stopped() {
+            let mut notices = self.record()?;
+            if was_idle && !self.pool.is_stopped() {
                 self.grouping.end_search();
             }
-            self.crew.ledger().search.has_found |= self.grouping.has_found_any();
+            self.pool.pool_state().search.has_found |= self.grouping.has_found_any();
             let started = self.start_shrinkers()?;
             if (was_idle && !started) || stopped_at.is_some_and(|at| at.elapsed() > GRACE) {
-                news.extend(self.corpus.save());
-                watch(&self.progress(&news));
+                notices.extend(self.corpus.save());
+                watch(&self.progress(&notices));
                 return self.finish();
             }
             let mut publishing = self.publishing;
-            publishing.run(!news.is_empty(), REST, || self.publish()).transpose()?;
+            publishing.run(!notices.is_empty(), IDLE_FACTOR, || self.publish()).transpose()?;
             self.publishing = publishing;
-            news.extend(self.corpus.save_if_due());
-            watch(&self.progress(&news));
+            notices.extend(self.corpus.save_if_due());
+            watch(&self.progress(&notices));
             std::thread::park_timeout(TICK);
         }
     }
 
     fn is_idle(&self) -> bool {
-        let ledger = self.crew.ledger();
-        ledger.searchers + ledger.shrinkers == 0
+        let pool_state = self.pool.pool_state();
+        pool_state.searchers + pool_state.shrinkers == 0
     }
 
-    fn record(&mut self) -> Result<Vec<News>, Error> {
+    fn record(&mut self) -> Result<Vec<Notice>, Error> {
         let (elapsed, own_cpu) = (self.meter.elapsed(), self.meter.own_cpu());
-        let mut ledger = self.crew.ledger();
-        ledger.charge(own_cpu);
-        ledger.search.totals.elapsed += elapsed;
-        ledger.batch.tally.totals.elapsed = elapsed;
-        let batch = std::mem::take(&mut ledger.batch);
-        drop(ledger);
-        self.state.record(self.crew.campaign.id, &batch)?;
+        let mut pool_state = self.pool.pool_state();
+        pool_state.charge(own_cpu);
+        pool_state.search.totals.elapsed += elapsed;
+        pool_state.batch.tally.totals.elapsed = elapsed;
+        let batch = std::mem::take(&mut pool_state.batch);
+        drop(pool_state);
+        self.state.record(self.pool.campaign.id, &batch)?;
         Ok(self.grouping.add(batch))
     }
 
-    /// Writes the findings as they now stand to the record, unless nothing has changed.
+    /// Writes the findings as they now stand to the database, unless nothing has changed.
     fn publish(&mut self) -> Result<(), Error> {
         if !self.grouping.has_changed() {
             return Ok(());
         }
-        let (campaign, mut runner) = (&self.crew.campaign, Runner::new(&self.crew.build));
+        let (campaign, mut runner) = (&self.pool.campaign, Runner::new(&self.pool.build));
         let plan_of = |seed| plan_of(self.state, campaign, &mut runner, seed);
         let findings = self.grouping.findings(plan_of)?;
         self.findings = findings.len();
@@ -204,9 +210,9 @@ impl Hunt<'_> {
         while self.has_room_to_shrink()
             && let Some((seed, plan)) = self.grouping.next_to_shrink()
         {
-            let mut runner = Runner::new(&self.crew.build);
-            let own_plan = || plan_of(self.state, &self.crew.campaign, &mut runner, seed);
-            self.crew.shrink(
+            let mut runner = Runner::new(&self.pool.build);
+            let own_plan = || plan_of(self.state, &self.pool.campaign, &mut runner, seed);
+            self.pool.shrink(
                 seed,
                 plan.map_or_else(own_plan, Ok)?,
                 self.jobs.min(JOBS_PER_SHRINKER),
@@ -218,39 +224,39 @@ impl Hunt<'_> {
 
     fn has_room_to_shrink(&self) -> bool {
         // A shrinker seldom fills all its jobs, so there are more of those than cores.
-        let room = self.crew.ledger().shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER);
-        room && self.crew.campaign.goal.shrink && !self.crew.is_stopped()
+        let room = self.pool.pool_state().shrinkers < (2 * self.jobs).div_ceil(JOBS_PER_SHRINKER);
+        room && self.pool.campaign.goal.shrink && !self.pool.is_stopped()
     }
 
-    fn progress<'a>(&self, news: &'a [News]) -> Progress<'a> {
-        let ledger = self.crew.ledger();
+    fn progress<'a>(&self, notices: &'a [Notice]) -> Progress<'a> {
+        let pool_state = self.pool.pool_state();
         Progress {
-            seeds_checked: ledger.search.totals.seeds_checked,
-            guided_runs: ledger.search.totals.guided.runs,
-            seeds_failed: ledger.search.totals.seeds_failed,
+            seeds_checked: pool_state.search.totals.seeds_checked,
+            guided_runs: pool_state.search.totals.guided.runs,
+            seeds_failed: pool_state.search.totals.seeds_failed,
             findings: self.findings,
-            elapsed: ledger.search.totals.elapsed,
-            done: ledger.search.done(),
-            searching: ledger.searchers > 0,
-            shrinking: ledger.shrinkers,
-            stopping: self.crew.is_stopped(),
-            news,
+            elapsed: pool_state.search.totals.elapsed,
+            done: pool_state.search.done(),
+            searching: pool_state.searchers > 0,
+            shrinking: pool_state.shrinkers,
+            stopping: self.pool.is_stopped(),
+            notices,
         }
     }
 
     fn finish(&mut self) -> Result<(), Error> {
         // Now that the build's processes have ended, the kernel knows what they cost, starting
         // and talking included.
-        let (mut ledger, own_cpu) = (self.crew.ledger(), self.meter.own_cpu());
-        let counted = ledger.search.totals.cpu - self.cpu_before;
-        ledger.charge(self.meter.all_cpu().saturating_sub(counted).max(own_cpu));
-        let error = ledger.error.take();
-        drop(ledger);
+        let (mut pool_state, own_cpu) = (self.pool.pool_state(), self.meter.own_cpu());
+        let counted = pool_state.search.totals.cpu - self.cpu_before;
+        pool_state.charge(self.meter.all_cpu().saturating_sub(counted).max(own_cpu));
+        let error = pool_state.error.take();
+        drop(pool_state);
         self.record()?;
 
         let published = self.publish();
-        let crew = &self.crew;
+        let pool = &self.pool;
         error.map_or(published, Err)?;
-        if crew.is_stopped() { Ok(()) } else { self.state.finish(crew.campaign.id) }
+        if pool.is_stopped() { Ok(()) } else { self.state.finish(pool.campaign.id) }
     }
 }

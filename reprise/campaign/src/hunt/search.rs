@@ -39,10 +39,11 @@ impl Search {
 
     pub fn add(&mut self, results: &Batch) {
         self.totals.add(&results.tally.totals);
-        self.has_found |= results.examples.keys().any(|class| !self.goal.ignores(class));
+        self.has_found |=
+            results.examples.keys().any(|failure_type| !self.goal.ignores(failure_type));
     }
 
-    /// The next seed. A reference seed is in flight until [`Search::landed`] is called.
+    /// The next seed. A reference seed is in flight until [`Search::finish_seed`] is called.
     pub fn next(&mut self) -> Option<Seed> {
         if self.at_limit() {
             return None;
@@ -54,7 +55,7 @@ impl Search {
         Some(Seed(seed))
     }
 
-    pub fn landed(&mut self) {
+    pub fn finish_seed(&mut self) {
         self.in_flight -= 1;
     }
 
@@ -100,7 +101,7 @@ mod tests {
         let goal = Goal { budget: Some(Duration::from_secs(4)), ..goal("0..100") };
         let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
         search.next();
-        search.landed();
+        search.finish_seed();
         (search.totals.seeds_checked, search.totals.cpu) = (1, Duration::from_secs(1));
         assert_eq!(drain(&mut search), [1, 2, 3]);
     }

@@ -3,7 +3,7 @@
 use super::column::{Json, json};
 use super::{State, replace_file};
 use crate::{
-    Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, Recheck, RecheckTask, Sighting,
+    Campaign, CampaignId, EarlierFinding, Error, Finding, Goal, Recheck, RecheckTask, StoredFinding,
 };
 use reprise_driver::triage::FindingId;
 use reprise_plan::Seed;
@@ -11,7 +11,7 @@ use rusqlite::Params;
 use std::fs;
 use std::path::PathBuf;
 
-const SIGHTINGS: &str = "SELECT finding, campaign, build, goal
+const STORED_FINDINGS: &str = "SELECT finding, campaign, build, goal
                          FROM findings JOIN campaigns ON campaigns.id = campaign";
 
 impl State {
@@ -21,7 +21,7 @@ impl State {
         campaign: CampaignId,
         findings: &[(Finding, Vec<Seed>)],
     ) -> Result<(), Error> {
-        // A plan file is there before the record names it, and stays, since its path was shown.
+        // A plan file is there before the database names it, and stays, since its path was shown.
         for (finding, _) in findings {
             let (path, text) = (self.plan_file(campaign, &finding.id), finding.plan.to_json());
             if !fs::read_to_string(&path).is_ok_and(|old| old == text) {
@@ -39,23 +39,23 @@ impl State {
     }
 
     /// A campaign's findings, the most important first.
-    pub fn findings(&self, campaign: CampaignId) -> Result<Vec<Sighting>, Error> {
+    pub fn findings(&self, campaign: CampaignId) -> Result<Vec<StoredFinding>, Error> {
         self.select("WHERE campaign = ? ORDER BY findings.rowid", [campaign])
     }
 
     /// Every time that a finding was seen, the latest first. A name that it no longer has will do.
-    pub fn sightings(&self, id: &FindingId) -> Result<Vec<Sighting>, Error> {
-        let sightings = self.select("WHERE findings.id = ? ORDER BY campaign DESC", [Json(id)])?;
-        if !sightings.is_empty() {
-            return Ok(sightings);
+    pub fn history(&self, id: &FindingId) -> Result<Vec<StoredFinding>, Error> {
+        let history = self.select("WHERE findings.id = ? ORDER BY campaign DESC", [Json(id)])?;
+        if !history.is_empty() {
+            return Ok(history);
         }
         let by_alias = "WHERE ? IN (SELECT value FROM json_each(finding, '$.aliases'))
                         ORDER BY campaign DESC";
         self.select(by_alias, [&id.0])
     }
 
-    /// The latest sighting of every finding, the latest first.
-    pub fn latest_sightings(&self) -> Result<Vec<Sighting>, Error> {
+    /// The latest occurrence of every finding, the latest first.
+    pub fn latest_findings(&self) -> Result<Vec<StoredFinding>, Error> {
         self.select(
             "WHERE campaign = (SELECT max(campaign) FROM findings AS same WHERE same.id = findings.id)
              ORDER BY campaign DESC, findings.rowid",
@@ -72,7 +72,11 @@ impl State {
                      FROM findings JOIN campaigns ON campaigns.id = campaign
                      WHERE campaign < ? AND catalog ->> 'system' = ? ORDER BY campaign DESC";
         self.rows(query, (campaign.id, &campaign.catalog.system), |row| {
-            Ok(EarlierFinding { id: json(row, 0)?, class: json(row, 1)?, build_id: json(row, 2)? })
+            Ok(EarlierFinding {
+                id: json(row, 0)?,
+                failure_type: json(row, 1)?,
+                build_id: json(row, 2)?,
+            })
         })
     }
 
@@ -80,7 +84,7 @@ impl State {
     /// builds of its system, and are not gone.
     pub(crate) fn recheck_tasks(&self, campaign: &Campaign) -> Result<Vec<RecheckTask>, Error> {
         let (done, mut tasks) = (self.rechecks(campaign.id)?, Vec::new());
-        for seen in if campaign.goal.recheck { self.latest_sightings()? } else { Vec::new() } {
+        for seen in if campaign.goal.recheck { self.latest_findings()? } else { Vec::new() } {
             if done.len() + tasks.len() < Recheck::MAX
                 && seen.campaign < campaign.id
                 && seen.build_id != campaign.build_id
@@ -89,8 +93,8 @@ impl State {
                 && self.campaign(seen.campaign)?.catalog.system == campaign.catalog.system
             {
                 let seeds = self.seeds_of(seen.campaign, &seen.finding.id)?;
-                let sightings = self.sightings(&seen.finding.id)?.into_iter();
-                let finding = seen.finding.with_shrunk_plan(sightings.map(|it| it.finding));
+                let history = self.history(&seen.finding.id)?.into_iter();
+                let finding = seen.finding.with_shrunk_plan(history.map(|it| it.finding));
                 let guided_plan = |id| self.guided_plan(id).map(|found| Some(found?.1));
                 tasks.push(RecheckTask::new(finding, seen.profile, seeds, guided_plan)?);
             }
@@ -115,19 +119,19 @@ impl State {
         self.rows(query, [campaign], |row| json(row, 0))
     }
 
-    /// Whether the finding's bug was absent when it was last rechecked after this sighting.
-    pub fn is_gone(&self, sighting: &Sighting) -> Result<bool, Error> {
+    /// Whether the finding's bug was absent when it was last rechecked after this occurrence.
+    pub fn is_gone(&self, stored: &StoredFinding) -> Result<bool, Error> {
         let query = "SELECT recheck ->> 'presence' = 'absent' FROM rechecks
                      WHERE finding = ? AND campaign > ? ORDER BY campaign DESC LIMIT 1";
-        let parameters = (Json(&sighting.finding.id), sighting.campaign);
+        let parameters = (Json(&stored.finding.id), stored.campaign);
         let latest: Vec<bool> = self.rows(query, parameters, |row| row.get(0))?;
         Ok(latest == [true])
     }
 
-    fn select(&self, clauses: &str, parameters: impl Params) -> Result<Vec<Sighting>, Error> {
-        self.rows(&format!("{SIGHTINGS} {clauses}"), parameters, |row| {
+    fn select(&self, clauses: &str, parameters: impl Params) -> Result<Vec<StoredFinding>, Error> {
+        self.rows(&format!("{STORED_FINDINGS} {clauses}"), parameters, |row| {
             let (finding, campaign): (Finding, _) = (json(row, 0)?, row.get(1)?);
-            Ok(Sighting {
+            Ok(StoredFinding {
                 plan_file: self.plan_file(campaign, &finding.id),
                 build_id: json(row, 2)?,
                 profile: json::<Goal>(row, 3)?.profile,

@@ -6,7 +6,7 @@ use crate::{
     Batch, Campaign, CampaignId, Error, Example, Finding, Goal, Recheck, SeedRange, Tally, Totals,
 };
 use reprise_driver::runner::BuildId;
-use reprise_driver::triage::{Marks, Signature};
+use reprise_driver::triage::{FailureFeatures, Signature};
 use reprise_plan::{Catalog, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -59,7 +59,10 @@ impl State {
         let mut batch = Batch { checked, tally, rechecks, plans, ..Batch::default() };
         for (finding, seeds) in findings.iter().filter(|(_, seeds)| !seeds.is_empty()) {
             // Signatures serve only for grouping, which has been done.
-            let signature = Signature { class: finding.class.clone(), marks: Marks::default() };
+            let signature = Signature {
+                failure_type: finding.failure_type.clone(),
+                features: FailureFeatures::default(),
+            };
             let (seed, replayed) = (finding.example_seed, finding.replayed);
             let example = Example {
                 seed,
@@ -68,7 +71,7 @@ impl State {
                 hash: finding.example_hash,
             };
             batch.failures.extend(seeds.iter().map(|&seed| (seed, signature.clone())));
-            batch.examples.insert(signature.class, example);
+            batch.examples.insert(signature.failure_type, example);
         }
 
         let lock = self.directory.join("import.lock");

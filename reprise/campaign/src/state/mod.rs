@@ -23,7 +23,7 @@ const LAYOUT: u32 = 3;
 
 /// How long to wait for another process's transaction. Each takes milliseconds, but its process
 /// may have been paused.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An open state directory.
 #[derive(Debug)]
@@ -47,7 +47,7 @@ impl State {
 
         let path = directory.join("results.sqlite");
         let database = Connection::open(&path)?;
-        database.busy_timeout(PATIENCE)?;
+        database.busy_timeout(TIMEOUT)?;
         database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")?;
         let state = State { directory, database };
         let (plans, findings) = (include_str!("plans.sql"), include_str!("upgrade_findings.sql"));

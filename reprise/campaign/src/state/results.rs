@@ -4,7 +4,7 @@ use super::State;
 use super::column::{Json, Wide, json, wide};
 use crate::{Batch, CampaignId, Error, Example, Tally, Totals};
 use rangemap::RangeSet;
-use reprise_driver::triage::{Class, Signature};
+use reprise_driver::triage::{FailureType, Signature};
 use reprise_plan::{Plan, Seed};
 use rusqlite::Params;
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ impl State {
         self.record_checked(campaign, &batch.checked)?;
         self.record_failures(campaign, batch)?;
         self.record_tally(campaign, &batch.tally)?;
-        for examination in &batch.examinations {
-            let row = (campaign, Wide(examination.seed.0), Json(examination));
+        for analysis in &batch.analyses {
+            let row = (campaign, Wide(analysis.seed.0), Json(analysis));
             self.change("INSERT INTO examinations VALUES (?, ?, ?)", row)?;
         }
         for recheck in &batch.rechecks {
@@ -44,16 +44,16 @@ impl State {
 
     fn record_failures(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
         let mut numbers = BTreeMap::<_, i64>::new();
-        for (class, example) in &batch.examples {
+        for (failure_type, example) in &batch.examples {
             let insert = "INSERT INTO classes VALUES (NULL, ?, ?, ?) ON CONFLICT DO NOTHING";
-            self.change(insert, (campaign, Json(class), Json(example)))?;
+            self.change(insert, (campaign, Json(failure_type), Json(example)))?;
             let query = "SELECT id FROM classes WHERE campaign = ? AND class = ?";
             let number =
-                self.database.query_one(query, (campaign, Json(class)), |row| row.get(0))?;
-            numbers.insert(class, number);
+                self.database.query_one(query, (campaign, Json(failure_type)), |row| row.get(0))?;
+            numbers.insert(failure_type, number);
         }
-        for (seed, Signature { class, marks }) in &batch.failures {
-            let row = (campaign, Wide(seed.0), numbers[class], Json(marks));
+        for (seed, Signature { failure_type, features }) in &batch.failures {
+            let row = (campaign, Wide(seed.0), numbers[failure_type], Json(features));
             self.change("INSERT INTO failures VALUES (?, ?, ?, ?)", row)?;
         }
         for (id, plan) in &batch.plans {
@@ -70,8 +70,8 @@ impl State {
             "INSERT INTO spreads VALUES (?, ?, ?, ?)
              ON CONFLICT DO UPDATE SET seeds = seeds + excluded.seeds",
         )?;
-        for (stat, spread) in &tally.spreads {
-            for (&value, &seeds) in spread {
+        for (stat, histogram) in &tally.histograms {
+            for (&value, &seeds) in histogram {
                 add.execute((campaign, Json(stat), Wide(value), Wide(seeds)))?;
             }
         }
@@ -117,7 +117,7 @@ impl State {
         let rows: Vec<(String, u64, u64)> =
             self.rows(query, [campaign], |row| Ok((json(row, 0)?, wide(row, 1)?, wide(row, 2)?)))?;
         for (stat, value, seeds) in rows {
-            tally.spreads.entry(stat).or_default().insert(value, seeds);
+            tally.histograms.entry(stat).or_default().insert(value, seeds);
         }
         Ok(tally)
     }
@@ -125,17 +125,17 @@ impl State {
     /// All that grouping needs, as if it had arrived in one batch.
     pub(crate) fn failures(&self, campaign: CampaignId) -> Result<Batch, Error> {
         let query = "SELECT id, class, example FROM classes WHERE campaign = ?";
-        let classes: BTreeMap<i64, (Class, Example)> =
+        let failure_types: BTreeMap<i64, (FailureType, Example)> =
             self.rows(query, [campaign], |row| Ok((row.get(0)?, (json(row, 1)?, json(row, 2)?))))?;
         let query = "SELECT seed, class, marks FROM failures WHERE campaign = ?";
         let failures = self.rows(query, [campaign], |row| {
-            let (class, marks) = (classes[&row.get(1)?].0.clone(), json(row, 2)?);
-            Ok((Seed(wide(row, 0)?), Signature { class, marks }))
+            let (failure_type, features) = (failure_types[&row.get(1)?].0.clone(), json(row, 2)?);
+            Ok((Seed(wide(row, 0)?), Signature { failure_type, features }))
         })?;
         let query = "SELECT examination FROM examinations WHERE campaign = ? ORDER BY rowid";
-        let examinations = self.rows(query, [campaign], |row| json(row, 0))?;
-        let examples = classes.into_values().collect();
+        let analyses = self.rows(query, [campaign], |row| json(row, 0))?;
+        let examples = failure_types.into_values().collect();
         let rechecks = self.rechecks(campaign)?;
-        Ok(Batch { failures, examples, examinations, rechecks, ..Batch::default() })
+        Ok(Batch { failures, examples, analyses, rechecks, ..Batch::default() })
     }
 }

@@ -8,7 +8,7 @@ use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use reprise_driver::explain::{BuildReplayer, Case, Length, Options, explain};
 use reprise_driver::runner::{Input, Run, Runner};
-use reprise_driver::triage::{odds, shrink};
+use reprise_driver::triage::{failure_probability, shrink};
 use reprise_plan::FailureKind;
 use serde_json::json;
 use std::path::PathBuf;
@@ -34,8 +34,8 @@ pub struct Args {
     follow: Vec<String>,
     /// With --full or --html, do not plot when the failure became inevitable, which takes some
     /// hundreds of short runs
-    #[arg(long)]
-    no_odds: bool,
+    #[arg(long, alias = "no-odds")]
+    no_probability: bool,
     /// Show up to this many events besides the evidence; implies --full [default: 40]
     #[arg(long, alias = "moments", value_name = "N")]
     steps: Option<usize>,
@@ -46,8 +46,11 @@ pub struct Args {
 /// As `reprise explain ID` would.
 pub(super) fn finding(cx: &Context, id: &str, jobs: Jobs) -> Result<Answer> {
     let (subject, follow) = (SubjectChoice::plain(id), Vec::new());
-    let (no_shrink, full, no_odds) = (false, false, false);
-    run(cx, Args { subject, html: None, no_shrink, full, follow, no_odds, steps: None, jobs })
+    let (no_shrink, full, no_probability) = (false, false, false);
+    run(
+        cx,
+        Args { subject, html: None, no_shrink, full, follow, no_probability, steps: None, jobs },
+    )
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
@@ -81,9 +84,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let traced = replayer.first_trace.take().expect("an explanation begins with a trace");
     super::replay::same_run(&run, &traced)?;
     let length = if args.full || args.steps.is_some() { Length::Full } else { Length::Screen };
-    let odds = match args.no_odds || length == Length::Screen && args.html.is_none() {
+    let odds = match args.no_probability || length == Length::Screen && args.html.is_none() {
         true => None,
-        false => odds(&args.jobs.oracle(&subject.build)?, &subject.plan, &run)?,
+        false => failure_probability(&args.jobs.oracle(&subject.build)?, &subject.plan, &run)?,
     };
     let explanation = explanation.with_odds(odds);
 
@@ -129,7 +132,7 @@ fn can_shrink(run: &Run) -> bool {
 fn needs_shrinking(subject: &Subject) -> bool {
     match &subject.named {
         Named::Seed(..) | Named::Guided(..) => true,
-        Named::Finding(sighting) => !sighting.finding.shrunk,
+        Named::Finding(stored) => !stored.finding.shrunk,
         Named::Plan(_, plan) => plan.faults.len() > FEW_FAULTS,
     }
 }

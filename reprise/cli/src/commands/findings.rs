@@ -21,19 +21,19 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let mut table =
         Table::new(["finding", "label", "last seen", "on build", ">seeds", ">faults", "what"]);
     let mut findings = Vec::new();
-    for sighting in state.latest_sightings()? {
-        let finding = &sighting.finding;
-        let label = if state.is_gone(&sighting)? { Label::Gone } else { finding.label };
+    for stored in state.latest_findings()? {
+        let finding = &stored.finding;
+        let label = if state.is_gone(&stored)? { Label::Gone } else { finding.label };
         table.row([
             finding.id.to_string(),
             show::label(label),
-            show::campaign_name(&state, sighting.campaign),
-            sighting.build_id.short().into(),
+            show::campaign_name(&state, stored.campaign),
+            stored.build_id.short().into(),
             grouped(finding.seeds),
             finding.plan.faults.len().to_string(),
             show::headline(&finding.failure),
         ]);
-        findings.push(show::finding_json(&state, &sighting, label));
+        findings.push(show::finding_json(&state, &stored, label));
     }
     let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
     Ok(Answer { found: false, text, json: json!({ "findings": findings }) })

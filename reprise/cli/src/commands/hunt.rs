@@ -2,7 +2,7 @@
 
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
-use crate::farm::{self, Farm, FarmChoice, Follower, Stake};
+use crate::farm::{self, Farm, FarmChoice, Follower, FollowerRole};
 use crate::jobs::{Jobs, interrupted};
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
@@ -129,7 +129,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
 fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answer> {
     if let Some(name) = &args.resume {
         let status = farm.campaign(name.as_deref())?;
-        return Follower::new(cx, farm, Stake::Watcher)?.follow(state, status, &args.detail);
+        return Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, status, &args.detail);
     }
     // A wrong address or token should not cost a compilation.
     farm.ask(Client::campaigns)?;
@@ -140,7 +140,7 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     corpus.iter().for_each(|name| farm::corpus::upload(farm, directory, name));
     let submission = Submission { key: Key::random(), build_id, catalog, goal, priority };
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
-    let follower = Follower::new(cx, farm, Stake::Submitter)?;
+    let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     if args.detach || args.background {
         return Ok(show::farm::detached(cx, &farm.url, &status));
@@ -156,10 +156,11 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
     let (mut ignore, mut symptoms) = (Vec::new(), Vec::new());
     for name in &args.ignore {
-        let Finding { id, class, .. } = subject::find(cx, name, None).context("--ignore")?.finding;
-        let (property, symptom) = (class.property.clone(), class.symptom.clone());
+        let Finding { id, failure_type, .. } =
+            subject::find(cx, name, None).context("--ignore")?.finding;
+        let (property, symptom) = (failure_type.property.clone(), failure_type.symptom.clone());
         symptoms.push(IgnoredSymptom { property, symptom });
-        ignore.push(IgnoredFinding { id, class });
+        ignore.push(IgnoredFinding { id, failure_type });
     }
     let goal = Goal {
         seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,

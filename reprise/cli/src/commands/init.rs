@@ -136,8 +136,8 @@ fn ignore_state(list: &Path) -> Result<()> {
 }
 
 fn relative(path: &Path, from: &Path) -> PathBuf {
-    let way = pathdiff::diff_paths(path, from).expect("both are absolute");
-    if way.as_os_str().is_empty() { ".".into() } else { way }
+    let access = pathdiff::diff_paths(path, from).expect("both are absolute");
+    if access.as_os_str().is_empty() { ".".into() } else { access }
 }
 
 /// A path as it is written between double quotes, in TOML and YAML alike.
@@ -159,7 +159,7 @@ fn cargo(arguments: [&str; 3]) -> Command {
 
 fn output(cargo: &mut Command) -> Result<String> {
     let output = cargo.output().context("cannot run cargo; is it on the path?")?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{}", complaint.trim().trim_start_matches("error: "));
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{}", message.trim().trim_start_matches("error: "));
     Ok(String::from_utf8(output.stdout)?)
 }

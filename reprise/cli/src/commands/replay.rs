@@ -40,8 +40,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let recorded_hash = runner.compare_with_recorded(&subject.plan, &run)?;
     args.view.print(&mut runner, &input, &run, args.trace.is_some())?;
     args.view.debug(cx, &args.subject.build, &subject, &run)?;
-    if let (Named::Finding(sighting), None) = (&subject.named, &run.failure) {
-        note(format_args!("note: {} did not show in this run", sighting.finding.id));
+    if let (Named::Finding(stored), None) = (&subject.named, &run.failure) {
+        note(format_args!("note: {} did not show in this run", stored.finding.id));
     }
     Ok(answer(cx, &subject, &run, recorded_hash))
 }
@@ -49,10 +49,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 /// Checks that a trace is of the run that it is shown with.
 pub fn same_run(run: &Run, traced: &Run) -> Result<()> {
     ensure!(
-        traced.trace_hash == run.trace_hash || leaked(run),
+        traced.trace_hash == run.trace_hash || is_nondeterministic(run),
         "tracing changed this run: its hash is {} with this trace, and was {} twice without. Look \
          for a side effect in the code that describes a message or a node's state. If the traced \
-         hash varies too, something leaks into the run now and then",
+         hash varies too, the run is sometimes nondeterministic",
         traced.trace_hash,
         run.trace_hash
     );
@@ -66,7 +66,7 @@ fn passed(run: &Run) -> String {
     }
 }
 
-fn leaked(run: &Run) -> bool {
+fn is_nondeterministic(run: &Run) -> bool {
     run.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Nondeterminism)
 }
 

@@ -16,6 +16,6 @@ pub struct Args {
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let state = cx.state()?;
     let report = Report::read(&state, args.campaign.get(cx, &state)?.id)?;
-    // Looking at the record finds nothing new.
+    // Looking at the database finds nothing new.
     Ok(Answer { found: false, ..show::summary(cx, &state, &report, &args.detail)? })
 }

@@ -8,11 +8,11 @@ use crate::subject::{Named, SubjectChoice};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::{Profile, RecheckTask, Sighting};
+use reprise_campaign::{Profile, RecheckTask, StoredFinding};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
-    BuildOracle, Class, Counterexample, Difference, Hardened, Oracle, OtherBug, Source, Tally,
-    TriageError, Verdict, Verification, harden, verify,
+    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
+    Tally, TriageError, Verdict, Verification, harden, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde_json::{Value, json};
@@ -43,24 +43,24 @@ pub struct Args {
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let named = SubjectChoice::plain(&args.subject).name(cx)?;
-    let (name, plan, sighting) = match &named {
+    let (name, plan, stored) = match &named {
         Named::Seed(seed, _) | Named::Guided(seed, _) => bail!(
             "a seed means something else on each build; verify the plan that `{}` writes",
             cx.command(format_args!("shrink {seed}"))
         ),
         Named::Finding(seen) => {
-            (seen.finding.id.to_string(), &seen.finding.plan, Some(Sighting::clone(seen)))
+            (seen.finding.id.to_string(), &seen.finding.plan, Some(StoredFinding::clone(seen)))
         }
         Named::Plan(path, plan) => {
             let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-            let sightings = cx.state()?.latest_sightings()?;
-            (name, &**plan, sightings.into_iter().find(|it| it.finding.plan == **plan))
+            let history = cx.state()?.latest_findings()?;
+            (name, &**plan, history.into_iter().find(|it| it.finding.plan == **plan))
         }
     };
     // Older plans name their build only in their note.
     let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.to_owned());
     let recorded = plan.recorded.as_ref().map(|run| run.build_id.clone());
-    let own_build = sighting.as_ref().map(|seen| seen.build_id.to_string()).or(recorded).or(noted);
+    let own_build = stored.as_ref().map(|seen| seen.build_id.to_string()).or(recorded).or(noted);
     let before = match (&args.before, own_build) {
         (Some(id), _) => {
             let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
@@ -69,26 +69,28 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         (None, id) => id.and_then(|id| cx.builds().find(&id).ok()),
     };
     let after = args.build.get(cx)?;
-    let former = sighting.as_ref().map(|seen| &seen.finding.failure);
-    let is_leak = former.is_some_and(is_nondeterminism)
-        || before.as_ref().is_some_and(|build| matches!(leak(build, plan, None), Ok(Some(_))));
+    let former = stored.as_ref().map(|seen| &seen.finding.failure);
+    let was_nondeterministic = former.is_some_and(is_nondeterminism)
+        || before
+            .as_ref()
+            .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
     let oracle = |build: &Build| -> Result<BuildOracle> {
         let oracle = args.jobs.oracle(build)?;
-        Ok(if is_leak { oracle.running_twice() } else { oracle })
+        Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })
     };
     let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
-    let seeds = seed_plans(cx, &after, plan, sighting.clone())?.take(args.seeds);
+    let seeds = seed_plans(cx, &after, plan, stored.clone())?.take(args.seeds);
     let mut seen = verify(old, &new, plan, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     if seen.verdict != Verdict::NotFixed {
-        // A leak may be too rare to show again, but the build that had it still has it.
-        let is_same_build = sighting.as_ref().is_some_and(|seen| seen.build_id == *after.id());
+        // A nondeterminism may be too rare to show again, but the build that had it still has it.
+        let is_same_build = stored.as_ref().is_some_and(|seen| seen.build_id == *after.id());
         let unchanged = former.filter(|_| is_same_build).cloned();
-        if let Some(failure) = leak(&after, plan, former)?.or(unchanged) {
+        if let Some(failure) = nondeterminism(&after, plan, former)?.or(unchanged) {
             (seen.verdict, seen.after.plan_failed) = (Verdict::NotFixed, true);
             let (plan, source) = (plan.clone(), Source::Variation);
             seen.counterexample = Some(Counterexample { plan, failure, source });
@@ -107,12 +109,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         answer.json["saved"] = path.display().to_string().into();
     }
     let mut others = Vec::new();
-    for ((class, other), number) in seen.others.iter().zip(1..) {
-        answer.text += &show::paragraph(&describe_other(class, other));
+    for ((failure_type, other), number) in seen.others.iter().zip(1..) {
+        answer.text += &show::paragraph(&describe_other(failure_type, other));
         let stem = format!("{stem}-other-{number}");
         let plan = keep(cx, &stem, &other.plan, &after, &mut answer.text)?;
         others.push(json!({
-            "class": class,
+            "class": failure_type,
             "runs": other.runs,
             "plan": plan,
             "difference": other.difference.as_ref().map(describe_difference),
@@ -139,10 +141,10 @@ fn seed_plans(
     cx: &Context,
     build: &Build,
     plan: &Plan,
-    sighting: Option<Sighting>,
+    stored: Option<StoredFinding>,
 ) -> Result<impl Iterator<Item = Plan> + use<>> {
     let (mut failures, mut profile) = (Vec::new(), None);
-    if let Some(seen) = sighting {
+    if let Some(seen) = stored {
         let state = cx.state()?;
         let seeds = state.seeds_of(seen.campaign, &seen.finding.id)?;
         let guided_plan = |id| state.guided_plan(id).map(|found| found.map(|(_, plan)| plan));
@@ -165,7 +167,7 @@ fn seed_plans(
 }
 
 /// Checks a plan for nondeterminism, which a single run cannot show.
-fn leak(build: &Build, plan: &Plan, former: Option<&Failure>) -> Result<Option<Failure>> {
+fn nondeterminism(build: &Build, plan: &Plan, former: Option<&Failure>) -> Result<Option<Failure>> {
     Ok(Runner::new(build).check_again(plan, former)?.failure.filter(is_nondeterminism))
 }
 
@@ -273,12 +275,14 @@ fn is_much_rarer(seen: &Verification) -> bool {
     seen.before.as_ref().is_some_and(|before| before.failed >= 10 + 4 * seen.after.failed)
 }
 
-fn describe_other(class: &Class, other: &OtherBug) -> String {
+fn describe_other(failure_type: &FailureType, other: &OtherBug) -> String {
     let runs = counted(other.runs as u64, "run");
     match &other.difference {
-        Some(Difference::Symptom) | None => format!("Another failure remains: {class}, in {runs}."),
+        Some(Difference::Symptom) | None => {
+            format!("Another failure remains: {failure_type}, in {runs}.")
+        }
         Some(difference) => format!(
-            "Another bug with the same symptom remains: {class}, in {runs}. Unlike this bug, {}.",
+            "Another bug with the same symptom remains: {failure_type}, in {runs}. Unlike this bug, {}.",
             describe_difference(difference)
         ),
     }

@@ -15,10 +15,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// A farm that has never answered is most likely not there.
-const PATIENCE_AT_FIRST: Duration = Duration::from_secs(30);
+const TIMEOUT_AT_FIRST: Duration = Duration::from_secs(30);
 /// Campaigns go on through an outage, so only one that looks final is worth giving up for.
-const PATIENCE: Duration = Duration::from_secs(1800);
-const PATIENCE_AFTER_CTRL_C: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(1800);
+const TIMEOUT_AFTER_CTRL_C: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A farm that the user has named.
@@ -33,7 +33,7 @@ pub struct Farm {
 
 impl Farm {
     pub fn new(url: &str, client: Client) -> Farm {
-        let client = client.with_patience(Duration::ZERO);
+        let client = client.with_timeout(Duration::ZERO);
         Farm {
             url: url.into(),
             client,
@@ -69,16 +69,16 @@ impl Farm {
             let answer = request(&self.client);
             self.has_answered.set(self.has_answered.get() || answer.is_ok());
             let Err(error @ Error::Unreachable(_)) = &answer else { return answer };
-            let patience = match (self.is_interrupted(), self.has_answered.get()) {
-                (true, _) => PATIENCE_AFTER_CTRL_C,
-                (false, true) => PATIENCE,
-                (false, false) => PATIENCE_AT_FIRST,
+            let timeout = match (self.is_interrupted(), self.has_answered.get()) {
+                (true, _) => TIMEOUT_AFTER_CTRL_C,
+                (false, true) => TIMEOUT,
+                (false, false) => TIMEOUT_AT_FIRST,
             };
-            if began.elapsed() > patience {
+            if began.elapsed() > timeout {
                 return answer;
             }
             if let Some(tell) = tell.take() {
-                tell(format!("note: {error}; trying again for up to {}", HumanDuration(patience)));
+                tell(format!("note: {error}; trying again for up to {}", HumanDuration(timeout)));
             }
             std::thread::sleep(RETRY_EVERY);
         }
@@ -118,7 +118,7 @@ impl Farm {
             name: status.id.to_string(),
             submitted: status.submitted,
             url: self.url.clone(),
-            status: standing(status).into(),
+            status: status_word(status).into(),
             displaced: false,
         };
         Ok(state.import(import, &origin)?)
@@ -126,7 +126,7 @@ impl Farm {
 }
 
 /// Where a farm's campaign stands, in the words used of a local one.
-pub fn standing(status: &Status) -> &'static str {
+pub fn status_word(status: &Status) -> &'static str {
     match status.ending {
         _ if !status.finished => "running",
         Some(Ending::Cancelled | Ending::Broken(_)) => "stopped",

@@ -4,7 +4,7 @@ use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result, bail};
-use reprise_campaign::{News, Progress, Report, State};
+use reprise_campaign::{Notice, Progress, Report, State};
 use reprise_farm::api::{Client, Ending, Error, FarmId, Status};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ const UNSERVED: Duration = Duration::from_secs(15);
 
 /// What the user is to a campaign, which decides what Ctrl-C means.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stake {
+pub enum FollowerRole {
     /// This command started it, so Ctrl-C stops it, as it would a local hunt.
     Submitter,
     /// It was running already, and Ctrl-C leaves it so.
@@ -24,16 +24,16 @@ pub enum Stake {
 pub struct Follower<'a> {
     cx: &'a Context,
     farm: &'a Farm,
-    stake: Stake,
+    role: FollowerRole,
     /// How many ways of failing have been announced.
     announced: usize,
 }
 
 impl<'a> Follower<'a> {
     /// From now on, Ctrl-C does not end the process.
-    pub fn new(cx: &'a Context, farm: &'a Farm, stake: Stake) -> Result<Follower<'a>> {
+    pub fn new(cx: &'a Context, farm: &'a Farm, role: FollowerRole) -> Result<Follower<'a>> {
         farm.catch_ctrl_c()?;
-        Ok(Follower { cx, farm, stake, announced: 0 })
+        Ok(Follower { cx, farm, role, announced: 0 })
     }
 
     /// Shows progress until the campaign is over, and then its report.
@@ -52,7 +52,7 @@ impl<'a> Follower<'a> {
             Some(Ending::Cancelled) if !answer.found && !self.farm.is_interrupted() => {
                 bail!("{id} was cancelled, after {}", show::counted(status.seeds_checked, "seed"))
             }
-            Some(ending @ (Ending::Broken(_) | Ending::Flooded)) => {
+            Some(ending @ (Ending::Broken(_) | Ending::TooManyFailures)) => {
                 note(format_args!("note: {id} {ending}"))
             }
             _ => {}
@@ -66,9 +66,10 @@ impl<'a> Follower<'a> {
             ProgressView::new(&name, &status.system, &status.build_id, &status.goal, farm);
         let mut unserved = Some(Instant::now());
         loop {
-            let news = self.news(&status);
-            view.show(&progress(&status, &news, self.farm.is_interrupted()));
-            if status.finished || (self.farm.is_interrupted() && self.stake == Stake::Watcher) {
+            let notices = self.notices(&status);
+            view.show(&progress(&status, &notices, self.farm.is_interrupted()));
+            if status.finished || (self.farm.is_interrupted() && self.role == FollowerRole::Watcher)
+            {
                 return Ok(status);
             }
             if unserved.take_if(|since| since.elapsed() > UNSERVED).is_some()
@@ -86,23 +87,23 @@ impl<'a> Follower<'a> {
     }
 
     fn poll(&self, client: &Client, id: FarmId) -> Result<Status, Error> {
-        let is_stopping = self.farm.is_interrupted() && self.stake == Stake::Submitter;
+        let is_stopping = self.farm.is_interrupted() && self.role == FollowerRole::Submitter;
         if is_stopping { client.cancel(id) } else { client.status(id) }
     }
 
     /// Whatever cannot be fetched now is announced later.
-    fn news(&mut self, status: &Status) -> Vec<News> {
+    fn notices(&mut self, status: &Status) -> Vec<Notice> {
         let results =
-            (status.classes > self.announced).then(|| self.farm.client.results(status.id));
+            (status.failure_types > self.announced).then(|| self.farm.client.results(status.id));
         let examples = results.and_then(Result::ok).map_or(Vec::new(), |results| results.examples);
         let fresh = examples.into_iter().skip(self.announced);
-        let news: Vec<_> = fresh.map(|example| News::Failing(Box::new(example))).collect();
-        self.announced += news.len();
-        news
+        let notices: Vec<_> = fresh.map(|example| Notice::Failing(Box::new(example))).collect();
+        self.announced += notices.len();
+        notices
     }
 }
 
-fn progress<'a>(status: &Status, news: &'a [News], stopping: bool) -> Progress<'a> {
+fn progress<'a>(status: &Status, notices: &'a [Notice], stopping: bool) -> Progress<'a> {
     Progress {
         seeds_checked: status.seeds_checked,
         guided_runs: status.guided_runs,
@@ -113,6 +114,6 @@ fn progress<'a>(status: &Status, news: &'a [News], stopping: bool) -> Progress<'
         searching: status.ending.is_none(),
         shrinking: status.shrinking,
         stopping,
-        news,
+        notices,
     }
 }

@@ -6,5 +6,5 @@ pub mod corpus;
 mod follower;
 
 pub use choice::FarmChoice;
-pub use connection::{Farm, standing};
-pub use follower::{Follower, Stake};
+pub use connection::{Farm, status_word};
+pub use follower::{Follower, FollowerRole};

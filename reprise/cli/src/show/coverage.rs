@@ -3,7 +3,7 @@
 use super::Table;
 use super::words::{grouped, paragraph, percent};
 use console::style;
-use reprise_campaign::{Coverage, Firings};
+use reprise_campaign::{Coverage, HitCount};
 use serde_json::{Value, json};
 
 /// How many of the things that never happened are named in the short report.
@@ -11,7 +11,7 @@ const NAMED: usize = 3;
 
 /// One line for each sort of thing of which some never happened.
 pub fn never_text(coverage: &Coverage) -> Vec<String> {
-    let describe = |(sort, all): (&str, &Vec<Firings>)| {
+    let describe = |(sort, all): (&str, &Vec<HitCount>)| {
         let never = never(all);
         let more = if never.len() > NAMED { ", ..." } else { "" };
         let names = never[..never.len().min(NAMED)].join(", ");
@@ -45,17 +45,17 @@ pub fn coverage_text(coverage: &Coverage) -> String {
     text
 }
 
-fn table(all: &[Firings]) -> String {
+fn table(all: &[HitCount]) -> String {
     let mut table = Table::new(["name", ">times", ">seeds", ">share", ""]);
-    for Firings { name, location, seeds, share, total } in all {
+    for HitCount { name, location, seeds, share, total } in all {
         let location = style(location.as_deref().unwrap_or_default()).dim().to_string();
         table.row([name.clone(), grouped(*total), grouped(*seeds), percent(*share), location]);
     }
     table.to_string()
 }
 
-fn never(all: &[Firings]) -> Vec<&str> {
-    all.iter().filter(|firings| firings.total == 0).map(|firings| firings.name.as_str()).collect()
+fn never(all: &[HitCount]) -> Vec<&str> {
+    all.iter().filter(|hits| hits.total == 0).map(|hits| hits.name.as_str()).collect()
 }
 
 pub fn never_json(coverage: &Coverage) -> Value {

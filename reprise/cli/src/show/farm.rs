@@ -1,10 +1,10 @@
 //! What is on a farm.
 
 use super::{Table, ago, grouped, label, profile_name};
-use crate::farm::standing;
+use crate::farm::status_word;
 use crate::{Answer, Context};
 use console::style;
-use reprise_farm::api::{Priority, Standing, Status};
+use reprise_farm::api::{FindingSummary, Priority, Status};
 use serde_json::{Value, json};
 
 /// A campaign that has been left to run.
@@ -32,11 +32,11 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
         ">findings",
     ]);
     for status in statuses.iter().rev() {
-        let is_soaking = !status.finished && status.priority == Priority::Background;
+        let is_background = !status.finished && status.priority == Priority::Background;
         table.row([
             status.id.to_string(),
             status.owner.clone(),
-            if is_soaking { "background" } else { standing(status) }.into(),
+            if is_background { "background" } else { status_word(status) }.into(),
             ago(status.submitted),
             status.build_id.short().into(),
             grouped(status.seeds_checked),
@@ -53,7 +53,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
 pub fn campaign_json(status: &Status) -> Value {
     json!({
         "campaign": status.id,
-        "status": standing(status),
+        "status": status_word(status),
         "started": status.submitted,
         "build_id": status.build_id,
         "profile": profile_name(&status.goal),
@@ -68,7 +68,7 @@ pub fn campaign_json(status: &Status) -> Value {
 }
 
 /// The farm's recent findings.
-pub fn findings(cx: &Context, url: &str, findings: &[Standing]) -> Answer {
+pub fn findings(cx: &Context, url: &str, findings: &[FindingSummary]) -> Answer {
     let mut table = Table::new(["finding", "label", "last seen", ">seeds", "what"]);
     for finding in findings {
         table.row([

@@ -3,8 +3,8 @@
 use super::words::{counted, grouped, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
-use reprise_campaign::{Finding, Label, Presence, Recheck, Report, Sighting, State};
-use reprise_driver::triage::Class;
+use reprise_campaign::{Finding, Label, Presence, Recheck, Report, State, StoredFinding};
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Failure, FailureKind};
 use serde_json::{Value, json};
 
@@ -32,14 +32,14 @@ pub fn label(label: Label) -> String {
 pub fn finding_text(
     cx: &Context,
     state: &State,
-    sighting: &Sighting,
+    stored: &StoredFinding,
     blind_seeds: Option<u64>,
 ) -> anyhow::Result<String> {
-    let finding = &sighting.finding;
+    let finding = &stored.finding;
     let (id, seed) = (&finding.id, finding.example_seed);
     let ignored = if finding.ignored { ", ignored" } else { "" };
-    let (standing, what) = (label(finding.label), headline(&finding.failure));
-    let mut text = format!("{}  {standing}{ignored}  {what}\n", style(id).bold());
+    let (labelled, what) = (label(finding.label), headline(&finding.failure));
+    let mut text = format!("{}  {labelled}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
 
     // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
@@ -59,13 +59,13 @@ pub fn finding_text(
     };
     let doubt = if finding.replayed || finding.ignored { "" } else { "; it may not replay" };
     text += &paragraph(&format!("{seeds}; seed {seed} {shrunk}{doubt}"));
-    text += &format!("  {}\n", style(quoted(&sighting.plan_file)).dim());
+    text += &format!("  {}\n", style(quoted(&stored.plan_file)).dim());
 
-    // The ID alone means the latest sighting, which may be on a later build.
-    let latest = state.sightings(id)?.into_iter().next();
+    // The ID alone means the latest occurrence, which may be on a later build.
+    let latest = state.history(id)?.into_iter().next();
     let build = match latest {
-        Some(latest) if latest.build_id == sighting.build_id => String::new(),
-        _ => format!(" --build {}", sighting.build_id.short()),
+        Some(latest) if latest.build_id == stored.build_id => String::new(),
+        _ => format!(" --build {}", stored.build_id.short()),
     };
     for verb in ["explain", "replay"] {
         text += &format!("  {}\n", style(cx.command(format_args!("{verb} {id}{build}"))).cyan());
@@ -80,9 +80,9 @@ pub fn earlier_text(cx: &Context, report: &Report) -> String {
     }
     let mut text =
         format!("\n{}\n", style("Findings of other builds, run again on this one").bold());
-    for (recheck, Sighting { finding, .. }) in &report.earlier {
-        let standing = recheck.label().map_or("undecided".into(), label);
-        text += &format!("  {}  {standing}  {}\n", finding.id, headline(&finding.failure));
+    for (recheck, StoredFinding { finding, .. }) in &report.earlier {
+        let labelled = recheck.label().map_or("undecided".into(), label);
+        text += &format!("  {}  {labelled}  {}\n", finding.id, headline(&finding.failure));
         let evidence = match (recheck.presence, finding.variations.is_decisive()) {
             (Presence::Present, _) => "its bug is still there",
             (Presence::Absent, false) => "its plan passes, which alone proves little",
@@ -107,26 +107,27 @@ pub fn earlier_text(cx: &Context, report: &Report) -> String {
 
 /// Other builds' findings that a campaign does not list itself: gone, or still there though none
 /// of its seeds showed them.
-pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &Sighting)> {
+pub fn unlisted(report: &Report) -> impl Iterator<Item = (Label, &StoredFinding)> {
     let earlier = report.earlier.iter();
     let unlisted =
         earlier.filter(|(recheck, _)| !listed(report).any(|it| it.is_called(&recheck.id)));
-    unlisted.filter_map(|(recheck, sighting)| Some((recheck.label()?, sighting)))
+    unlisted.filter_map(|(recheck, stored)| Some((recheck.label()?, stored)))
 }
 
 fn listed(report: &Report) -> impl Iterator<Item = &Finding> + Clone {
-    report.findings.iter().map(|sighting| &sighting.finding)
+    report.findings.iter().map(|stored| &stored.finding)
 }
 
 /// A recheck for scripts.
 pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
     let remaining = recheck.remaining.iter().map(|remaining| {
-        let class = Class::of(&remaining.failure);
-        let finding = listed(report).find(|finding| finding.class == class).map(|it| &it.id);
+        let failure_type = FailureType::of(&remaining.failure);
+        let finding =
+            listed(report).find(|finding| finding.failure_type == failure_type).map(|it| &it.id);
         json!({
             "finding": finding,
-            "property": class.property,
-            "symptom": class.symptom,
+            "property": failure_type.property,
+            "symptom": failure_type.symptom,
             "failures": remaining.count,
         })
     });
@@ -140,9 +141,10 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
 }
 
 /// A finding for scripts.
-pub fn finding_json(state: &State, sighting: &Sighting, label: Label) -> Value {
-    let (finding, failure) = (&sighting.finding, &sighting.finding.failure);
-    let (Class { kind, property, symptom }, plan) = (&finding.class, sighting.plan_file.display());
+pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Value {
+    let (finding, failure) = (&stored.finding, &stored.finding.failure);
+    let (FailureType { kind, property, symptom }, plan) =
+        (&finding.failure_type, stored.plan_file.display());
     json!({
         "id": finding.id,
         "aliases": finding.aliases,
@@ -168,7 +170,7 @@ pub fn finding_json(state: &State, sighting: &Sighting, label: Label) -> Value {
         "shrunk": finding.shrunk,
         "minimal": finding.minimal,
         "replayed": finding.replayed,
-        "campaign": super::campaign_name(state, sighting.campaign),
-        "build_id": sighting.build_id,
+        "campaign": super::campaign_name(state, stored.campaign),
+        "build_id": stored.build_id,
     })
 }

@@ -5,7 +5,7 @@
 
 use super::{headline, quoted};
 use crate::Context;
-use reprise_campaign::{Profile, Report, Sighting};
+use reprise_campaign::{Profile, Report, StoredFinding};
 use reprise_plan::FailureKind;
 
 /// `is_finished` is false for a hunt that is running or was stopped, which proves nothing yet.
@@ -17,7 +17,7 @@ pub fn junit(cx: &Context, name: &str, report: &Report, is_finished: bool) -> St
             escape(name)
         )
     };
-    let verdict = |seen: &Sighting| match seen.finding.ignored {
+    let verdict = |seen: &StoredFinding| match seen.finding.ignored {
         true => "<skipped message=\"ignored\"/>".into(),
         false => failure(cx, seen),
     };
@@ -55,10 +55,10 @@ fn checked_properties(report: &Report) -> impl Iterator<Item = String> {
     all.filter(move |name| named.is_empty() || named.iter().any(|it| it.as_str() == Some(name)))
 }
 
-fn failure(cx: &Context, sighting: &Sighting) -> String {
-    let (id, failure) = (&sighting.finding.id, &sighting.finding.failure);
-    let explain = cx.command(format_args!("explain {id} --build {}", sighting.build_id.short()));
-    let (evidence, plan) = (failure.evidence.join("\n"), quoted(&sighting.plan_file));
+fn failure(cx: &Context, stored: &StoredFinding) -> String {
+    let (id, failure) = (&stored.finding.id, &stored.finding.failure);
+    let explain = cx.command(format_args!("explain {id} --build {}", stored.build_id.short()));
+    let (evidence, plan) = (failure.evidence.join("\n"), quoted(&stored.plan_file));
     let body = format!("{}\n{evidence}\n\nplan: {plan}\n{explain}", failure.summary);
     let message = console::strip_ansi_codes(&headline(failure)).into_owned();
     let [message, body] = [message, body].map(|text| escape(&text));

@@ -4,7 +4,7 @@ use super::words::{counted, grouped};
 use super::{headline, note, profile_name};
 use console::style;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
-use reprise_campaign::{Goal, News, Progress};
+use reprise_campaign::{Goal, Notice, Progress};
 use reprise_driver::runner::BuildId;
 use std::time::Duration;
 
@@ -47,11 +47,11 @@ impl ProgressView {
 
     /// Shows how things stand now.
     pub fn show(&mut self, progress: &Progress<'_>) {
-        for news in progress.news {
-            let (word, seed, what) = match news {
-                News::Failing(example) => ("Failing", example.seed, headline(&example.failure)),
-                News::CannotShrink(seed, why) => ("Not shrunk", *seed, why.clone()),
-                News::CorpusNotSaved(why) => {
+        for notices in progress.notices {
+            let (word, seed, what) = match notices {
+                Notice::Failing(example) => ("Failing", example.seed, headline(&example.failure)),
+                Notice::CannotShrink(seed, why) => ("Not shrunk", *seed, why.clone()),
+                Notice::CorpusNotSaved(why) => {
                     self.bar.suspend(|| note(format_args!("note: the corpus is not saved: {why}")));
                     continue;
                 }
@@ -68,11 +68,11 @@ impl ProgressView {
         if !self.bar.is_hidden() {
             self.bar.set_prefix(doing);
             self.bar.set_position((progress.done * STEPS as f64) as u64);
-            self.bar.set_message(standing(progress));
+            self.bar.set_message(counts(progress));
         } else if self.bar.elapsed() >= self.next_line {
             let elapsed = self.bar.elapsed();
             self.next_line = elapsed + elapsed.min(LONGEST_SILENCE);
-            note(format_args!("{doing:>12} {:.0}%: {}", progress.done * 100.0, standing(progress)));
+            note(format_args!("{doing:>12} {:.0}%: {}", progress.done * 100.0, counts(progress)));
         }
     }
 }
@@ -84,7 +84,7 @@ impl Drop for ProgressView {
     }
 }
 
-fn standing(progress: &Progress<'_>) -> String {
+fn counts(progress: &Progress<'_>) -> String {
     let Progress { seeds_checked, seeds_failed, findings, shrinking, elapsed, done, .. } =
         *progress;
     let mut parts = vec![counted(seeds_checked, "seed")];

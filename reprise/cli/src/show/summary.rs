@@ -61,12 +61,12 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
     }
     text += &earlier_text(cx, report);
-    for sighting in &report.findings {
+    for stored in &report.findings {
         text += "\n";
         text += &finding_text(
             cx,
             state,
-            sighting,
+            stored,
             (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked),
         )?;
     }
@@ -102,15 +102,15 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
     if campaign.goal.mode != Mode::Blind {
         let failed = grouped(guided.failed + guided.failures_unrecorded);
         text += &line("short runs", &format!("{} made; {failed} failed", grouped(guided.runs)));
-        text += &line("corpus", &corpus_news(guided));
+        text += &line("corpus", &corpus_changes(guided));
     }
     if let Some(first) = &totals.planner_crash {
         let times = counted(guided.planner_crashes, "time");
         let warning = format!("the guided search crashed {times} while making a plan. The first:");
         text += &(line("warning", &style(warning).yellow().to_string()) + &line("", first));
     }
-    for IgnoredFinding { id, class } in &campaign.goal.ignore {
-        text += &line("ignoring", &format!("{id}, {class}"));
+    for IgnoredFinding { id, failure_type } in &campaign.goal.ignore {
+        text += &line("ignoring", &format!("{id}, {failure_type}"));
     }
     let shrinking = match totals.shrink_cpu {
         Duration::ZERO => String::new(),
@@ -126,7 +126,7 @@ fn overview(state: &State, Report { campaign, totals, coverage, .. }: &Report) -
     text
 }
 
-fn corpus_news(guided: &GuidedTotals) -> String {
+fn corpus_changes(guided: &GuidedTotals) -> String {
     let mut text = format!("{} added", counted(guided.plans_added, "plan"));
     if guided.plans_compared > 0 {
         let (replayed, changed) = (grouped(guided.plans_compared), grouped(guided.plans_diverged));
@@ -181,12 +181,12 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
         Mode::Mixed => format!("{seeds} and {runs}"),
     };
     let is_clean = totals.seeds_failed == 0 && findings.is_empty();
-    let lingers = unlisted(report).any(|(label, _)| label == Label::Known);
+    let known_plan_fails = unlisted(report).any(|(label, _)| label == Label::Known);
     let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
         0 => String::new(),
         count => format!(" {} ignored.", counted(count, "failure")),
     };
-    let verdict = if is_clean && lingers {
+    let verdict = if is_clean && known_plan_fails {
         style(format!("No failure in {checked}, but a known plan still fails.{ignored}")).yellow()
     } else if is_clean && !ignored.is_empty() {
         style(format!("No new failure in {checked}.{ignored}")).yellow()

@@ -1,6 +1,6 @@
 //! Numbers, lists and paths, written to be read.
 
-pub use reprise_campaign::figures::{abridged, counted, grouped, percent};
+pub use reprise_campaign::numbers::{abridged, counted, grouped, percent};
 use std::path::Path;
 use std::time::Duration;
 

@@ -1,12 +1,12 @@
-//! Bad input gives status 2 and names the field. A desk has no cargo, so wherever no build is
+//! Bad input gives status 2 and names the field. A work directory has no cargo, so wherever no build is
 //! given, the complaint is known to have come before any compiling.
 
-use crate::desk::{Desk, list, text};
+use crate::workdir::{Workdir, list, text};
 use serde_json::json;
 
 #[track_caller]
-fn assert_refused(desk: &Desk, words: &str, naming: &str) {
-    let reply = desk.run(&format!("{words} --json"));
+fn assert_refused(workdir: &Workdir, words: &str, naming: &str) {
+    let reply = workdir.run(&format!("{words} --json"));
     let error = reply.json(2)["error"].clone();
     assert!(text(&error).contains(naming), "{words}: {error}");
     assert!(reply.errors().contains(naming), "{words}: {}", reply.errors());
@@ -14,7 +14,7 @@ fn assert_refused(desk: &Desk, words: &str, naming: &str) {
 
 #[test]
 fn bad_arguments_are_named() {
-    let desk = Desk::new();
+    let workdir = Workdir::new();
     for (words, naming) in [
         ("replay 12x", "seed `12x`"),
         ("replay -1", "seed `-1`"),
@@ -36,40 +36,40 @@ fn bad_arguments_are_named() {
         ("seeds nonsense", "CAMPAIGN"),
         ("frolic", "frolic"),
     ] {
-        assert_refused(&desk, words, naming);
+        assert_refused(&workdir, words, naming);
     }
 }
 
 #[test]
 fn a_bad_profile_is_refused_and_leaves_no_campaign() {
-    let desk = Desk::new();
-    desk.write("syntax.toml", "[workload]\nclients = four\n");
-    assert_refused(&desk, "hunt --profile syntax.toml", "clients");
-    desk.write("field.toml", "[workload]\ncustomers = 4\n");
-    assert_refused(&desk, "hunt --build CLEAN --profile field.toml", "customers");
-    desk.profile("setting.toml", &["bug_unheard_of"]);
-    assert_refused(&desk, "replay 1 --build CLEAN --profile setting.toml", "bug_unheard_of");
-    assert!(list(&desk.json(0, "campaigns")["campaigns"]).is_empty());
+    let workdir = Workdir::new();
+    workdir.write("syntax.toml", "[workload]\nclients = four\n");
+    assert_refused(&workdir, "hunt --profile syntax.toml", "clients");
+    workdir.write("field.toml", "[workload]\ncustomers = 4\n");
+    assert_refused(&workdir, "hunt --build CLEAN --profile field.toml", "customers");
+    workdir.profile("setting.toml", &["bug_unheard_of"]);
+    assert_refused(&workdir, "replay 1 --build CLEAN --profile setting.toml", "bug_unheard_of");
+    assert!(list(&workdir.json(0, "campaigns")["campaigns"]).is_empty());
 }
 
 #[test]
 fn a_bad_plan_is_refused() {
-    let desk = Desk::new();
-    let mut plan = desk.json(0, "plan 1 --build CLEAN");
+    let workdir = Workdir::new();
+    let mut plan = workdir.json(0, "plan 1 --build CLEAN");
     plan["faults"] = json!([{ "at": "soon", "target": "all", "do": "crash" }]);
-    desk.write("time.json", &plan.to_string());
-    assert_refused(&desk, "replay time.json", "faults[0].at");
+    workdir.write("time.json", &plan.to_string());
+    assert_refused(&workdir, "replay time.json", "faults[0].at");
     plan["faults"] = json!([{ "at": "1s", "target": { "role": "emperor" }, "do": "crash" }]);
-    desk.write("role.json", &plan.to_string());
-    assert_refused(&desk, "replay role.json --build CLEAN", "faults[0].target");
+    workdir.write("role.json", &plan.to_string());
+    assert_refused(&workdir, "replay role.json --build CLEAN", "faults[0].target");
 }
 
 #[test]
 fn a_damaged_database_is_refused_and_left_as_it_is() {
-    let desk = Desk::new();
-    desk.json(0, "campaigns");
+    let workdir = Workdir::new();
+    workdir.json(0, "campaigns");
     let damage = "not a database".repeat(100);
-    desk.write(".reprise/results.sqlite", &damage);
-    assert_refused(&desk, "hunt", "--state");
-    assert_eq!(desk.read(".reprise/results.sqlite"), damage);
+    workdir.write(".reprise/results.sqlite", &damage);
+    assert_refused(&workdir, "hunt", "--state");
+    assert_eq!(workdir.read(".reprise/results.sqlite"), damage);
 }

@@ -1,19 +1,19 @@
 //! The corpus, from one hunt to the next.
 
-use crate::desk::{Desk, number};
+use crate::workdir::{Workdir, number};
 use serde_json::Value;
 use std::path::PathBuf;
 
 const SEARCH: &str = "hunt --guided --no-shrink --jobs 1 --corpus kept --seeds";
 
-/// A desk whose folder `kept` has a corpus from the clean build, and the path of its file.
-fn with_a_corpus() -> (Desk, PathBuf) {
-    let desk = Desk::new();
-    let first = desk.json(0, &format!("{SEARCH} 0..6 --build CLEAN"));
+/// A work directory whose folder `kept` has a corpus from the clean build, and the path of its file.
+fn with_a_corpus() -> (Workdir, PathBuf) {
+    let workdir = Workdir::new();
+    let first = workdir.json(0, &format!("{SEARCH} 0..6 --build CLEAN"));
     assert!(number(&first["corpus"]["added"]) > 20, "{}", first["corpus"]);
-    let files = std::fs::read_dir(desk.path("kept")).unwrap().map(|file| file.unwrap().path());
+    let files = std::fs::read_dir(workdir.path("kept")).unwrap().map(|file| file.unwrap().path());
     let file = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    (desk, file)
+    (workdir, file)
 }
 
 /// Rewrites each plan of a corpus file, as an edit to the system might outdate it.
@@ -33,9 +33,10 @@ fn edit_plans(file: &PathBuf, edit: impl Fn(&mut Value)) {
 
 #[test]
 fn a_hunt_after_an_edit_replays_the_corpus_and_sees_which_runs_the_edit_changed() {
-    let (desk, file) = with_a_corpus();
+    let (workdir, file) = with_a_corpus();
     let saved = std::fs::read(&file).unwrap();
-    let edited = &desk.json(1, &format!("{SEARCH} 100..104 --build BUGGY --state other"))["corpus"];
+    let edited =
+        &workdir.json(1, &format!("{SEARCH} 100..104 --build BUGGY --state other"))["corpus"];
     let [compared, diverged] = ["compared", "diverged"].map(|it| number(&edited[it]));
     assert!(0 < diverged && diverged < compared, "{edited}");
     assert_eq!(number(&edited["repaired"]) + number(&edited["dropped"]), 0, "{edited}");
@@ -43,13 +44,13 @@ fn a_hunt_after_an_edit_replays_the_corpus_and_sees_which_runs_the_edit_changed(
     // A build that behaves as before changes no run, whatever its ID.
     std::fs::write(&file, saved).unwrap();
     edit_plans(&file, |_| {});
-    let same = &desk.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
+    let same = &workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
     assert!(number(&same["compared"]) > 20 && same["diverged"] == 0, "{same}");
 }
 
 #[test]
 fn plans_that_no_longer_fit_are_repaired_or_dropped() {
-    let (desk, file) = with_a_corpus();
+    let (workdir, file) = with_a_corpus();
     let saved = std::fs::read(&file).unwrap();
     // If this setting were left in, it would plant a bug that the profile does not ask for.
     edit_plans(&file, |plan| {
@@ -58,46 +59,46 @@ fn plans_that_no_longer_fit_are_repaired_or_dropped() {
         let fault = r#"{"at": "1s", "on": {"probe": "a removed probe"}, "target": "prober", "do": "power_loss"}"#;
         plan["faults"].as_array_mut().unwrap().push(serde_json::from_str(fault).unwrap());
     });
-    let repaired = &desk.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
+    let repaired = &workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
     assert!(number(&repaired["repaired"]) > 20 && repaired["dropped"] == 0, "{repaired}");
 
     for hopeless in ["clients", "a_future_field"] {
         std::fs::write(&file, &saved).unwrap();
         edit_plans(&file, |plan| plan["workload"][hopeless] = 0.into());
-        let dropped = &desk.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
+        let dropped = &workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"))["corpus"];
         assert!(number(&dropped["dropped"]) > 20, "{hopeless}: {dropped}");
     }
 }
 
 #[test]
 fn damage_to_the_corpus_costs_only_the_plans_that_it_touches() {
-    let (desk, file) = with_a_corpus();
+    let (workdir, file) = with_a_corpus();
     let mut bytes = std::fs::read(&file).unwrap();
     bytes.truncate(bytes.len() - 100);
     bytes.iter_mut().step_by(20_000).for_each(|byte| *byte ^= 0x81);
     std::fs::write(&file, bytes).unwrap();
-    let hunt = desk.json(1, &format!("{SEARCH} 100..104 --build BUGGY"));
+    let hunt = workdir.json(1, &format!("{SEARCH} 100..104 --build BUGGY"));
     assert!(number(&hunt["corpus"]["compared"]) > 10, "{}", hunt["corpus"]);
 
-    desk.write("a-file", "");
-    let unusable = desk.run("hunt --guided --build CLEAN --seeds 0..1 --corpus a-file --json");
+    workdir.write("a-file", "");
+    let unusable = workdir.run("hunt --guided --build CLEAN --seeds 0..1 --corpus a-file --json");
     assert_eq!(unusable.json(0)["status"], "finished");
     assert!(unusable.errors().contains("the corpus is not saved"), "{}", unusable.errors());
 }
 
 #[test]
 fn hunts_that_share_a_directory_keep_each_others_plans() {
-    let desk = Desk::new();
+    let workdir = Workdir::new();
     let words = |(seeds, state)| format!("{SEARCH} {seeds} --build CLEAN --state {state} --json");
-    let hunts = [("0..3", "one"), ("50..53", "two")].map(|it| desk.start(&words(it)));
+    let hunts = [("0..3", "one"), ("50..53", "two")].map(|it| workdir.start(&words(it)));
     let added = hunts.map(|hunt| number(&hunt.finish().json(0)["corpus"]["added"]));
     assert!(added.iter().all(|&count| count > 0));
 
-    desk.write("other.toml", "calm = '4s'");
+    workdir.write("other.toml", "calm = '4s'");
     for apart in ["--isolated", "--corpus kept --profile other.toml"] {
         let words = format!("hunt --guided --no-shrink --build BUGGY --seeds 0..4 -j1 {apart}");
-        assert_eq!(desk.json(1, &words)["corpus"]["compared"], 0, "{apart}");
+        assert_eq!(workdir.json(1, &words)["corpus"]["compared"], 0, "{apart}");
     }
-    let after = desk.json(1, &format!("{SEARCH} 100..108 --build BUGGY"));
+    let after = workdir.json(1, &format!("{SEARCH} 100..108 --build BUGGY"));
     assert!(number(&after["corpus"]["compared"]) > added[0].max(added[1]), "{}", after["corpus"]);
 }

@@ -1,12 +1,12 @@
 //! What a hunt checks, and what it reports.
 
-use crate::desk::{Desk, list, number, text};
+use crate::workdir::{Workdir, list, number, text};
 use serde_json::{Value, json};
 
 #[test]
 fn a_clean_hunt_reports_its_work_and_what_never_fired() {
-    let desk = Desk::new();
-    let hunt = desk.json(0, "hunt --build CLEAN --seeds 0x10..0x74 --jobs 2");
+    let workdir = Workdir::new();
+    let hunt = workdir.json(0, "hunt --build CLEAN --seeds 0x10..0x74 --jobs 2");
     assert_eq!((number(&hunt["seeds_checked"]), number(&hunt["seeds_failed"])), (100, 0));
     assert_eq!((&hunt["findings"], text(&hunt["status"])), (&json!([]), "finished"));
     for cost in ["cpu_seconds", "slowest_run_ms", "peak_memory_bytes"] {
@@ -17,8 +17,8 @@ fn a_clean_hunt_reports_its_work_and_what_never_fired() {
     assert!(never.contains(&json!("wipe")) && !never.contains(&json!("crash")));
     assert!(list(&hunt["coverage"]["buggify_sites"]).iter().all(|site| site["seeds"] != 0));
 
-    assert_eq!(desk.json(0, &format!("report {}", text(&hunt["campaign"]))), hunt);
-    let summary = desk.run("report --full").text(0);
+    assert_eq!(workdir.json(0, &format!("report {}", text(&hunt["campaign"]))), hunt);
+    let summary = workdir.run("report --full").text(0);
     for expected in ["No failure in 100 checked seeds", "writes_acked", "boot.recovered", "never:"]
     {
         assert!(summary.contains(expected), "{summary}");
@@ -27,12 +27,14 @@ fn a_clean_hunt_reports_its_work_and_what_never_fired() {
 
 #[test]
 fn the_results_of_a_hunt_are_those_of_replaying_each_seed() {
-    let desk = Desk::new();
-    desk.profile("bug.toml", &["bug_unsynced_directory"]);
-    let hunt = desk.json(1, "hunt --build CLEAN --profile bug.toml --seeds 0..31 -j2 --no-shrink");
+    let workdir = Workdir::new();
+    workdir.profile("bug.toml", &["bug_unsynced_directory"]);
+    let hunt =
+        workdir.json(1, "hunt --build CLEAN --profile bug.toml --seeds 0..31 -j2 --no-shrink");
 
-    let replay = |seed| desk.run(&format!("replay {seed} --build CLEAN --profile bug.toml --json"));
-    let failing = desk.json(0, "seeds hunt-1")["failing"].clone();
+    let replay =
+        |seed| workdir.run(&format!("replay {seed} --build CLEAN --profile bug.toml --json"));
+    let failing = workdir.json(0, "seeds hunt-1")["failing"].clone();
     let status = |seed: u64| list(&failing).contains(&json!(seed.to_string())).into();
     let replays: Vec<Value> = (0..31).map(|seed| replay(seed).json(status(seed))).collect();
     assert!((1..31).contains(&list(&failing).len()));
@@ -46,9 +48,9 @@ fn the_results_of_a_hunt_are_those_of_replaying_each_seed() {
 
 #[test]
 fn fresh_seeds_differ_each_time_and_a_limit_ends_the_hunt() {
-    let desk = Desk::new();
-    let timed = desk.json(0, "hunt --build CLEAN --seconds 0.3 --jobs 1");
-    let paid = desk.json(0, "hunt --build CLEAN --budget 0.3 --jobs 1");
+    let workdir = Workdir::new();
+    let timed = workdir.json(0, "hunt --build CLEAN --seconds 0.3 --jobs 1");
+    let paid = workdir.json(0, "hunt --build CLEAN --budget 0.3 --jobs 1");
     assert_ne!(timed["first_seed"], paid["first_seed"]);
     assert!(timed["elapsed_seconds"].as_f64().unwrap() >= 0.3);
     assert!(paid["cpu_seconds"].as_f64().unwrap() >= 0.3);
@@ -56,28 +58,28 @@ fn fresh_seeds_differ_each_time_and_a_limit_ends_the_hunt() {
 
 #[test]
 fn the_largest_seeds_are_recorded_like_any_others() {
-    let desk = Desk::new();
-    desk.profile("panic.toml", &["die_by_panic"]);
+    let workdir = Workdir::new();
+    workdir.profile("panic.toml", &["die_by_panic"]);
     for first in [u64::MAX / 2 - 1, u64::MAX - 4] {
         let seeds = format!("{first}..{}", first + 4);
-        desk.json(
+        workdir.json(
             1,
             &format!("hunt --build CLEAN --profile panic.toml --no-shrink --seeds {seeds}"),
         );
         let expected: Vec<_> = (first..first + 4).map(|seed| seed.to_string()).collect();
-        assert_eq!(desk.json(0, "seeds")["failing"], json!(expected));
+        assert_eq!(workdir.json(0, "seeds")["failing"], json!(expected));
     }
 }
 
 #[test]
 fn several_drivers_share_one_state_directory() {
-    let desk = Desk::new();
+    let workdir = Workdir::new();
     let hunt = "hunt --build BUGGY --seeds 0..300 --jobs 1 --no-shrink --json";
-    let drivers: Vec<_> = (0..4).map(|_| desk.start(hunt)).collect();
+    let drivers: Vec<_> = (0..4).map(|_| workdir.start(hunt)).collect();
     let hunts: Vec<_> = drivers.into_iter().map(|driver| driver.finish().json(1)).collect();
 
-    assert_eq!(list(&desk.json(0, "campaigns")["campaigns"]).len(), 4);
-    let failing = |hunt: &Value| desk.json(0, &format!("seeds {}", text(&hunt["campaign"])));
+    assert_eq!(list(&workdir.json(0, "campaigns")["campaigns"]).len(), 4);
+    let failing = |hunt: &Value| workdir.json(0, &format!("seeds {}", text(&hunt["campaign"])));
     for hunt in &hunts {
         assert_eq!((number(&hunt["seeds_checked"]), &hunt["stats"]), (300, &hunts[0]["stats"]));
         assert_eq!(failing(hunt)["failing"], failing(&hunts[0])["failing"]);
@@ -86,7 +88,7 @@ fn several_drivers_share_one_state_directory() {
 
 #[test]
 fn a_clean_hunt_ends_with_about_ten_lines() {
-    let report = Desk::new().run("hunt --build CLEAN --budget 0.5 --jobs 1").text(0);
+    let report = Workdir::new().run("hunt --build CLEAN --budget 0.5 --jobs 1").text(0);
     assert!(report.lines().count() <= 12, "{report}");
     for words in ["checked", "short runs", "not reached", "No failure", "hunt --budget"] {
         assert!(report.contains(words), "{words}: {report}");
@@ -95,9 +97,10 @@ fn a_clean_hunt_ends_with_about_ten_lines() {
 
 #[test]
 fn a_junit_report_fails_for_each_finding_and_passes_for_each_property_that_held() {
-    let desk = Desk::new();
-    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..300 --no-shrink -j2 --junit report.xml");
-    let xml = desk.read("report.xml");
+    let workdir = Workdir::new();
+    let hunt =
+        workdir.json(1, "hunt --build BUGGY --seeds 0..300 --no-shrink -j2 --junit report.xml");
+    let xml = workdir.read("report.xml");
     let xml = roxmltree::Document::parse(&xml).unwrap();
     let cases = xml.descendants().filter(|node| node.has_tag_name("testcase"));
     let (failed, passed): (Vec<_>, Vec<_>) = cases.partition(|case| case.has_children());

@@ -2,7 +2,6 @@
 
 mod bad_input;
 mod corpus;
-mod desk;
 mod explaining;
 mod findings;
 mod guided;
@@ -11,4 +10,5 @@ mod replaying;
 mod starting;
 mod stopping;
 mod triaging;
+mod workdir;
 mod zoo;

@@ -1,6 +1,6 @@
 //! Repeating a run, here or elsewhere, and with the right build.
 
-use crate::desk::{Desk, Running, text};
+use crate::workdir::{Running, Workdir, text};
 use nix::sys::signal::{SigSet, SigmaskHow};
 use reprise_plan::{Plan, Span, TraceEvent, TraceHash};
 use std::ffi::OsStr;
@@ -9,7 +9,7 @@ use std::process::Command;
 
 #[test]
 fn a_seed_and_its_saved_plan_leave_the_same_trace_in_any_directory() {
-    let (here, there) = (Desk::new(), Desk::new());
+    let (here, there) = (Workdir::new(), Workdir::new());
     let by_seed = here.json(0, "replay 0x2a --build CLEAN --trace trace");
     there.write("plan.json", &here.run("plan 42 --build CLEAN").text(0));
     let by_plan = there.json(0, "replay plan.json --build CLEAN --trace trace");
@@ -27,7 +27,7 @@ fn a_seed_and_its_saved_plan_leave_the_same_trace_in_any_directory() {
 
 #[test]
 fn a_copied_state_directory_is_all_that_a_replay_needs() {
-    let (here, there) = (Desk::new(), Desk::new());
+    let (here, there) = (Workdir::new(), Workdir::new());
     here.profile("bug.toml", &["bug_no_resend"]);
     let hunt = here.json(1, "hunt --build CLEAN --profile bug.toml --seeds 0..100000 --first -j2");
     let id = text(&hunt["findings"][0]["id"]);
@@ -54,37 +54,38 @@ fn a_copied_state_directory_is_all_that_a_replay_needs() {
 
 #[test]
 fn a_finding_keeps_to_its_own_build_unless_asked() {
-    let desk = Desk::new();
-    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
+    let workdir = Workdir::new();
+    let hunt = workdir.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
     let replay = format!("replay {}", text(&hunt["findings"][0]["id"]));
-    assert_eq!(desk.json(1, &replay)["build_id"], hunt["build_id"]);
+    assert_eq!(workdir.json(1, &replay)["build_id"], hunt["build_id"]);
 
-    let other = desk.run(&format!("{replay} --build CLEAN --json"));
+    let other = workdir.run(&format!("{replay} --build CLEAN --json"));
     assert_ne!(other.json(0)["build_id"], hunt["build_id"]);
     assert!(other.errors().contains("was found on build"));
 
-    let own = desk.path(&format!(".reprise/builds/{}", text(&hunt["build_id"])));
+    let own = workdir.path(&format!(".reprise/builds/{}", text(&hunt["build_id"])));
     let mut bytes = std::fs::read(&own).unwrap();
     std::fs::remove_file(&own).unwrap();
-    assert!(text(&desk.json(2, &replay)["error"]).contains("needs its own build"));
+    assert!(text(&workdir.json(2, &replay)["error"]).contains("needs its own build"));
     *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(&own, bytes).unwrap();
-    assert!(text(&desk.json(2, &replay)["error"]).contains("damaged"));
+    assert!(text(&workdir.json(2, &replay)["error"]).contains("damaged"));
 }
 
 #[test]
-fn a_death_is_the_same_whatever_signals_the_caller_has_blocked() {
-    let desk = Desk::new();
+fn a_crash_is_the_same_whatever_signals_the_caller_has_blocked() {
+    let workdir = Workdir::new();
     for mishap in ["die_by_stack_overflow", "die_by_deadlock", "leak_wall_clock"] {
-        desk.profile("mishap.toml", &[mishap]);
-        let hunt = desk.json(1, "hunt --build CLEAN --profile mishap.toml --first --no-shrink -j1");
+        workdir.profile("mishap.toml", &[mishap]);
+        let hunt =
+            workdir.json(1, "hunt --build CLEAN --profile mishap.toml --first --no-shrink -j1");
         let seed = text(&hunt["findings"][0]["example_seed"]);
         let replay = format!("replay {seed} --build CLEAN --profile mishap.toml");
-        let plain = desk.json(1, &replay);
+        let plain = workdir.json(1, &replay);
 
         // Children inherit the mask of the thread that starts them.
         let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK).unwrap();
-        let masked = desk.json(1, &replay);
+        let masked = workdir.json(1, &replay);
         before.thread_set_mask().unwrap();
         for field in ["trace_hash", "violation"] {
             assert_eq!(masked[field], plain[field], "{mishap}");
@@ -94,39 +95,39 @@ fn a_death_is_the_same_whatever_signals_the_caller_has_blocked() {
 
 #[test]
 fn the_state_directory_need_not_be_named_in_text() {
-    let desk = Desk::new();
-    let mut command = desk.command("replay 42 --build CLEAN --json --state");
+    let workdir = Workdir::new();
+    let mut command = workdir.command("replay 42 --build CLEAN --json --state");
     let odd = Running::start(command.arg(OsStr::from_bytes(b"caf\xe9"))).finish().json(0);
-    assert_eq!(odd["trace_hash"], desk.json(0, "replay 42 --build CLEAN")["trace_hash"]);
+    assert_eq!(odd["trace_hash"], workdir.json(0, "replay 42 --build CLEAN")["trace_hash"]);
 }
 
 #[test]
 fn a_replay_that_differs_from_the_recorded_run_is_an_error_until_the_plan_is_edited() {
-    let desk = Desk::new();
-    let hunt = desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
-    let mut plan = Plan::from_json(&desk.read(text(&hunt["findings"][0]["plan"]))).unwrap();
-    desk.write("plan.json", &plan.to_json());
-    let replayed = desk.json(1, "replay plan.json --build BUGGY");
+    let workdir = Workdir::new();
+    let hunt = workdir.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 2");
+    let mut plan = Plan::from_json(&workdir.read(text(&hunt["findings"][0]["plan"]))).unwrap();
+    workdir.write("plan.json", &plan.to_json());
+    let replayed = workdir.json(1, "replay plan.json --build BUGGY");
     assert_eq!(replayed["recorded_trace_hash"], replayed["trace_hash"]);
 
-    let seed = desk
+    let seed = workdir
         .json(1, &format!("replay {} --build BUGGY", text(&hunt["findings"][0]["example_seed"])));
     assert_eq!(seed["recorded_trace_hash"], seed["trace_hash"]);
 
     // The same plan and build, as another processor might have recorded them.
     plan.recorded.as_mut().unwrap().trace_hash = TraceHash(0xabc);
-    desk.write("plan.json", &plan.to_json());
+    workdir.write("plan.json", &plan.to_json());
     for command in ["replay plan.json --trace trace", "explain plan.json"] {
-        let refusal = desk.json(2, &format!("{command} --build BUGGY"));
+        let refusal = workdir.json(2, &format!("{command} --build BUGGY"));
         let error = text(&refusal["error"]);
         assert!(
             error.contains("0000000000000abc") && error.contains(text(&replayed["trace_hash"]))
         );
     }
-    assert!(!desk.read("trace").is_empty());
+    assert!(!workdir.read("trace").is_empty());
 
-    assert!(desk.json(0, "replay plan.json --build CLEAN")["recorded_trace_hash"].is_null());
+    assert!(workdir.json(0, "replay plan.json --build CLEAN")["recorded_trace_hash"].is_null());
     plan.calm_for += Span::secs(1);
-    desk.write("plan.json", &plan.to_json());
-    assert!(desk.json(1, "replay plan.json --build BUGGY")["recorded_trace_hash"].is_null());
+    workdir.write("plan.json", &plan.to_json());
+    assert!(workdir.json(1, "replay plan.json --build BUGGY")["recorded_trace_hash"].is_null());
 }

@@ -1,52 +1,52 @@
 //! Hunts that are interrupted or killed.
 
-use crate::desk::{Desk, number, text, wait_until};
+use crate::workdir::{Workdir, number, text, wait_until};
 use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
 use reprise_campaign::State;
 
 /// Gives an end to the first campaign, which was killed while it had none. So no hunt can have
 /// finished before its kill. The range has `seeds`, or if need be more, so that `left` are yet to do.
-pub fn give_an_end(desk: &Desk, seeds: u64, left: u64) -> String {
-    let state = State::open(&desk.path(".reprise")).unwrap();
+pub fn give_an_end(workdir: &Workdir, seeds: u64, left: u64) -> String {
+    let state = State::open(&workdir.path(".reprise")).unwrap();
     let checked = state.checked(state.campaigns().unwrap()[0].id).unwrap();
     let range = format!("0..{}", seeds.max(checked.last().map_or(0, |range| range.end) + left));
-    let record = rusqlite::Connection::open(desk.path(".reprise/results.sqlite")).unwrap();
+    let record = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
     record.execute("UPDATE campaigns SET goal = json_set(goal, '$.seeds', ?)", [&range]).unwrap();
     range
 }
 
 /// The number of seeds that the first campaign has on record.
-fn on_record(desk: &Desk) -> u64 {
-    desk.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64().unwrap_or(0)
+fn on_record(workdir: &Workdir) -> u64 {
+    workdir.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64().unwrap_or(0)
 }
 
-fn wait_for_progress(desk: &Desk, before: u64) -> u64 {
-    wait_until(|| on_record(desk) > before);
-    on_record(desk)
+fn wait_for_progress(workdir: &Workdir, before: u64) -> u64 {
+    wait_until(|| on_record(workdir) > before);
+    on_record(workdir)
 }
 
 #[test]
 fn ctrl_c_keeps_the_results_so_far_and_prints_them() {
-    let desk = Desk::new();
-    let hunt = desk.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 2 --json");
-    let seen = wait_for_progress(&desk, 0);
-    assert_eq!(desk.json(0, "report")["status"], "running");
-    assert!(text(&desk.json(2, "hunt --resume hunt-1")["error"]).contains("still running"));
+    let workdir = Workdir::new();
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 2 --json");
+    let seen = wait_for_progress(&workdir, 0);
+    assert_eq!(workdir.json(0, "report")["status"], "running");
+    assert!(text(&workdir.json(2, "hunt --resume hunt-1")["error"]).contains("still running"));
 
     hunt.signal(SIGINT);
     let summary = hunt.finish().json(0);
     assert_eq!(summary["status"], "stopped");
     assert!(number(&summary["seeds_checked"]) >= seen);
-    assert_eq!(desk.json(0, "report"), summary);
-    assert_eq!(desk.build_processes(), 0);
+    assert_eq!(workdir.json(0, "report"), summary);
+    assert_eq!(workdir.build_processes(), 0);
 }
 
 #[test]
 fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
-    let (calm, stormy) = (Desk::new(), Desk::new());
+    let (calm, stormy) = (Workdir::new(), Workdir::new());
     let words = "hunt --build CLEAN --profile bug.toml --jobs 2 --seeds";
-    for desk in [&calm, &stormy] {
-        desk.profile("bug.toml", &["bug_early_reply"]);
+    for workdir in [&calm, &stormy] {
+        workdir.profile("bug.toml", &["bug_early_reply"]);
     }
 
     let endless = format!("{words} 0..1000000000");
@@ -73,21 +73,21 @@ fn a_hunt_that_is_killed_again_and_again_ends_like_an_undisturbed_one() {
 
 #[test]
 fn no_build_outlives_a_killed_driver() {
-    let desk = Desk::new();
-    desk.profile("spin.toml", &["die_by_spin"]);
-    let hunt = desk.start("hunt --build CLEAN --profile spin.toml --seeds 0..100 --jobs 2");
-    wait_until(|| desk.json(0, "campaigns")["campaigns"][0]["status"] == "running");
-    wait_until(|| desk.build_processes() >= 2);
+    let workdir = Workdir::new();
+    workdir.profile("spin.toml", &["die_by_spin"]);
+    let hunt = workdir.start("hunt --build CLEAN --profile spin.toml --seeds 0..100 --jobs 2");
+    wait_until(|| workdir.json(0, "campaigns")["campaigns"][0]["status"] == "running");
+    wait_until(|| workdir.build_processes() >= 2);
     hunt.signal(SIGKILL);
     hunt.finish();
-    wait_until(|| desk.build_processes() == 0);
+    wait_until(|| workdir.build_processes() == 0);
 }
 
 #[test]
 fn a_paused_hunt_does_not_keep_its_report_from_being_read() {
-    let desk = Desk::new();
-    let hunt = desk.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
-    let seen = wait_for_progress(&desk, 0);
+    let workdir = Workdir::new();
+    let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1");
+    let seen = wait_for_progress(&workdir, 0);
     hunt.signal(SIGSTOP);
-    assert!(number(&desk.json(0, "report")["seeds_checked"]) >= seen);
+    assert!(number(&workdir.json(0, "report")["seeds_checked"]) >= seen);
 }

@@ -1,67 +1,69 @@
 //! From a failing seed to a verified fix.
 
-use crate::desk::{Desk, list, number, text};
+use crate::workdir::{Workdir, list, number, text};
 use serde_json::Value;
 
-fn first_finding(desk: &Desk) -> Value {
-    desk.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 1")["findings"][0].take()
+fn first_finding(workdir: &Workdir) -> Value {
+    workdir.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --jobs 1")["findings"][0].take()
 }
 
 #[test]
 fn a_seed_shrinks_to_the_same_minimal_plan_on_one_core_and_on_three() {
-    let desk = Desk::new();
-    let finding = first_finding(&desk);
+    let workdir = Workdir::new();
+    let finding = first_finding(&workdir);
     let shrink = format!("shrink {} --build BUGGY", text(&finding["example_seed"]));
-    let shrunk = desk.json(1, &format!("{shrink} --jobs 1 --out one.json"));
-    desk.json(1, &format!("{shrink} --jobs 3 --out three.json"));
-    assert_eq!(desk.read("one.json"), desk.read("three.json"));
+    let shrunk = workdir.json(1, &format!("{shrink} --jobs 1 --out one.json"));
+    workdir.json(1, &format!("{shrink} --jobs 3 --out three.json"));
+    assert_eq!(workdir.read("one.json"), workdir.read("three.json"));
     assert!(number(&shrunk["faults_after"]) < number(&shrunk["faults_before"]));
 
-    let plan: Value = serde_json::from_str(&desk.read("one.json")).unwrap();
-    desk.json(1, "replay one.json --build BUGGY");
+    let plan: Value = serde_json::from_str(&workdir.read("one.json")).unwrap();
+    workdir.json(1, "replay one.json --build BUGGY");
     for fault in 0..list(&plan["faults"]).len() {
         let mut lesser = plan.clone();
         lesser["faults"].as_array_mut().unwrap().remove(fault);
-        desk.write("lesser.json", &lesser.to_string());
-        desk.json(0, "replay lesser.json --build BUGGY");
+        workdir.write("lesser.json", &lesser.to_string());
+        workdir.json(0, "replay lesser.json --build BUGGY");
     }
 }
 
 #[test]
 fn a_setting_that_the_profile_fixes_stays_although_the_failure_does_not_need_it() {
-    let desk = Desk::new();
-    desk.write("slow.toml", "[settings]\nread_latency_us = 77\n");
+    let workdir = Workdir::new();
+    workdir.write("slow.toml", "[settings]\nread_latency_us = 77\n");
     let options = "--build BUGGY --profile slow.toml --jobs 1";
-    let hunt = desk.json(1, &format!("hunt {options} --seeds 0..1000000 --first"));
-    let plan: Value = serde_json::from_str(&desk.read(text(&hunt["findings"][0]["plan"]))).unwrap();
+    let hunt = workdir.json(1, &format!("hunt {options} --seeds 0..1000000 --first"));
+    let plan: Value =
+        serde_json::from_str(&workdir.read(text(&hunt["findings"][0]["plan"]))).unwrap();
     assert_eq!(plan["settings"]["read_latency_us"], 77);
 }
 
 #[test]
 fn a_passing_seed_leaves_nothing_to_shrink() {
-    assert_eq!(Desk::new().json(0, "shrink 1 --build CLEAN")["plan"], Value::Null);
+    assert_eq!(Workdir::new().json(0, "shrink 1 --build CLEAN")["plan"], Value::Null);
 }
 
 #[test]
 fn a_fix_is_verified_against_the_old_build_and_saved_as_a_regression() {
-    let desk = Desk::new();
-    let finding = first_finding(&desk);
+    let workdir = Workdir::new();
+    let finding = first_finding(&workdir);
     let id = text(&finding["id"]);
-    let unfixed = desk.json(1, &format!("verify {id} --build BUGGY --jobs 2"));
+    let unfixed = workdir.json(1, &format!("verify {id} --build BUGGY --jobs 2"));
     assert!(unfixed["verdict"] == "not_fixed" && unfixed["fixed"] == false, "{unfixed:#}");
-    desk.json(1, &format!("replay {} --build BUGGY", text(&unfixed["failing_plan"])));
+    workdir.json(1, &format!("replay {} --build BUGGY", text(&unfixed["failing_plan"])));
 
-    let fixed = desk.json(0, &format!("verify {id} --build CLEAN --jobs 2 --save regressions"));
+    let fixed = workdir.json(0, &format!("verify {id} --build CLEAN --jobs 2 --save regressions"));
     assert!(fixed["verdict"] == "fixed" && fixed["fixed"] == true, "{fixed:#}");
     assert!(number(&fixed["before"]["failed"]) >= 20 && number(&fixed["runs"]) > 100);
-    desk.json(1, &format!("replay regressions/{id}.json --build BUGGY"));
-    desk.json(0, &format!("replay regressions/{id}.json --build CLEAN"));
+    workdir.json(1, &format!("replay regressions/{id}.json --build BUGGY"));
+    workdir.json(0, &format!("replay regressions/{id}.json --build CLEAN"));
 }
 
 #[test]
 fn without_the_old_build_a_pass_is_inconclusive() {
-    let (desk, elsewhere) = (Desk::new(), Desk::new());
-    let plan = std::fs::read_to_string(desk.path(text(&first_finding(&desk)["plan"]))).unwrap();
+    let (workdir, elsewhere) = (Workdir::new(), Workdir::new());
+    let plan =
+        std::fs::read_to_string(workdir.path(text(&first_finding(&workdir)["plan"]))).unwrap();
     elsewhere.write("plan.json", &plan);
     let passed = elsewhere.json(3, "verify plan.json --build CLEAN --variations 64 --jobs 2");
     assert!(passed["verdict"] == "inconclusive" && passed["fixed"] == false, "{passed:#}");

@@ -1,11 +1,11 @@
 //! The dashboard, in a real browser.
 
-use crate::desk::{BUGGY, list, text, wait_until};
-use crate::rig::Rig;
+use crate::cluster::Cluster;
+use crate::workdir::{BUGGY, list, text, wait_until};
 use reprise_browser::Browser;
 use reprise_campaign::Goal;
 use reprise_driver::runner::{BuildCache, Runner};
-use reprise_farm::api::{Client, End, Exchange, Key, Piece, Priority, Submission, Task};
+use reprise_farm::api::{Client, End, Exchange, Key, LeaseUpdate, Priority, Submission, Task};
 use reprise_plan::Seed;
 
 on_both_databases! {
@@ -22,9 +22,9 @@ fn sign_in(browser: &mut Browser, token: &str) {
 }
 
 /// The status and text of an answer, as a script on the dashboard's origin would get them.
-fn fetch(browser: &mut Browser, rig: &Rig, path: &str, token: &str) -> String {
+fn fetch(browser: &mut Browser, cluster: &Cluster, path: &str, token: &str) -> String {
     // The dashboard's own pages may fetch nothing.
-    browser.visit(&format!("{}/healthz", rig.url));
+    browser.visit(&format!("{}/healthz", cluster.url));
     let script = format!(
         "fetch({path:?}, {{headers: {token:?} ? {{authorization: 'Bearer {token}'}} : {{}}}})
             .then(async (answer) => answer.status + ' ' + await answer.text())"
@@ -32,27 +32,27 @@ fn fetch(browser: &mut Browser, rig: &Rig, path: &str, token: &str) -> String {
     text(&browser.eval(&script)).into()
 }
 
-fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
-    let _worker = rig.work("east");
-    let summary = rig.json(1, "hunt --build BUGGY --seeds 0..100");
+fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(cluster: Cluster) {
+    let _worker = cluster.work("east");
+    let summary = cluster.json(1, "hunt --build BUGGY --seeds 0..100");
     let (name, id) = (text(&summary["campaign"]), text(&summary["findings"][0]["id"]));
-    let client = Client::new(&rig.url, &rig.token, None).unwrap();
+    let client = Client::new(&cluster.url, &cluster.token, None).unwrap();
     wait_until(|| client.results(name.parse().unwrap()).unwrap().findings[0].has_diagram);
     let diagram = format!("/campaigns/{name}/findings/{id}/diagram");
 
     let mut browser = Browser::start();
     for path in ["/", &format!("/campaigns/{name}"), &diagram, "/metrics"] {
-        let answer = fetch(&mut browser, &rig, path, "");
+        let answer = fetch(&mut browser, &cluster, path, "");
         assert!(answer.starts_with("401") && !answer.contains(id), "{answer}");
     }
-    browser.visit(&format!("{}/campaigns/{name}", rig.url));
+    browser.visit(&format!("{}/campaigns/{name}", cluster.url));
     sign_in(&mut browser, "guess");
     assert!(browser.text("[role=alert]").contains("unknown"));
-    sign_in(&mut browser, &rig.desk.read("worker-token"));
+    sign_in(&mut browser, &cluster.workdir.read("worker-token"));
     assert!(browser.text("[role=alert]").contains("worker's token"));
 
     // Signing in leads to the page that was asked for.
-    sign_in(&mut browser, &rig.token);
+    sign_in(&mut browser, &cluster.token);
     assert!(browser.text("h1").starts_with(name));
     assert!(browser.text(".tiles").contains("100%"));
     let never = ["probes", "buggify_sites", "faults"].map(|it| list(&summary["never_fired"][it]));
@@ -64,16 +64,16 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
     browser.follow("#findings a");
     assert!(browser.text("h1").contains(text(&summary["findings"][0]["property"])));
     assert_eq!(browser.eval("document.querySelector('iframe').getAttribute('src')"), diagram);
-    browser.visit(&format!("{}{diagram}", rig.url));
+    browser.visit(&format!("{}{diagram}", cluster.url));
     assert!(browser.count("#diagram *") > 10);
 
     // The cookie is hidden from scripts, and opens only pages.
-    assert!(fetch(&mut browser, &rig, "/v1/overview", "").starts_with("401"));
+    assert!(fetch(&mut browser, &cluster, "/v1/overview", "").starts_with("401"));
     assert_eq!(browser.eval("document.cookie"), "");
 
-    rig.json(0, "hunt --build CLEAN --seeds 0..20");
+    cluster.json(0, "hunt --build CLEAN --seeds 0..20");
     wait_until(|| {
-        browser.visit(&rig.url);
+        browser.visit(&cluster.url);
         browser.text("#findings .badge") == "gone" && browser.count("#campaigns .badge.good") == 1
     });
     assert!(browser.text("#workers").contains("east"));
@@ -84,7 +84,7 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
     });
     assert_ne!(backgrounds[0], backgrounds[1]);
 
-    let metrics = fetch(&mut browser, &rig, "/metrics", &rig.token);
+    let metrics = fetch(&mut browser, &cluster, "/metrics", &cluster.token);
     assert!(metrics.contains("\nreprise_farm_workers 1"), "{metrics}");
     let alerts = include_str!("../../../../deploy/prometheus/alerts.yml");
     let names = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
@@ -93,30 +93,33 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(rig: Rig) {
         assert!(metrics.contains(&format!("\n{name}")), "an alert needs {name}");
     }
 
-    browser.visit(&format!("{}/campaigns/{name}", rig.url));
+    browser.visit(&format!("{}/campaigns/{name}", cluster.url));
     browser.follow("nav button");
     assert_eq!(browser.text("h1"), "Sign in");
-    sign_in(&mut browser, &rig.token);
-    rig.start_as(&rig.make_token("operator", "admin"), "farm token revoke 1").finish().json(0);
+    sign_in(&mut browser, &cluster.token);
+    cluster
+        .start_as(&cluster.make_token("operator", "admin"), "farm token revoke 1")
+        .finish()
+        .json(0);
     wait_until(|| {
-        browser.visit(&rig.url);
+        browser.visit(&cluster.url);
         browser.count("#token") == 1
     });
 }
 
 #[test]
 fn with_no_database_pages_say_so_and_metrics_say_for_how_long() {
-    let (mut rig, mut browser) = (Rig::on_postgres(), Browser::start());
-    browser.visit(&rig.url);
-    sign_in(&mut browser, &rig.token);
-    rig.server.as_mut().unwrap().crash();
+    let (mut cluster, mut browser) = (Cluster::on_postgres(), Browser::start());
+    browser.visit(&cluster.url);
+    sign_in(&mut browser, &cluster.token);
+    cluster.server.as_mut().unwrap().crash();
     wait_until(|| {
-        browser.visit(&rig.url);
+        browser.visit(&cluster.url);
         browser.text("main").contains("the database is unavailable")
     });
-    let metrics = fetch(&mut browser, &rig, "/metrics", "guess");
-    let figures: Vec<_> = metrics.lines().filter(|line| line.starts_with("reprise_")).collect();
-    assert!(matches!(figures[..], [only] if only.contains("write_age_seconds")), "{metrics}");
+    let metrics = fetch(&mut browser, &cluster, "/metrics", "guess");
+    let numbers: Vec<_> = metrics.lines().filter(|line| line.starts_with("reprise_")).collect();
+    assert!(matches!(numbers[..], [only] if only.contains("write_age_seconds")), "{metrics}");
 }
 
 const MARKUP: &str = r#""><img id=planted src=x onerror=alert(1)>"#;
@@ -137,16 +140,16 @@ const HOSTILE_DIAGRAM: &str = r#"<script>
     onmessage = async () => parent.postMessage(await worked, '*');
 </script>"#;
 
-fn what_a_build_or_a_worker_says_cannot_act_in_the_dashboard(rig: Rig) {
-    let (name, id) = hunt_with_a_lying_worker(&rig);
+fn what_a_build_or_a_worker_says_cannot_act_in_the_dashboard(cluster: Cluster) {
+    let (name, id) = hunt_with_a_lying_worker(&cluster);
     let mut browser = Browser::start();
-    browser.visit(&rig.url);
-    sign_in(&mut browser, &rig.token);
+    browser.visit(&cluster.url);
+    sign_in(&mut browser, &cluster.token);
     let finding = format!("/campaigns/{name}/findings/{id}");
     let unknown = format!("/campaigns/{name}/findings/{MARKUP}");
     for path in ["/", &format!("/campaigns/{name}"), &unknown, &finding] {
         wait_until(|| {
-            browser.visit(&format!("{}{path}", rig.url));
+            browser.visit(&format!("{}{path}", cluster.url));
             browser.text("main").contains(MARKUP)
         });
         assert_eq!(browser.count("#planted"), 0, "{path}");
@@ -157,20 +160,20 @@ fn what_a_build_or_a_worker_says_cannot_act_in_the_dashboard(rig: Rig) {
         setInterval(() => frames[0].postMessage('', '*'), 50) })";
     assert_eq!(browser.eval(ask).to_string(), "[]");
     // Opened by itself, it has no frame to confine it, and the header must.
-    browser.visit(&format!("{}{finding}/diagram", rig.url));
+    browser.visit(&format!("{}{finding}/diagram", cluster.url));
     assert_eq!(browser.eval("worked").to_string(), "[]");
 }
 
 /// Puts markup wherever a build or a worker can. Gives the campaign's name and its finding's.
-fn hunt_with_a_lying_worker(rig: &Rig) -> (String, String) {
-    let build = BuildCache::new(rig.desk.path("cache")).import(BUGGY.as_ref()).unwrap();
+fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
+    let build = BuildCache::new(cluster.workdir.path("cache")).import(BUGGY.as_ref()).unwrap();
     let mut runner = Runner::new(&build);
     let mut catalog = runner.catalog().unwrap();
     catalog.system = MARKUP.into();
     for probe in &mut catalog.probes {
         (probe.name, probe.location) = (probe.name.clone() + MARKUP, MARKUP.into());
     }
-    let user = Client::new(&rig.url, &rig.token, None).unwrap();
+    let user = Client::new(&cluster.url, &cluster.token, None).unwrap();
     let submission = Submission {
         key: Key::random(),
         build_id: user.upload(&std::fs::read(&*BUGGY).unwrap()).unwrap(),
@@ -180,18 +183,28 @@ fn hunt_with_a_lying_worker(rig: &Rig) -> (String, String) {
     };
     let campaign = user.submit(&submission).unwrap().id;
 
-    let worker = Client::new(&rig.url, &rig.desk.read("worker-token"), None).unwrap();
+    let worker = Client::new(&cluster.url, &cluster.workdir.read("worker-token"), None).unwrap();
     let (key, name, machine) = (Key::random(), MARKUP.to_owned(), MARKUP.to_owned());
-    let (holding, builds, pieces) = Default::default();
-    let mut exchange =
-        Exchange { key, name, machine, cores: 1, want: 1, leaving: false, holding, builds, pieces };
+    let (holding, builds, updates) = Default::default();
+    let mut exchange = Exchange {
+        key,
+        name,
+        machine,
+        cores: 1,
+        want: 1,
+        leaving: false,
+        holding,
+        builds,
+        updates,
+    };
     let drawn = || user.results(campaign).unwrap().findings.into_iter().find(|it| it.has_diagram);
     wait_until(|| {
         let assignments = worker.exchange(&exchange).unwrap().assignments;
         exchange.holding = assignments.iter().map(|assignment| assignment.lease).collect();
-        exchange.pieces.clear();
+        exchange.updates.clear();
         for assignment in assignments {
-            let mut piece = Piece { end: Some(End::Done), ..Piece::new(assignment.lease, 0) };
+            let mut update =
+                LeaseUpdate { end: Some(End::Done), ..LeaseUpdate::new(assignment.lease, 0) };
             match assignment.task {
                 Task::Seeds { seeds, .. } => {
                     for seed in seeds.numbers().map(Seed) {
@@ -200,20 +213,20 @@ fn hunt_with_a_lying_worker(rig: &Rig) -> (String, String) {
                             let texts =
                                 [&mut failure.property, &mut failure.symptom, &mut failure.summary];
                             texts.into_iter().for_each(|text| *text = MARKUP.into());
-                            piece
+                            update
                                 .plans
                                 .insert(seed, assignment.goal.plan(&mut runner, seed).unwrap());
                         }
-                        piece.batch.add(&catalog, seed, run);
+                        update.batch.add(&catalog, seed, run);
                     }
-                    piece
-                        .plans
-                        .retain(|seed, _| piece.batch.examples.values().any(|it| it.seed == *seed));
+                    update.plans.retain(|seed, _| {
+                        update.batch.examples.values().any(|it| it.seed == *seed)
+                    });
                 }
-                Task::Diagram(_) => piece.end = Some(End::Drawn(HOSTILE_DIAGRAM.into())),
+                Task::Diagram(_) => update.end = Some(End::Drawn(HOSTILE_DIAGRAM.into())),
                 _ => {}
             }
-            exchange.pieces.push(piece);
+            exchange.updates.push(update);
         }
         drawn().is_some()
     });

@@ -4,23 +4,23 @@
 macro_rules! on_both_databases {
     ($($story:ident),* $(,)?) => {
         mod sqlite {
-            $(#[test] fn $story() { super::$story(crate::rig::Rig::on_sqlite()) })*
+            $(#[test] fn $story() { super::$story(crate::cluster::Cluster::on_sqlite()) })*
         }
         mod postgres {
-            $(#[test] fn $story() { super::$story(crate::rig::Rig::on_postgres()) })*
+            $(#[test] fn $story() { super::$story(crate::cluster::Cluster::on_postgres()) })*
         }
     };
 }
 
+mod cluster;
 mod dashboard;
-#[path = "../driver/desk.rs"]
-#[expect(dead_code, reason = "it also serves the driver's tests")]
-mod desk;
 mod hostile;
 mod hunting;
 mod mirrors;
 mod one_machine;
 mod outages;
-mod rig;
 mod sandbox;
-mod strangers;
+mod security;
+#[path = "../driver/workdir.rs"]
+#[expect(dead_code, reason = "it also serves the driver's tests")]
+mod workdir;

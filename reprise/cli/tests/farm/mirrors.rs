@@ -1,7 +1,7 @@
 //! Workers that fetch their builds from another coordinator than the one that they report to.
 
-use crate::desk::wait_until;
-use crate::rig::Rig;
+use crate::cluster::Cluster;
+use crate::workdir::wait_until;
 use reprise_farm::fixtures::own_address;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -16,16 +16,16 @@ fn has_been_asked_for_a_build(url: &str, token: &str) -> bool {
 
 #[test]
 fn builds_come_from_the_mirror_and_once_that_is_gone_from_the_farm() {
-    let rig = Rig::on_sqlite();
-    let (mirror, url) = rig.serve(own_address());
-    let _worker = rig.work_with("east", &format!("--builds-from {url}"));
-    rig.json(0, "hunt --build CLEAN --seeds 0..3");
-    wait_until(|| has_been_asked_for_a_build(&url, &rig.token));
+    let cluster = Cluster::on_sqlite();
+    let (mirror, url) = cluster.serve(own_address());
+    let _worker = cluster.work_with("east", &format!("--builds-from {url}"));
+    cluster.json(0, "hunt --build CLEAN --seeds 0..3");
+    wait_until(|| has_been_asked_for_a_build(&url, &cluster.token));
 
     drop(mirror);
-    let name = rig.detach("--build BUGGY --seeds 0..100 --no-shrink");
-    wait_until(|| rig.latest()["status"] == "finished");
-    assert_eq!(rig.json(0, &format!("report {name}"))["seeds_checked"], 100);
-    let log = rig.desk.read("east.log");
+    let name = cluster.detach("--build BUGGY --seeds 0..100 --no-shrink");
+    wait_until(|| cluster.latest()["status"] == "finished");
+    assert_eq!(cluster.json(0, &format!("report {name}"))["seeds_checked"], 100);
+    let log = cluster.workdir.read("east.log");
     assert!(log.contains("asking the farm instead"), "{log}");
 }

@@ -1,9 +1,9 @@
 //! What a build can and cannot do in the sandbox.
 
-use crate::desk::{CLEAN, REPRISE};
 use crate::hostile;
+use crate::workdir::{CLEAN, REPRISE};
 use reprise_driver::runner::{Build, BuildCache, BuildId, Input, Limits, Runner, Source};
-use reprise_farm::sandbox::{Patience, Sandbox};
+use reprise_farm::sandbox::{Sandbox, Timeouts};
 use reprise_plan::{Seed, TraceOptions};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
@@ -14,8 +14,8 @@ use tempfile::TempDir;
 
 const BRIEF: Duration = Duration::from_secs(1);
 
-fn confined(build: &Build, patience: Patience) -> Runner {
-    Runner::new(&Sandbox::new(REPRISE, patience).unwrap().confine(build))
+fn confined(build: &Build, timeout: Timeouts) -> Runner {
+    Runner::new(&Sandbox::new(REPRISE, timeout).unwrap().confine(build))
 }
 
 /// Another process makes the cache's copy. If this one did, a child that another test was starting
@@ -29,10 +29,10 @@ fn import(folder: &TempDir, executable: impl AsRef<Path>) -> Build {
 }
 
 /// Why the runner gave up on a hostile executable.
-fn complaint(definition: &str, patience: Patience) -> String {
+fn complaint(definition: &str, timeout: Timeouts) -> String {
     let folder = tempfile::tempdir().unwrap();
     let build = import(&folder, hostile::compile(folder.path(), &[definition]));
-    confined(&build, patience).catalog().unwrap_err().to_string()
+    confined(&build, timeout).catalog().unwrap_err().to_string()
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn attacks_that_all_work_outside_the_sandbox_all_fail_inside() {
         report.split(' ').filter_map(|word| word.strip_prefix(mark)).map(String::from).collect()
     };
 
-    let refused = marked(confined(&build, Patience::default()), '-');
+    let refused = marked(confined(&build, Timeouts::default()), '-');
     assert_eq!(std::fs::read_to_string(&token).unwrap(), "secret");
     let worked = marked(Runner::new(&build), '+');
     assert_eq!(refused, worked);
@@ -62,13 +62,13 @@ fn attacks_that_all_work_outside_the_sandbox_all_fail_inside() {
 
 #[test]
 fn a_build_cannot_become_another_program() {
-    let said = complaint("BEFORE_READY=become_a_shell()", Patience::default());
+    let said = complaint("BEFORE_READY=become_a_shell()", Timeouts::default());
     assert!(said.contains("SIGSYS"), "{said}");
 }
 
 #[test]
-fn a_build_that_breeds_threads_is_ended() {
-    let said = complaint("MISCHIEF=threads", Patience::default());
+fn a_build_that_spawns_threads_is_ended() {
+    let said = complaint("MISCHIEF=threads", Timeouts::default());
     assert!(said.contains("threads of its own"), "{said}");
 }
 
@@ -79,25 +79,25 @@ fn a_build_of_executables_may_reserve_much_memory_but_is_ended_if_it_uses_it() {
     bytes.extend(reprise_plan::protocol::EXECUTABLES_MARK);
     std::fs::write(folder.path().join("marked"), bytes).unwrap();
     let build = import(&folder, folder.path().join("marked"));
-    let said = confined(&build, Patience::default()).catalog().unwrap_err().to_string();
+    let said = confined(&build, Timeouts::default()).catalog().unwrap_err().to_string();
     assert!(said.contains("more memory than a farm allows"), "{said}");
 }
 
 #[test]
 fn no_build_keeps_its_driver_waiting_for_ever() {
     let said =
-        complaint("BEFORE_READY=spin()", Patience { to_start: BRIEF, ..Patience::default() });
+        complaint("BEFORE_READY=spin()", Timeouts { to_start: BRIEF, ..Timeouts::default() });
     assert!(said.contains("not ready after 1s"), "{said}");
     for mischief in ["MISCHIEF=sleep_for_ever", "MISCHIEF=spin", "MISCHIEF=chatter"] {
-        let said = complaint(mischief, Patience { to_answer: BRIEF, ..Patience::default() });
+        let said = complaint(mischief, Timeouts { to_answer: BRIEF, ..Timeouts::default() });
         assert!(said.contains("took over 1s"), "{mischief}: {said}");
     }
 }
 
 #[test]
 fn what_a_build_says_is_bounded_and_checked() {
-    assert!(complaint("MISCHIEF=endless_line", Patience::default()).contains("over 8 MiB"));
-    assert!(complaint("MISCHIEF=gibberish", Patience::default()).contains("cannot understand"));
+    assert!(complaint("MISCHIEF=endless_line", Timeouts::default()).contains("over 8 MiB"));
+    assert!(complaint("MISCHIEF=gibberish", Timeouts::default()).contains("cannot understand"));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_file_that_is_no_executable_gets_a_clear_error() {
     let folder = tempfile::tempdir().unwrap();
     for contents in ["prose", "#!/bin/sh\nexit 0\n"] {
         let build = BuildCache::new(folder.path()).keep(contents.as_bytes()).unwrap();
-        let said = confined(&build, Patience::default()).catalog().unwrap_err().to_string();
+        let said = confined(&build, Timeouts::default()).catalog().unwrap_err().to_string();
         assert!(said.contains("cannot start the build"), "{said}");
     }
 }
@@ -119,7 +119,7 @@ fn a_machine_without_seccomp_is_refused() {
     let mut write = Command::new("sh");
     write.args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#]).arg(&emulated).arg(script);
     assert!(write.status().unwrap().success());
-    let refusal = Sandbox::new(emulated, Patience::default()).unwrap_err().to_string();
+    let refusal = Sandbox::new(emulated, Timeouts::default()).unwrap_err().to_string();
     assert!(refusal.contains("none will be run: cannot install a seccomp filter"), "{refusal}");
 }
 
@@ -128,7 +128,7 @@ fn traces_are_byte_identical_inside_and_outside() {
     let folder = tempfile::tempdir().unwrap();
     let build = import(&folder, &*CLEAN);
     let options = TraceOptions { states: true, bytes: true, ..TraceOptions::default() };
-    let mut runners = [Runner::new(&build), confined(&build, Patience::default())];
+    let mut runners = [Runner::new(&build), confined(&build, Timeouts::default())];
     for seed in 0..10 {
         let [outside, inside] = runners.each_mut().map(|runner| {
             let mut trace = Vec::new();
@@ -140,7 +140,7 @@ fn traces_are_byte_identical_inside_and_outside() {
 }
 
 #[test]
-fn every_leak_and_death_is_the_same_failure_inside_and_outside() {
+fn every_nondeterminism_and_crash_is_the_same_failure_inside_and_outside() {
     let source = Source {
         package: Some("reprise-testbed".into()),
         patches: vec!["../driver/tests/patches/unsafe-mishaps.patch".into()],
@@ -160,7 +160,7 @@ fn every_leak_and_death_is_the_same_failure_inside_and_outside() {
             plan.settings.insert(switch.clone(), 1);
             scope.spawn(move || {
                 // One run, since where two runs first differ is itself a matter of chance.
-                let runners = [Runner::new(build), confined(build, Patience::default())];
+                let runners = [Runner::new(build), confined(build, Timeouts::default())];
                 let [outside, inside] = runners.map(|runner| {
                     let run = runner.with_limits(limits).run(&Input::Plan(&plan)).unwrap();
                     run.failure.map(|failure| (failure.kind, failure.property, failure.symptom))

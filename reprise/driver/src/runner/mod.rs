@@ -1,7 +1,7 @@
 //! Makes, caches and supervises builds.
 //!
 //! A [`BuildCache`] compiles a [`Source`] into a [`Build`]. A [`Runner`] runs seeds and plans on
-//! that, in child processes, so that a crash, a hang or a leak is just another [`Run`].
+//! that, in child processes, so that a crash, a hang or a nondeterminism is just another [`Run`].
 //!
 //! ```no_run
 //! # use reprise_driver::runner::*;
@@ -21,6 +21,6 @@ pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mo
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub use run::{
-    Clue, Input, Keeper, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
-    SearchProcess, StepEnd, StepResult, Wait, unrepeated_in_search,
+    BisectStep, Input, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
+    SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
 };

@@ -11,7 +11,12 @@ use reprise_plan::FailureKind;
 const WIDTH: usize = 110;
 
 /// Shrinks a failed case, saves its plan, and explains it.
-pub fn tell(project: &Project, jobs: usize, case: Case, mut run: Run) -> Result<String, Error> {
+pub fn describe_failure(
+    project: &Project,
+    jobs: usize,
+    case: Case,
+    mut run: Run,
+) -> Result<String, Error> {
     let (Case { name, mut plan }, build) = (case, &project.build);
     let mut runner = Runner::new(build);
     let mut origin = format!("{name} on build {}", build.id().short());
@@ -28,7 +33,7 @@ pub fn tell(project: &Project, jobs: usize, case: Case, mut run: Run) -> Result<
             Err(error) => return Err(error.into()),
         }
     }
-    // `reprise verify` reads the build from the note's last words.
+    // `reprise verify` reads the build from the note's final message.
     plan.note = format!("From {name} of a test, on build {}", build.id().short());
     let path = project.save(&plan)?;
 

@@ -83,7 +83,7 @@ impl Simulation {
                 plan: story.plan(plan),
             })?;
             let catalog = Runner::new(&Project::of(&self.source)?.build).catalog()?;
-            story.check_told(&catalog, &outcomes).map_err(Error::Vacuous)?;
+            story.check_all_happened(&catalog, &outcomes).map_err(Error::Vacuous)?;
             Ok(outcomes)
         };
         or_panic(play())
@@ -133,7 +133,7 @@ impl Simulation {
         // Trouble in telling of a failure must not hide it.
         let summary = run.failure.as_ref().map_or("", |failure| &failure.summary);
         let bare = format!("{} fails: {summary}", case.name);
-        let report = report::tell(&project, self.jobs, case, run);
+        let report = report::describe_failure(&project, self.jobs, case, run);
         Err(Error::Failed(report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"))))
     }
 }

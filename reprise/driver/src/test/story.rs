@@ -204,7 +204,11 @@ impl Story {
     }
 
     /// Whether all that the story tells of came to pass, in one run or another.
-    pub(crate) fn check_told(&self, catalog: &Catalog, runs: &[Outcome]) -> Result<(), String> {
+    pub(crate) fn check_all_happened(
+        &self,
+        catalog: &Catalog,
+        runs: &[Outcome],
+    ) -> Result<(), String> {
         if let Some(Trigger { probe, .. }) = &self.trigger {
             return Err(format!("no fault follows `when({probe:?})`"));
         }

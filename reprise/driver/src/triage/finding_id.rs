@@ -1,7 +1,7 @@
 //! The names of findings.
 
 use crate::runner::BuildId;
-use crate::triage::Class;
+use crate::triage::FailureType;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,8 +14,11 @@ impl FindingId {
     /// Names for a symptom that is first seen on this build, to be tried in order until one is
     /// free. Every machine gives the same ones. The build is part of the name, so that a later
     /// bug with the same symptom gets another.
-    pub fn candidates(class: &Class, build: &BuildId) -> impl Iterator<Item = FindingId> {
-        let text = format!("{} {class} {build}", class.kind);
+    pub fn candidates(
+        failure_type: &FailureType,
+        build: &BuildId,
+    ) -> impl Iterator<Item = FindingId> {
+        let text = format!("{} {failure_type} {build}", failure_type.kind);
         (0u64..).map(move |attempt| {
             FindingId(format!("F-{:06x}", xxh3_64(format!("{text} {attempt}").as_bytes()) >> 40))
         })

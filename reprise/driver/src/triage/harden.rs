@@ -9,7 +9,7 @@ use std::ops::Range;
 const GENERATIONS: u64 = 4;
 const VARIATIONS: u64 = 64;
 /// How many of a generation's failing variations are scored.
-const CONTENDERS: usize = 6;
+const CANDIDATES: usize = 6;
 
 /// A plan and how reliably it fails.
 #[derive(Clone, Debug)]
@@ -42,7 +42,7 @@ pub fn try_lucks(
     runs.map(|(run, plan)| Ok(run.map_or_else(|| oracle.run(plan), Ok)?.failure)).collect()
 }
 
-/// Breeds the variation of a failing plan that most often breaks the same property under other
+/// Derives the variation of a failing plan that most often breaks the same property under other
 /// luck. It has the same faults, with more room around them.
 pub fn harden(oracle: &dyn Oracle, plan: &Plan) -> Result<Hardened, TriageError> {
     let property = oracle.run(plan)?.failure.ok_or(TriageError::Passes)?.property;
@@ -64,10 +64,10 @@ pub fn harden(oracle: &dyn Oracle, plan: &Plan) -> Result<Hardened, TriageError>
             .iter()
             .zip(&plans)
             .filter(|(run, _)| run.as_ref().is_some_and(|run| same(&run.failure)));
-        for (_, plan) in failing.take(CONTENDERS) {
-            let contender = score(plan)?;
-            if contender.failures > best.failures {
-                best = contender;
+        for (_, plan) in failing.take(CANDIDATES) {
+            let candidate = score(plan)?;
+            if candidate.failures > best.failures {
+                best = candidate;
             }
         }
     }

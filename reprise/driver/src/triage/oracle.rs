@@ -12,8 +12,8 @@ pub trait Oracle: Sync {
     /// Runs a plan once.
     fn run(&self, plan: &Plan) -> Result<Run, TriageError>;
 
-    /// Runs a plan once, under tight limits if it can. See [`Runner::run_impatiently`].
-    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+    /// Runs a plan once, under tight limits if it can. See [`Runner::run_with_tight_limits`].
+    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run(plan)
     }
 
@@ -33,7 +33,7 @@ pub enum TriageError {
     #[error("the run passes on this build, so there is nothing to shrink")]
     Passes,
     /// The plan's runs differ, so no experiment on it can be trusted.
-    #[error("the run is not deterministic, so it cannot be shrunk; fix that leak first")]
+    #[error("the run is not deterministic, so it cannot be shrunk; fix the nondeterminism first")]
     Nondeterministic,
     /// The oracle was told to stop.
     #[error("interrupted")]
@@ -91,8 +91,8 @@ impl Oracle for BuildOracle {
         self.on_a_runner(|runner| run(runner, &Input::Plan(plan)))
     }
 
-    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.on_a_runner(|runner| runner.run_impatiently(&Input::Plan(plan)))
+    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_runner(|runner| runner.run_with_tight_limits(&Input::Plan(plan)))
     }
 
     fn jobs(&self) -> usize {

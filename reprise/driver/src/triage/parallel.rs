@@ -45,7 +45,7 @@ pub(crate) fn run_until(
             }
             let result = match limits {
                 Limits::Real => oracle.run(&plans[index]),
-                Limits::Tight => oracle.run_impatiently(&plans[index]),
+                Limits::Tight => oracle.run_with_tight_limits(&plans[index]),
             };
             let result = match result {
                 Err(TriageError::Run(RunError::Invalid(_))) => Ok(None),

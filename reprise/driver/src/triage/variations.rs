@@ -5,7 +5,7 @@
 
 use crate::triage::parallel::run_all;
 use crate::triage::vary::vary;
-use crate::triage::{Class, Oracle, TriageError};
+use crate::triage::{FailureType, Oracle, TriageError};
 use reprise_plan::{Catalog, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ const EVENTS_MAX: u64 = 1_500_000;
 const GENERATIONS_MAX: usize = 4;
 const PARENTS_MAX: usize = 3;
 /// Where this many failures are expected, fewer than half of them come once in 400 times.
-const FAILURES_AMPLE: usize = 24;
+const FAILURES_ENOUGH: usize = 24;
 /// With fewer than this, a build that has the bug would too often pass them all.
 const FAILURES_MIN: usize = 5;
 
@@ -39,10 +39,10 @@ impl Variations {
     pub(crate) fn find(
         oracle: &dyn Oracle,
         plans: &[&Plan],
-        class: &Class,
+        failure_type: &FailureType,
     ) -> Result<Variations, TriageError> {
         for plan in plans {
-            let list = Variations::descended_from(oracle, plan, class)?;
+            let list = Variations::descended_from(oracle, plan, failure_type)?;
             if list.is_decisive() {
                 return Ok(list);
             }
@@ -53,21 +53,21 @@ impl Variations {
     fn descended_from(
         oracle: &dyn Oracle,
         plan: &Plan,
-        class: &Class,
+        failure_type: &FailureType,
     ) -> Result<Variations, TriageError> {
         let first = (0..).map(|number| vary(plan, oracle.catalog(), number));
-        let (_, mut parents) = failing(oracle, first, class, 1)?;
+        let (_, mut parents) = failing(oracle, first, failure_type, 1)?;
         let mut best = Variations::default();
         for _ in 1..GENERATIONS_MAX {
             parents.truncate(PARENTS_MAX);
             let list = Variations { parents, tried: RUNS_MAX, failed: 0 };
             let tried;
             (tried, parents) =
-                failing(oracle, list.plans(oracle.catalog()), class, FAILURES_AMPLE)?;
+                failing(oracle, list.plans(oracle.catalog()), failure_type, FAILURES_ENOUGH)?;
             if parents.len() > best.failed {
                 best = Variations { tried, failed: parents.len(), ..list };
             }
-            if 2 * best.failed >= FAILURES_AMPLE {
+            if 2 * best.failed >= FAILURES_ENOUGH {
                 break;
             }
         }
@@ -102,7 +102,7 @@ impl Variations {
 fn failing(
     oracle: &dyn Oracle,
     mut plans: impl Iterator<Item = Plan>,
-    class: &Class,
+    failure_type: &FailureType,
     enough: usize,
 ) -> Result<(usize, Vec<Plan>), TriageError> {
     let (mut tried, mut events, mut failed) = (0, 0, Vec::new());
@@ -115,7 +115,7 @@ fn failing(
         for (run, plan) in run_all(oracle, &round)?.runs.into_iter().zip(round) {
             let Some(run) = run else { continue };
             events += run.events;
-            if run.failure.is_some_and(|failure| Class::of(&failure) == *class) {
+            if run.failure.is_some_and(|failure| FailureType::of(&failure) == *failure_type) {
                 failed.push(plan);
             }
         }

@@ -9,18 +9,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
 const BURST_FACTOR: u32 = 100;
-/// Variations are bred from variations, so the background load needs a ceiling.
-const ARRIVALS_AMPLE: u64 = 2_000;
+/// Variations are derived from variations, so the background load needs a ceiling.
+const ARRIVALS_ENOUGH: u64 = 2_000;
 
 /// Numbered draws under one key.
-pub(crate) struct Draws {
+pub(crate) struct KeyedRng {
     key: u64,
     count: u64,
 }
 
-impl Draws {
-    pub fn new(luck: Seed, number: u64) -> Draws {
-        Draws { key: xxh3_64_with_seed(&number.to_le_bytes(), luck.0), count: 0 }
+impl KeyedRng {
+    pub fn new(luck: Seed, number: u64) -> KeyedRng {
+        KeyedRng { key: xxh3_64_with_seed(&number.to_le_bytes(), luck.0), count: 0 }
     }
 
     pub fn roll(&mut self) -> u64 {
@@ -32,8 +32,8 @@ impl Draws {
         self.roll() % limit.max(1)
     }
 
-    pub fn one_in(&mut self, odds: u64) -> bool {
-        self.below(odds) == 0
+    pub fn one_in(&mut self, count: u64) -> bool {
+        self.below(count) == 0
     }
 
     /// Up to `longest`, with each halving down to a thousandth of it equally likely.
@@ -45,7 +45,7 @@ impl Draws {
 
 /// The same plan with other luck throughout.
 pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
-    let luck = Seed(Draws::new(plan.luck, number).roll());
+    let luck = Seed(KeyedRng::new(plan.luck, number).roll());
     let mut rerolled = Plan { luck, luck_changes: Vec::new(), ..plan.clone() };
     timeline::rewind(&mut rerolled);
     rerolled
@@ -54,25 +54,25 @@ pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
 /// Variation `number` of a plan. It never has a shorter calm, or faults of another kind.
 pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     let mut varied = reroll(plan, number);
-    let draws = &mut Draws::new(varied.luck, number);
-    if draws.one_in(8) {
+    let rng = &mut KeyedRng::new(varied.luck, number);
+    if rng.one_in(8) {
         return varied;
     }
-    if !draws.one_in(4) {
-        restore_load(&mut varied, draws);
+    if !rng.one_in(4) {
+        restore_load(&mut varied, rng);
     }
     for fault in &mut varied.faults {
-        if draws.one_in(2) {
-            widen(fault, draws);
+        if rng.one_in(2) {
+            widen(fault, rng);
         }
     }
     // Timers that began at boot meet the faults in another phase.
-    let delay = draws.span(Span::secs(4));
+    let delay = rng.span(Span::secs(4));
     timeline::insert(&mut varied, Span::ZERO, delay);
-    if !varied.faults.is_empty() && draws.one_in(2) {
-        let fault = &varied.faults[draws.below(varied.faults.len() as u64) as usize];
-        let (at, length) = (fault.at.saturating_sub(timeline::TICK), draws.span(Span::secs(2)));
-        if draws.one_in(2) {
+    if !varied.faults.is_empty() && rng.one_in(2) {
+        let fault = &varied.faults[rng.below(varied.faults.len() as u64) as usize];
+        let (at, length) = (fault.at.saturating_sub(timeline::TICK), rng.span(Span::secs(2)));
+        if rng.one_in(2) {
             timeline::insert(&mut varied, at, length);
         } else {
             let from = at.saturating_sub(length).max(at / 2);
@@ -80,55 +80,55 @@ pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
             timeline::rewind(&mut varied);
         }
     }
-    if draws.one_in(4) {
-        add_bursts(&mut varied, draws);
+    if rng.one_in(4) {
+        add_bursts(&mut varied, rng);
     }
-    if draws.one_in(8) {
-        let turn = draws.below(catalog.nodes.into()) as u8;
-        let rotated = |node: NodeId| NodeId((node.0 + turn) % catalog.nodes);
+    if rng.one_in(8) {
+        let shift = rng.below(catalog.nodes.into()) as u8;
+        let rotated = |node: NodeId| NodeId((node.0 + shift) % catalog.nodes);
         varied.faults.iter_mut().for_each(|fault| renumber(fault, &rotated));
     }
-    if draws.one_in(2) {
-        varied.calm_at += draws.span(Span::secs(16));
+    if rng.one_in(2) {
+        varied.calm_at += rng.span(Span::secs(16));
     }
     varied
 }
 
-fn restore_load(plan: &mut Plan, draws: &mut Draws) {
+fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {
     let workload = &mut plan.workload;
     workload.skip_clients.clear();
-    if draws.one_in(2) {
+    if rng.one_in(2) {
         workload.skip_operations.clear();
     }
-    if !draws.one_in(4) {
+    if !rng.one_in(4) {
         workload.only_during = None;
     }
     let arrivals = u64::from(workload.rate) * plan.calm_at.as_micros() / 1_000_000;
-    if draws.one_in(4) && arrivals < ARRIVALS_AMPLE {
+    if rng.one_in(4) && arrivals < ARRIVALS_ENOUGH {
         workload.rate = workload.rate.saturating_mul(4);
     }
 }
 
 /// Puts operations in flight where faults strike and end.
-pub(crate) fn add_bursts(plan: &mut Plan, draws: &mut Draws) {
+pub(crate) fn add_bursts(plan: &mut Plan, rng: &mut KeyedRng) {
     let workload = &mut plan.workload;
     let copied = workload.bursts.iter().map(|burst| burst.rate).max();
     let rate = copied.unwrap_or(workload.rate.saturating_mul(BURST_FACTOR));
     for edge in plan.faults.iter().flat_map(|fault| [fault.at, fault.at + fault.lasts]) {
-        if draws.one_in(2) {
-            let lead = Span::millis(1 + draws.below(10));
+        if rng.one_in(2) {
+            let lead = Span::millis(1 + rng.below(10));
             workload.bursts.push(Burst { at: edge.saturating_sub(lead), lasts: lead * 2, rate });
         }
     }
 }
 
-fn widen(fault: &mut Fault, draws: &mut Draws) {
+fn widen(fault: &mut Fault, rng: &mut KeyedRng) {
     if is_window(&fault.action) {
-        let lead = draws.span(Span::secs(8)).min(fault.at / 2);
+        let lead = rng.span(Span::secs(8)).min(fault.at / 2);
         fault.at = fault.at - lead;
-        fault.lasts += lead + draws.span(Span::secs(8));
+        fault.lasts += lead + rng.span(Span::secs(8));
     } else {
-        fault.lasts += draws.span(fault.lasts.max(Span::millis(500)) * 2);
+        fault.lasts += rng.span(fault.lasts.max(Span::millis(500)) * 2);
     }
 }
 

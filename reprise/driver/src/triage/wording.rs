@@ -24,7 +24,7 @@ impl Wording {
     }
 }
 
-/// The words, less numbers, of a violation's summary and first lines of evidence. A death has none,
+/// The words, less numbers, of a violation's summary and first lines of evidence. A crash has none,
 /// since its symptom already says all that is not chance.
 pub(crate) fn words(failure: &Failure, lines: usize) -> impl Iterator<Item = &str> {
     let texts = [&failure.summary].into_iter().chain(failure.evidence.iter().take(lines));

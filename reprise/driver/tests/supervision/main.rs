@@ -1,11 +1,11 @@
 //! The runner against real builds of the testbed.
 
-mod answers;
 mod builds;
-mod deaths;
+mod crashes;
 mod edits;
-mod leaks;
 mod logging;
+mod nondeterminism;
+mod os_shim;
 mod replay;
 
 use reprise_driver::runner::{Build, BuildCache, Failure, Input, Limits, Run, Runner, Source};

@@ -1,7 +1,7 @@
 //! Runs repeat exactly, in any process and on any processor.
 
 use super::*;
-use reprise_driver::runner::{Clue, FailureKind, RunError};
+use reprise_driver::runner::{BisectStep, FailureKind, RunError};
 
 const OLD_PROCESSOR: &str = "qemu-x86_64 -cpu qemu64";
 
@@ -48,7 +48,7 @@ fn traces_and_failures_are_byte_identical_on_an_old_processor() {
     let mut there = Runner::new(&TESTBED).under(OLD_PROCESSOR);
     there.catalog().expect("this test needs qemu-x86_64, from the package qemu-user");
 
-    let mishaps = leaks::TRAPPED.map(|(mishap, _)| mishap);
+    let mishaps = nondeterminism::TRAPPED.map(|(mishap, _)| mishap);
     let deaths = ["die_by_exit", "die_by_memory", "die_by_stack_overflow", "die_by_deadlock"];
     let switches = ["bug_no_resend"; 12].into_iter().chain(mishaps).chain(deaths);
     let mut kinds = std::collections::BTreeSet::new();
@@ -88,11 +88,13 @@ fn a_dependence_on_the_processor_fails_a_replay_elsewhere_and_the_two_machines_l
     assert!(machines[0].compare_with_recorded(&plan, &here).is_ok());
     assert!(machines[1].compare_with_recorded(&plan, &there).is_err());
 
-    let mut clue = None;
+    let mut bisect_step = None;
     for turn in 0..5 {
-        clue = machines[turn % 2].next_clue(&plan, clue.as_ref()).unwrap().0;
+        bisect_step = machines[turn % 2].next_bisect_step(&plan, bisect_step.as_ref()).unwrap().0;
     }
-    let Some(Clue::Found { handler, evidence }) = clue else { panic!("{clue:?}") };
+    let Some(BisectStep::Found { handler, evidence }) = bisect_step else {
+        panic!("{bisect_step:?}")
+    };
     assert_eq!(handler.label, "Copy");
     let sides: Vec<_> = evidence.iter().filter(|line| line.contains(" side: ")).collect();
     assert!(sides.len() == 2 && sides.iter().all(|it| it.contains("sent")), "{evidence:#?}");

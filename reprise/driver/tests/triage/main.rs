@@ -1,6 +1,6 @@
 //! Triage against a toy whose bugs are a few rules each, so that the right answers are known.
 
-mod examine;
+mod analyse;
 mod shrink;
 mod toy;
 mod verify;

@@ -21,7 +21,7 @@ fn only_the_faults_that_matter_remain_and_idle_time_is_cut() {
 }
 
 #[test]
-fn a_lossy_spell_is_narrowed_to_one_message_and_the_load_to_one_client() {
+fn a_lossy_window_is_narrowed_to_one_message_and_the_load_to_one_client() {
     let toy = Toy::with(&[Bug::LostAck]);
     let shrunk = shrink(&toy, &plan(2, [fault(300, 1, loss(200_000))])).unwrap().plan;
     let [only] = &shrunk.faults[..] else { panic!("{}", shrunk.to_json()) };
@@ -71,7 +71,7 @@ fn a_run_that_dies_without_an_outcome_shrinks_too() {
 }
 
 #[test]
-fn a_failure_that_rests_on_long_history_is_retold_without_it() {
+fn a_failure_that_rests_on_long_history_is_reproduced_without_it() {
     let step = |at| fault(at, 1, Action::ClockBreak { micros: 1 });
     let original = plan(5, [step(20), step(210), fault(495, 0, Action::PowerLoss)]);
     let shrunk = shrink(&Toy::with(&[Bug::Fussy]), &original).unwrap().plan;

@@ -211,7 +211,7 @@ impl Oracle for Toy {
         self.run_within(plan, STORM_ROOM)
     }
 
-    fn run_impatiently(&self, plan: &Plan) -> Result<Run, TriageError> {
+    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run_within(plan, STORM_ROOM / 8)
     }
 }

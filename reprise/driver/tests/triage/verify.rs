@@ -44,8 +44,8 @@ fn a_seed_counts_against_a_fix_only_if_it_fails_in_the_old_way() {
     let fixed = Toy::with(&[Bug::Twin]);
     let verification = compare_with_seeds(Some(&before), &fixed, &plan, seeds.clone());
     assert_eq!((verification.verdict, verification.seeds), (Verdict::Fixed, 2));
-    let (class, other) = verification.others.first_key_value().unwrap();
-    assert_eq!(class.symptom, before.failure(&plan).unwrap().symptom);
+    let (failure_type, other) = verification.others.first_key_value().unwrap();
+    assert_eq!(failure_type.symptom, before.failure(&plan).unwrap().symptom);
     assert_eq!(fixed.culprit(&other.plan), Some(Bug::Twin));
 
     let mut patient = Toy::with(&[Bug::Impatient, Bug::Twin]);
@@ -77,7 +77,7 @@ fn a_fix_passes_the_variations_that_caught_the_old_build() {
 }
 
 #[test]
-fn bred_variations_do_not_swamp_a_correct_system() {
+fn derived_variations_do_not_swamp_a_correct_system() {
     let (before, mut after) = (Toy::with(&[Bug::Impatient]), Toy::with(&[]));
     let mut plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
     (plan.workload.rate, after.rate_max) = (1, 4);

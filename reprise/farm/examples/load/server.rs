@@ -1,7 +1,7 @@
 //! Coordinators, each in a process of its own, which is this program run again.
 
 use reprise_farm::api::{Client, NewToken, Role};
-use reprise_farm::coordinator::{Config, Coordinator, Record, Tls};
+use reprise_farm::coordinator::{Config, Coordinator, Database, Tls};
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -12,7 +12,7 @@ pub struct Servers {
     processes: Vec<Child>,
     urls: Vec<String>,
     folder: TempDir,
-    record: Record,
+    db: Database,
 }
 
 /// Serves until its input closes, if that is what this process was started for.
@@ -46,12 +46,12 @@ impl Servers {
             (process, url.unwrap().unwrap())
         };
         let (processes, urls) = (0..count).map(start).unzip();
-        Servers { processes, urls, folder, record: Record::open(database).unwrap() }
+        Servers { processes, urls, folder, db: Database::open(database).unwrap() }
     }
 
     pub fn token(&self, name: &str, role: Role) -> String {
         let token = NewToken::new(name, role);
-        self.record.create_token(&token).unwrap();
+        self.db.create_token(&token).unwrap();
         token.secret.0
     }
 
@@ -77,7 +77,7 @@ impl Servers {
     }
 
     /// How many turns they have taken, and for how many seconds those held the lock.
-    pub fn turns(&self) -> (f64, f64) {
+    pub fn transactions(&self) -> (f64, f64) {
         let token = format!("authorization: Bearer {}", self.token("metrics", Role::User));
         let mut curl = Command::new("curl");
         curl.args(["--silent", "--insecure", "--header", &token]);
@@ -87,7 +87,10 @@ impl Servers {
             let lines = metrics.lines().filter(|line| line.starts_with(name));
             lines.map(|line| number_after(name, line)).sum()
         };
-        (sum("reprise_coordinator_turns_total"), sum("reprise_coordinator_lock_seconds_total"))
+        (
+            sum("reprise_coordinator_transactions_total"),
+            sum("reprise_coordinator_lock_seconds_total"),
+        )
     }
 
     fn read(&self, file: &str) -> impl Iterator<Item = String> {

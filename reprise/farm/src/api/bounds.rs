@@ -1,9 +1,9 @@
 //! What a well-formed request may hold. A build can make a worker say almost anything.
 
-use crate::api::{CorpusPart, End, Exchange, NewToken, Piece, Submission};
+use crate::api::{CorpusPart, End, Exchange, LeaseUpdate, NewToken, Submission};
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, Tally};
-use reprise_driver::triage::Class;
+use reprise_driver::triage::FailureType;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,8 +14,8 @@ pub const REQUEST_BYTES_MAX: usize = 8 << 20;
 pub const BUILD_BYTES_MAX: usize = 64 << 20;
 /// The largest build, before that.
 pub const EXECUTABLE_BYTES_MAX: u64 = 512 << 20;
-/// The most pieces in one exchange.
-pub const PIECES_MAX: usize = 1024;
+/// The most updates in one exchange.
+pub const UPDATES_MAX: usize = 1024;
 /// The most entries in one [`CorpusPart`]. Even the largest fit in a request.
 pub const CORPUS_PART_ENTRIES_MAX: usize = 200;
 
@@ -76,28 +76,28 @@ impl Exchange {
         require(self.want <= 2 * self.cores, "`want` may be at most twice `cores`")?;
         require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
-        require(self.pieces.len() <= PIECES_MAX, "`pieces` may have at most 1024")?;
-        self.pieces.iter().try_for_each(Piece::check)
+        require(self.updates.len() <= UPDATES_MAX, "`pieces` may have at most 1024")?;
+        self.updates.iter().try_for_each(LeaseUpdate::check)
     }
 }
 
-impl Piece {
-    /// Says what is wrong with it, if anything. One such piece gets a whole exchange refused, so a
+impl LeaseUpdate {
+    /// Says what is wrong with it, if anything. One such update gets a whole exchange refused, so a
     /// worker asks first, and ends the lease as failed instead.
     pub fn check(&self) -> Result<(), String> {
         check_results(&self.batch)?;
         check_tally(&self.batch.tally)?;
         self.corpus.iter().try_for_each(CorpusPart::check)?;
-        require(self.batch.examinations.len() <= 1, "a piece may have one examination")?;
-        require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
-        self.batch.examinations.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
+        require(self.batch.analyses.len() <= 1, "an update may have one examination")?;
+        require(self.batch.rechecks.len() <= 1, "an update may have one recheck")?;
+        self.batch.analyses.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
         self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
         let mut plans = self.plans.values().chain(self.batch.plans.values());
         plans.try_for_each(|plan| within(1 << 20, "a plan", plan))?;
         match &self.end {
             Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
             Some(End::Repeated(repetition)) => within(1 << 20, "a repetition", repetition),
-            Some(End::Located(clue)) => within(256 << 10, "a part of a trace", clue),
+            Some(End::Located(bisect_step)) => within(256 << 10, "a part of a trace", bisect_step),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
             Some(End::Done) | None => Ok(()),
         }
@@ -105,36 +105,40 @@ impl Piece {
 }
 
 fn check_results(batch: &Batch) -> Result<(), String> {
-    require(batch.checked.len() <= 1, "a piece's seeds must be one range")?;
+    require(batch.checked.len() <= 1, "an update's seeds must be one range")?;
     let checked = batch.checked.first().map_or(0, |range| range.end - range.start);
     let totals = &batch.tally.totals;
-    require(checked <= 1 << 20, "a piece may have 1,048,576 seeds")?;
+    require(checked <= 1 << 20, "an update may have 1,048,576 seeds")?;
     require(
         totals.seeds_checked.checked_add(totals.guided.seeds) == Some(checked)
             && totals.seeds_failed == batch.failures.len() as u64
             && totals.guided.failed == batch.plans.len() as u64,
-        "a piece's tally must count its seeds and failures",
+        "an update's tally must count its seeds and failures",
     )?;
     let mut failing = BTreeSet::new();
     for (seed, signature) in &batch.failures {
         let is_own = batch.checked.contains(&seed.0) != batch.plans.contains_key(seed);
         let once = is_own && failing.insert(*seed);
-        require(once, "a failure must be of one of the piece's seeds or plans, and the only one")?;
-        require(batch.examples.contains_key(&signature.class), "a class must have an example")?;
-        require(signature.marks.numbers().len() <= 512, "a signature may have 512 marks")?;
+        require(once, "a failure must be of one of the update's seeds or plans, and the only one")?;
+        require(
+            batch.examples.contains_key(&signature.failure_type),
+            "a failure type must have an example",
+        )?;
+        require(signature.features.numbers().len() <= 512, "a signature may have 512 features")?;
     }
     let is_named = |(id, plan)| failing.contains(id) && *id == failure_id(plan);
     require(
         batch.plans.iter().all(is_named),
         "a short run's plan must be of a failure with its ID",
     )?;
-    for (class, example) in &batch.examples {
+    for (failure_type, example) in &batch.examples {
         let is_it = |(seed, signature): &(_, reprise_driver::triage::Signature)| {
-            *seed == example.seed && signature.class == *class
+            *seed == example.seed && signature.failure_type == *failure_type
         };
-        let genuine = Class::of(&example.failure) == *class && batch.failures.iter().any(is_it);
-        require(genuine, "an example must be one of the piece's failures")?;
-        within(8 << 10, "a failure's property and symptom", class)?;
+        let genuine =
+            FailureType::of(&example.failure) == *failure_type && batch.failures.iter().any(is_it);
+        require(genuine, "an example must be one of the update's failures")?;
+        within(8 << 10, "a failure's property and symptom", failure_type)?;
         within(256 << 10, "a failure", example)?;
     }
     Ok(())
@@ -145,15 +149,16 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let totals = &tally.totals;
     let slowest = totals.slowest_run.map_or(Duration::ZERO, |(time, _)| time);
     let times = [totals.cpu, totals.elapsed, slowest];
-    require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
+    require(times.iter().all(|&time| time <= TIME_MAX), "an update may cover a week")?;
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
-    let spreads = tally.spreads.values().flat_map(|spread| spread.values().copied());
-    let mut seeds = counts.map(|it| it.seeds).chain(spreads).chain([totals.seeds_measured]);
+    let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());
+    let mut seeds = counts.map(|it| it.seeds).chain(histograms).chain([totals.seeds_measured]);
     require(seeds.all(|seeds| seeds <= totals.seeds_checked), "a tally counts too many seeds")?;
-    let mut names = totals.stats.keys().chain(totals.faults.keys()).chain(tally.spreads.keys());
-    let sizes = [totals.stats.len(), totals.faults.len(), totals.probes.len(), tally.spreads.len()];
+    let mut names = totals.stats.keys().chain(totals.faults.keys()).chain(tally.histograms.keys());
+    let sizes =
+        [totals.stats.len(), totals.faults.len(), totals.probes.len(), tally.histograms.len()];
     require(
         sizes.iter().all(|&size| size <= NAMES_MAX) && names.all(|name| name.len() <= 256),
         "a tally may have 4096 stats, faults and probes, with names of 256 bytes",

@@ -44,7 +44,8 @@ pub enum Ending {
     /// It reached its budget, its time limit or its first failure.
     Limit,
     /// So many seeds have failed that more would tell nothing.
-    Flooded,
+    #[serde(rename = "flooded")]
+    TooManyFailures,
     /// It was cancelled.
     Cancelled,
     /// Workers could not run its build, for this reason.
@@ -56,7 +57,7 @@ impl fmt::Display for Ending {
         match self {
             Ending::Complete => f.pad("complete"),
             Ending::Limit => f.pad("reached its limit"),
-            Ending::Flooded => f.pad("stopped by too many failures"),
+            Ending::TooManyFailures => f.pad("stopped by too many failures"),
             Ending::Cancelled => f.pad("cancelled"),
             Ending::Broken(why) => write!(f, "could not be run: {why}"),
         }
@@ -96,7 +97,7 @@ pub struct Status {
     /// Those that have been shrunk.
     pub findings_shrunk: usize,
     /// The ways in which seeds have failed. [`Results::examples`] has one of each.
-    pub classes: usize,
+    pub failure_types: usize,
     /// CPU time spent.
     pub cpu: Duration,
     /// Real time since its first lease.
@@ -118,7 +119,7 @@ pub struct Results {
     pub catalog: Catalog,
     /// Its sums.
     pub totals: Totals,
-    /// The first failure of each class, in order of arrival.
+    /// The first failure of each failure type, in order of arrival.
     pub examples: Vec<Example>,
     /// Its findings, the most important first. Then other builds' findings that none of its seeds
     /// hit: gone, or known to fail still.
@@ -162,7 +163,7 @@ pub struct Confirmation {
     pub same: bool,
 }
 
-/// An account of a campaign's seeds, counted afresh from the record's rows.
+/// An account of a campaign's seeds, counted afresh from the database's rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Audit {
     /// The campaign.

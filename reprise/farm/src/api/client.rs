@@ -2,8 +2,8 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, FarmId, NewToken,
-    Orders, Overview, Results, Status, Submission, TokenInfo,
+    Audit, BUILD_BYTES_MAX, CorpusPart, EXECUTABLE_BYTES_MAX, Error, Exchange, ExchangeReply,
+    FarmId, NewToken, Overview, Results, Status, Submission, TokenInfo,
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
@@ -32,8 +32,8 @@ impl Client {
 
     /// Sets how long a call keeps trying, which is a minute by default. With zero, it tries each
     /// coordinator once.
-    pub fn with_patience(mut self, patience: Duration) -> Client {
-        self.0.patience = patience;
+    pub fn with_timeout(mut self, timeout: Duration) -> Client {
+        self.0.timeout = timeout;
         self
     }
 
@@ -118,7 +118,7 @@ impl Client {
     }
 
     /// Reports as a worker, and gets orders.
-    pub fn exchange(&self, exchange: &Exchange) -> Result<Orders, Error> {
+    pub fn exchange(&self, exchange: &Exchange) -> Result<ExchangeReply, Error> {
         self.post("/exchange", exchange)
     }
 

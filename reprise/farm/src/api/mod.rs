@@ -19,11 +19,11 @@
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
 //! | `GET /v1/overview` | user | | [`Overview`] |
-//! | `POST /v1/exchange` | worker | [`Exchange`] | [`Orders`] |
+//! | `POST /v1/exchange` | worker | [`Exchange`] | [`ExchangeReply`] |
 //! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
 //! | `POST /v1/tokens/N/revoke` | admin | | |
 //!
-//! A refusal has a [`Problem`] for its body. Status 503 means "try again, here or elsewhere".
+//! An error response has a [`ErrorBody`] for its body. Status 503 means "try again, here or elsewhere".
 
 mod bounds;
 mod campaign;
@@ -35,14 +35,16 @@ mod transport;
 mod work;
 
 pub use bounds::{
-    BUILD_BYTES_MAX, CORPUS_PART_ENTRIES_MAX, EXECUTABLE_BYTES_MAX, PIECES_MAX, REQUEST_BYTES_MAX,
+    BUILD_BYTES_MAX, CORPUS_PART_ENTRIES_MAX, EXECUTABLE_BYTES_MAX, REQUEST_BYTES_MAX, UPDATES_MAX,
 };
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
 pub use client::Client;
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
-pub use overview::{Canary, Interval, Overview, Standing, WorkerView};
+pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
-pub use transport::{Error, Problem, cryptography};
-pub use work::{Assignment, CorpusPart, End, Exchange, Orders, Piece, Repetition, Task, Witness};
+pub use transport::{Error, ErrorBody, cryptography};
+pub use work::{
+    Assignment, CorpusPart, End, Exchange, ExchangeReply, LeaseUpdate, Repetition, SpotCheck, Task,
+};

@@ -15,7 +15,7 @@ pub struct Overview {
     /// Every unfinished campaign and the latest finished ones, the latest first. No canaries.
     pub campaigns: Vec<Status>,
     /// The latest sighting of each recent finding, the latest first.
-    pub findings: Vec<Standing>,
+    pub findings: Vec<FindingSummary>,
     /// The workers heard from in the last hour, by name.
     pub workers: Vec<WorkerView>,
     /// The last hour's work, the earliest first. Intervals with none are left out.
@@ -36,7 +36,7 @@ pub struct Overview {
 
 /// A finding in brief.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standing {
+pub struct FindingSummary {
     /// Its name.
     pub id: FindingId,
     /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise as
@@ -62,16 +62,16 @@ pub struct Standing {
     pub ignored: bool,
 }
 
-impl Standing {
+impl FindingSummary {
     /// The brief form of a campaign's finding.
-    pub fn of(finding: &Finding, label: Label, campaign: FarmId) -> Standing {
-        Standing {
+    pub fn of(finding: &Finding, label: Label, campaign: FarmId) -> FindingSummary {
+        FindingSummary {
             id: finding.id.clone(),
             label,
             campaign,
-            kind: finding.class.kind,
-            property: finding.class.property.clone(),
-            symptom: finding.class.symptom.clone(),
+            kind: finding.failure_type.kind,
+            property: finding.failure_type.property.clone(),
+            symptom: finding.failure_type.symptom.clone(),
             summary: finding.failure.summary.chars().take(1000).collect(),
             seeds: finding.seeds,
             shrunk: finding.shrunk,

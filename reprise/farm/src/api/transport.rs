@@ -22,9 +22,9 @@ const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 const ANSWER_BYTES_MAX: u64 = 256 << 20;
 
-/// The body of a refusal.
+/// The body of an error response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Problem {
+pub struct ErrorBody {
     /// What is wrong, for a person to read.
     pub error: String,
 }
@@ -66,7 +66,7 @@ pub(crate) struct Transport {
     current: Arc<AtomicUsize>,
     token: String,
     stall: Duration,
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Transport {
@@ -91,7 +91,7 @@ impl Transport {
             urls,
             token: format!("Bearer {token}"),
             stall: STALL,
-            patience: Duration::from_secs(60),
+            timeout: Duration::from_secs(60),
         })
     }
 
@@ -116,7 +116,7 @@ impl Transport {
                     }
                 }
             }
-            if start.elapsed() >= self.patience {
+            if start.elapsed() >= self.timeout {
                 return Err(Error::Unreachable(troubles.join("; ")));
             }
             // With jitter, so that a thousand workers do not all come back at once.
@@ -150,7 +150,7 @@ impl Transport {
         if status.is_success() {
             return Ok(answer);
         }
-        let problem = serde_json::from_slice::<Problem>(&answer);
+        let problem = serde_json::from_slice::<ErrorBody>(&answer);
         let message = problem.map_or_else(|_| format!("HTTP status {status}"), |it| it.error);
         if status.is_server_error() || status == 408 {
             return Err(Error::Unreachable(message));
@@ -202,7 +202,7 @@ fn an_answer_that_stops_coming_is_given_up() {
         stream
     });
     let mut transport = Transport::new(&url, "token", None).unwrap();
-    (transport.stall, transport.patience) = (Duration::from_millis(200), Duration::ZERO);
+    (transport.stall, transport.timeout) = (Duration::from_millis(200), Duration::ZERO);
     let error = transport.send(Method::GET, "/builds/any", &[], Load::Bulk).unwrap_err();
     assert!(error.to_string().ends_with("timeout: per read"), "{error}");
     drop(coordinator.join());

@@ -1,14 +1,14 @@
 //! What workers and coordinators say to each other.
 //!
 //! A worker has one request, the [`Exchange`], which is its heartbeat, its report and its plea for
-//! work. It makes one at a time: when [`Orders::again_in`] has passed, or sooner if a lease has
+//! work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or sooner if a lease has
 //! ended, a seed has failed or a core is about to idle.
 
 use crate::api::{FarmId, Key, LeaseId};
 use reprise_campaign::guided::Entry;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
-use reprise_driver::runner::{BuildId, Clue, Limits};
-use reprise_driver::triage::Class;
+use reprise_driver::runner::{BisectStep, BuildId, Limits};
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Failure, Plan, Seed, Shares, TraceHash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,24 +30,25 @@ pub struct Exchange {
     /// Whether it is stopping, so that no work should wait for it.
     #[serde(default)]
     pub leaving: bool,
-    /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
+    /// Every lease that it has: waiting, running, or with updates not yet acknowledged.
     pub holding: Vec<LeaseId>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
-    /// Results, each lease's in order. Once sent, a piece is sent unchanged until [`Orders`] come.
-    pub pieces: Vec<Piece>,
+    /// Results, each lease's in order. Once sent, an update is sent unchanged until [`ExchangeReply`] come.
+    #[serde(rename = "pieces")]
+    pub updates: Vec<LeaseUpdate>,
 }
 
-/// The answer to an [`Exchange`]. It acknowledges all of its pieces: each is durably recorded, or
+/// The answer to an [`Exchange`]. It acknowledges all of its updates: each is durably recorded, or
 /// was already, or belongs to a withdrawn lease, of which only the failures are recorded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Orders {
+pub struct ExchangeReply {
     /// New leases. One whose first announcement was lost is announced again.
     pub assignments: Vec<Assignment>,
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
-    pub wind_up: Vec<LeaseId>,
+    pub drain: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
-    /// those of their pieces that have failures.
+    /// those of their updates that have failures.
     pub withdrawn: Vec<LeaseId>,
     /// When to make the next exchange, at the latest.
     pub again_in: Duration,
@@ -107,16 +108,16 @@ pub enum Task {
     Seeds {
         /// The seeds.
         seeds: SeedRange,
-        /// The classes of failure for which [`Piece::plans`] need have nothing.
-        known: Vec<Class>,
+        /// The failure types for which [`LeaseUpdate::plans`] need have nothing.
+        known: Vec<FailureType>,
     },
-    /// Shrink this seed. The answer is one of [`Batch::examinations`], with [`Piece::witness`] from
+    /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`LeaseUpdate::spot_check`] from
     /// the check of the shrunk plan.
     Shrink(Seed),
     /// Check again what another machine did. The answer is [`End::Repeated`].
     Repeat {
         /// The seed to check, if there is no plan, and the hash that it had.
-        witness: Witness,
+        spot_check: SpotCheck,
         /// The plan to check.
         plan: Option<Box<Plan>>,
     },
@@ -128,7 +129,7 @@ pub enum Task {
         /// The hash that its run had on the machine whose turn it is.
         trace_hash: TraceHash,
         /// The other machine's latest answer.
-        clue: Option<Clue>,
+        bisect_step: Option<BisectStep>,
     },
     /// Run another build's finding. The answer is in [`Batch::rechecks`].
     Recheck(Box<RecheckTask>),
@@ -138,42 +139,42 @@ pub enum Task {
 
 /// Some results of a lease, which are recorded together or not at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Piece {
+pub struct LeaseUpdate {
     /// The lease.
     pub lease: LeaseId,
-    /// Its place among that lease's pieces, from 0.
+    /// Its place among that lease's updates, from 0.
     pub number: u32,
-    /// The results. Its seeds carry on from the last piece's. Its tally has their CPU time, or the
+    /// The results. Its seeds carry on from the last update's. Its tally has their CPU time, or the
     /// task's, and as `elapsed` the real time for which they held the core.
     pub batch: Batch,
-    /// The [`Goal::plan`] of each of the batch's examples, unless its class is known or the batch
+    /// The [`Goal::plan`] of each of the batch's examples, unless its failure type is known or the batch
     /// has the plan.
     pub plans: BTreeMap<Seed, Plan>,
     /// One of the batch's passes, if it has any, which may be repeated on another machine.
-    pub witness: Option<Witness>,
+    pub spot_check: Option<SpotCheck>,
     /// What the lease's search has to add to the farm's corpus. It may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
-    /// How the lease ends, if this is its last piece.
+    /// How the lease ends, if this is its last update.
     pub end: Option<End>,
 }
 
-impl Piece {
+impl LeaseUpdate {
     /// The plan of one of its failures, if it has that.
     pub fn plan_of(&self, seed: Seed) -> Option<&Plan> {
         self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
     }
 
-    /// A piece with nothing in it yet.
-    pub fn new(lease: LeaseId, number: u32) -> Piece {
+    /// An update with nothing in it yet.
+    pub fn new(lease: LeaseId, number: u32) -> LeaseUpdate {
         let (batch, plans) = Default::default();
-        Piece { lease, number, batch, plans, witness: None, corpus: None, end: None }
+        LeaseUpdate { lease, number, batch, plans, spot_check: None, corpus: None, end: None }
     }
 }
 
 /// What a run's trace was on one machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct SpotCheck {
     /// The seed that it came from.
     pub seed: Seed,
     /// The hash of its trace.
@@ -191,7 +192,7 @@ pub enum End {
     /// The answer to [`Task::Repeat`].
     Repeated(Box<Repetition>),
     /// The answer to [`Task::Locate`]. There is none if the run had another hash this time.
-    Located(Option<Clue>),
+    Located(Option<BisectStep>),
     /// The answer to [`Task::Diagram`]: a page of HTML that stands alone.
     Drawn(String),
 }

@@ -1,9 +1,9 @@
 //! Who is asking. A handler states the rights that it needs by the type of its argument.
 
 use crate::api::{Role, TokenInfo};
-use crate::coordinator::app::{App, Lane, in_time};
-use crate::coordinator::refusal::Refusal;
-use crate::database::{Record, Tokens};
+use crate::coordinator::api_error::ApiError;
+use crate::coordinator::app::{App, Queue, in_time};
+use crate::database::{Database, Tokens};
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -12,51 +12,55 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a revoked token may still work.
-const TRUST: Duration = Duration::from_secs(2);
+const TOKEN_CACHE_AGE: Duration = Duration::from_secs(2);
 
 impl App {
     /// The token with this fingerprint, if it has one of these roles.
-    pub async fn authorise(&self, fingerprint: &str, roles: &[Role]) -> Result<TokenInfo, Refusal> {
+    pub async fn authorise(
+        &self,
+        fingerprint: &str,
+        roles: &[Role],
+    ) -> Result<TokenInfo, ApiError> {
         // One that is not known may have been made just now, through another coordinator.
-        for age in [TRUST, Duration::ZERO] {
-            let fetch = self.ask(Lane::Read, Record::tokens_by_secret);
+        for age in [TOKEN_CACHE_AGE, Duration::ZERO] {
+            let fetch = self.ask(Queue::Read, Database::tokens_by_hash);
             match in_time(self.tokens.get(age, fetch)).await?.find(fingerprint) {
                 Some(token) if roles.contains(&token.role) => return Ok(token.clone()),
                 Some(TokenInfo { role, .. }) => {
                     let why = format!("this needs a token for the role {}, not {role}", roles[0]);
-                    return Err(Refusal(StatusCode::FORBIDDEN, why));
+                    return Err(ApiError(StatusCode::FORBIDDEN, why));
                 }
                 None => {}
             }
         }
         let why = "the token is unknown or revoked; set REPRISE_TOKEN to one of this farm's";
-        Err(Refusal(StatusCode::UNAUTHORIZED, why.into()))
+        Err(ApiError(StatusCode::UNAUTHORIZED, why.into()))
     }
 }
 
-fn bearer(parts: &Parts) -> Result<&str, Refusal> {
+fn bearer(parts: &Parts) -> Result<&str, ApiError> {
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     header.and_then(|it| it.strip_prefix("Bearer ")).ok_or_else(|| {
         let why = "this needs a token; set REPRISE_TOKEN, or send `Authorization: Bearer TOKEN`";
-        Refusal(StatusCode::UNAUTHORIZED, why.into())
+        ApiError(StatusCode::UNAUTHORIZED, why.into())
     })
 }
 
-macro_rules! askers {
+macro_rules! role_extractors {
     ($($name:ident: $roles:expr;)*) => {$(
         pub(crate) struct $name(pub TokenInfo);
 
         impl FromRequestParts<Arc<App>> for $name {
-            type Rejection = Refusal;
+            type Rejection = ApiError;
 
-            async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Refusal> {
+            async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, ApiError> {
                 app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await.map($name)
             }
         }
     )*};
 }
 
-askers! {
+role_extractors! {
     User: [Role::User, Role::Admin];
     Worker: [Role::Worker];
     Admin: [Role::Admin];

@@ -1,8 +1,8 @@
 //! Reads what a request carries, within limits, and only after its token has been checked.
 
 use crate::api::REQUEST_BYTES_MAX;
+use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, in_time};
-use crate::coordinator::refusal::Refusal;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
@@ -24,18 +24,18 @@ pub(crate) struct Message {
 }
 
 impl Message {
-    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
         // Keeping track of the field that is being read is slow, so it is done only to complain.
-        let complain = |_| axum::Json::from_bytes(&self.bytes).map(|json| json.0);
-        let parsed = serde_json::from_slice(&self.bytes).or_else(complain);
-        parsed.map_err(|rejection| Refusal::malformed(rejection.body_text()))
+        let locate_error = |_| axum::Json::from_bytes(&self.bytes).map(|json| json.0);
+        let parsed = serde_json::from_slice(&self.bytes).or_else(locate_error);
+        parsed.map_err(|rejection| ApiError::malformed(rejection.body_text()))
     }
 }
 
 impl FromRequest<Arc<App>> for Message {
-    type Rejection = Refusal;
+    type Rejection = ApiError;
 
-    async fn from_request(request: Request, app: &Arc<App>) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, app: &Arc<App>) -> Result<Self, ApiError> {
         let size = declared_size(request.body(), REQUEST_BYTES_MAX)?;
         let room = Arc::clone(&app.body_bytes).acquire_many_owned(size as u32);
         let room = in_time(async { Ok(room.await.expect("it is never closed")) }).await?;
@@ -53,38 +53,38 @@ impl FromRequest<Arc<App>> for Message {
 pub(crate) struct Named<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Named<T> {
-    type Rejection = Refusal;
+    type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let path = Path::from_request_parts(parts, state).await;
-        path.map(|Path(name)| Named(name)).map_err(|it| Refusal::malformed(it.body_text()))
+        path.map(|Path(name)| Named(name)).map_err(|it| ApiError::malformed(it.body_text()))
     }
 }
 
-fn too_large(limit: usize) -> Refusal {
+fn too_large(limit: usize) -> ApiError {
     let why = format!("this request may carry at most {} MiB", limit >> 20);
-    Refusal(StatusCode::PAYLOAD_TOO_LARGE, why)
+    ApiError(StatusCode::PAYLOAD_TOO_LARGE, why)
 }
 
 /// A body that does not say is taken to be as large as it may be.
-fn declared_size(body: &Body, limit: usize) -> Result<usize, Refusal> {
+fn declared_size(body: &Body, limit: usize) -> Result<usize, ApiError> {
     let size = body.size_hint().upper().unwrap_or(limit as u64);
     if size <= limit as u64 { Ok(size as usize) } else { Err(too_large(limit)) }
 }
 
-/// Hands over a body piece by piece, unless it is too large or too slow.
+/// Hands over a body chunk by chunk, unless it is too large or too slow.
 pub(crate) async fn receive(
     body: Body,
     limit: usize,
-    mut take: impl FnMut(Bytes) -> Result<(), Refusal>,
-) -> Result<(), Refusal> {
+    mut take: impl FnMut(Bytes) -> Result<(), ApiError>,
+) -> Result<(), ApiError> {
     declared_size(&body, limit)?;
     let (start, mut chunks, mut size) = (Instant::now(), body.into_data_stream(), 0);
-    let slow = |_| Refusal(StatusCode::REQUEST_TIMEOUT, "the request came too slowly".into());
+    let slow = |_| ApiError(StatusCode::REQUEST_TIMEOUT, "the request came too slowly".into());
     loop {
         let deadline = (start + EACH_BYTE * size as u32).min(Instant::now()) + HEAD_START;
         let next = tokio::time::timeout_at(deadline.into(), chunks.next()).await.map_err(slow)?;
-        let Some(chunk) = next.transpose().map_err(Refusal::malformed)? else { return Ok(()) };
+        let Some(chunk) = next.transpose().map_err(ApiError::malformed)? else { return Ok(()) };
         size += chunk.len();
         if size > limit {
             return Err(too_large(limit));

@@ -19,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 const CONNECTIONS_MAX: usize = 16_384;
 const BUFFER_BYTES: usize = 32 << 10;
 /// How long a connection may say nothing. Clients drop theirs sooner.
-const SILENCE: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) fn acceptor(Tls { certificate, key }: &Tls) -> Result<TlsAcceptor, Error> {
     let bad = |path: &Path, why: &dyn ToString| Error::Tls(path.into(), why.to_string());
@@ -56,17 +56,17 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
         let (tls, router) = (tls.clone(), router.clone());
         tokio::spawn(async move {
             let _place = place;
-            let Some(tls) = tls else { return converse(stream, router).await };
-            if let Ok(Ok(stream)) = tokio::time::timeout(SILENCE, tls.accept(stream)).await {
-                converse(stream, router).await;
+            let Some(tls) = tls else { return serve_connection(stream, router).await };
+            if let Ok(Ok(stream)) = tokio::time::timeout(IDLE_TIMEOUT, tls.accept(stream)).await {
+                serve_connection(stream, router).await;
             }
         });
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(BUFFER_BYTES);
     // A connection that breaks is its client's to mend.
     let _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
 }

@@ -2,9 +2,9 @@
 //! from the database, so every coordinator reports the same, and they must not be summed.
 
 use crate::api::Overview;
+use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::App;
 use crate::coordinator::auth::User;
-use crate::coordinator::refusal::Refusal;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -50,8 +50,8 @@ pub(crate) async fn count(State(app): State<Arc<App>>, request: Request, next: N
 
 pub(crate) async fn scrape(
     State(app): State<Arc<App>>,
-    user: Result<User, Refusal>,
-) -> Result<impl IntoResponse, Refusal> {
+    user: Result<User, ApiError>,
+) -> Result<impl IntoResponse, ApiError> {
     let mut registry = Registry::with_prefix("reprise");
     let own = registry.sub_registry_with_prefix("coordinator");
     let age = app.swept.lock().expect("nothing panics over it").elapsed().as_secs_f64();
@@ -60,9 +60,9 @@ pub(crate) async fn scrape(
         Ok(_) => {
             own.register("requests", "Requests answered", app.requests.answered.clone());
             own.register("request_seconds", "Time taken to answer", app.requests.seconds.clone());
-            let turns = app.record.turns_taken();
-            own.register("turns", "Transactions that wrote", ConstCounter::new(turns.count));
-            let held = ConstCounter::new(turns.held.as_secs_f64());
+            let stats = app.db.transaction_stats();
+            own.register("transactions", "Transactions that wrote", ConstCounter::new(stats.count));
+            let held = ConstCounter::new(stats.held.as_secs_f64());
             own.register("lock_seconds", "Time for which they kept other writers out", held);
             if let Ok(farm) = app.overview().await {
                 describe(registry.sub_registry_with_prefix("farm"), &farm);
@@ -70,8 +70,8 @@ pub(crate) async fn scrape(
         }
         // With no database no token can be checked, and that is when the age is wanted. It is no
         // secret: `/readyz` tells it too.
-        Err(Refusal(StatusCode::SERVICE_UNAVAILABLE, _)) => {}
-        Err(refusal) => return Err(refusal),
+        Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) => {}
+        Err(api_error) => return Err(api_error),
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string has room");

@@ -4,22 +4,22 @@
 //! holds is a copy of something in the database, so any number may run, and any may be killed. It
 //! decides nothing about leases or shares, and never runs a build.
 
+mod api_error;
 mod app;
 mod auth;
+mod batcher;
 mod body;
-mod chores;
+mod build_cache;
+mod cached;
 mod listener;
+mod maintenance;
 mod metrics;
-mod recent;
-mod refusal;
 mod routes;
-mod shelf;
-mod turns;
 
-pub use crate::database::{Error as RecordError, Record, Settings, Tokens};
+pub use crate::database::{Database, Error as DatabaseError, Settings, Tokens};
 
 use app::App;
-use chores::Chores;
+use maintenance::Maintenance;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
 /// Long enough for the database to fail over.
-const STARTING_PATIENCE: Duration = Duration::from_secs(45);
+const STARTING_TIMEOUT: Duration = Duration::from_secs(45);
 /// They only move bytes. With more, waking them costs more than their work.
 const THREADS: usize = 2;
 
@@ -66,7 +66,7 @@ impl Config {
 pub enum Error {
     /// The database could not be opened.
     #[error(transparent)]
-    Record(#[from] RecordError),
+    Database(#[from] DatabaseError),
     /// The address could not be had.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, std::io::Error),
@@ -79,7 +79,7 @@ pub enum Error {
 pub struct Coordinator {
     url: String,
     runtime: Runtime,
-    chores: Chores,
+    maintenance: Maintenance,
 }
 
 impl Coordinator {
@@ -101,13 +101,13 @@ impl Coordinator {
             tracing::warn!(url, "serving beyond this machine without TLS; tokens can be overheard");
         }
 
-        let record = open(&config.database)?.with_settings(config.settings);
-        record.sweep()?;
-        let app = App::new(record);
-        let chores = Chores::start(&app);
+        let db = open(&config.database)?.with_settings(config.settings);
+        db.sweep()?;
+        let app = App::new(db);
+        let maintenance = Maintenance::start(&app);
         runtime.spawn(listener::serve(socket, tls, routes::router(app)));
         tracing::info!(url, "serving");
-        Ok(Coordinator { url, runtime, chores })
+        Ok(Coordinator { url, runtime, maintenance })
     }
 
     /// Where it is serving.
@@ -118,15 +118,15 @@ impl Coordinator {
     /// Stops at once. Requests under way get no answer, and their senders repeat them elsewhere.
     pub fn stop(self) {
         self.runtime.shutdown_background();
-        drop(self.chores);
+        drop(self.maintenance);
     }
 }
 
-fn open(database: &str) -> Result<Record, RecordError> {
+fn open(database: &str) -> Result<Database, DatabaseError> {
     let start = Instant::now();
     loop {
-        match Record::open(database) {
-            Err(RecordError::Unavailable(why)) if start.elapsed() < STARTING_PATIENCE => {
+        match Database::open(database) {
+            Err(DatabaseError::Unavailable(why)) if start.elapsed() < STARTING_TIMEOUT => {
                 tracing::warn!(why, "waiting for the database");
                 std::thread::sleep(Duration::from_secs(1));
             }

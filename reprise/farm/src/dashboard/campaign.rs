@@ -1,6 +1,6 @@
 //! One campaign: what it found, and what it never exercised.
 
-use crate::api::{Ending, FindingView, Results, Standing};
+use crate::api::{Ending, FindingSummary, FindingView, Results};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
     Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
@@ -8,17 +8,17 @@ use crate::dashboard::parts::{
 };
 use crate::dashboard::words::span;
 use maud::{Markup, html};
-use reprise_campaign::figures::{abridged, counted, grouped, percent};
-use reprise_campaign::{Coverage, Firings};
+use reprise_campaign::numbers::{abridged, counted, grouped, percent};
+use reprise_campaign::{Coverage, HitCount};
 
 /// One campaign's results so far, for the reader of this name.
 pub fn campaign(reader: &str, results: &Results) -> String {
     let status = &results.status;
     let (tone, stage) = stage(status);
     let coverage = results.coverage();
-    let in_brief = |it: &FindingView| Standing::of(&it.finding, it.label, it.campaign);
-    let trail = [(status.id.to_string(), campaign_address(status.id))];
-    Frame { reader: Some(reader), trail: &trail, live: !status.finished }.around(html! {
+    let in_brief = |it: &FindingView| FindingSummary::of(&it.finding, it.label, it.campaign);
+    let breadcrumbs = [(status.id.to_string(), campaign_address(status.id))];
+    Frame { reader: Some(reader), breadcrumbs: &breadcrumbs, live: !status.finished }.around(html! {
         div.lead {
             h1 { (status.id) (badge(tone, stage)) }
             p.soft {
@@ -27,8 +27,8 @@ pub fn campaign(reader: &str, results: &Results) -> String {
                 (status.goal.profile.as_ref().map_or("reference", |profile| &profile.name))
             }
         }
-        @if let Some(ending @ (Ending::Broken(_) | Ending::Flooded)) = &status.ending {
-            p.notice.bad { "This campaign " @if *ending == Ending::Flooded { "was " } (ending) }
+        @if let Some(ending @ (Ending::Broken(_) | Ending::TooManyFailures)) = &status.ending {
+            p.notice.bad { "This campaign " @if *ending == Ending::TooManyFailures { "was " } (ending) }
         }
         (tiles(results))
         (findings(&results.findings.iter().map(in_brief).collect::<Vec<_>>()))
@@ -36,8 +36,8 @@ pub fn campaign(reader: &str, results: &Results) -> String {
         @if results.totals.seeds_measured > 0 {
             (never_hit(&coverage, results.totals.seeds_measured))
             div.columns.even {
-                (firings("probes", "Probes", &coverage.probes))
-                (firings("faults", "Faults", &[coverage.faults, coverage.buggify_sites].concat()))
+                (hits("probes", "Probes", &coverage.probes))
+                (hits("faults", "Faults", &[coverage.faults, coverage.buggify_sites].concat()))
             }
         }
     })
@@ -68,9 +68,9 @@ fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
         table {
             tr { th { "Finding" } th {} th { "What became of its failures" } }
             @for it in rechecks { tr {
-                @if let Some(standing) = it.label() {
+                @if let Some(state) = it.label() {
                     td { a href=(finding_address(status.id, &it.id)) { code { (it.id) } } }
-                    td { (label(standing)) }
+                    td { (label(state)) }
                 } @else {
                     td { code { (it.id) } }
                     td { (badge(Tone::Quiet, "undecided")) }
@@ -104,9 +104,9 @@ fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {
     card("never", "Never hit", note, if never.is_empty() { none() } else { list })
 }
 
-fn firings(id: &str, title: &str, all: &[Firings]) -> Markup {
-    let mut hit: Vec<_> = all.iter().filter(|firings| firings.seeds > 0).collect();
-    hit.sort_by_key(|firings| firings.seeds);
+fn hits(id: &str, title: &str, all: &[HitCount]) -> Markup {
+    let mut hit: Vec<_> = all.iter().filter(|hits| hits.seeds > 0).collect();
+    hit.sort_by_key(|hits| hits.seeds);
     let table = html! {
         table {
             tr { th { "Name" } th.number { "Times" } th { "Share of seeds" } }

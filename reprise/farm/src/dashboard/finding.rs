@@ -4,13 +4,13 @@ use crate::api::{Confirmation, FindingView};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{Tone, badge, campaign_address, card, finding_address, label};
 use maud::{Markup, html};
-use reprise_campaign::figures::counted;
+use reprise_campaign::numbers::counted;
 
 /// A finding, for the reader of this name. Its diagram is expected at its address and `/diagram`.
 pub fn finding(reader: &str, view: &FindingView) -> String {
     let (finding, failure) = (&view.finding, &view.finding.failure);
     let address = finding_address(view.campaign, &finding.id);
-    let trail = [
+    let breadcrumbs = [
         (view.campaign.to_string(), campaign_address(view.campaign)),
         (finding.id.to_string(), address.clone()),
     ];
@@ -18,7 +18,7 @@ pub fn finding(reader: &str, view: &FindingView) -> String {
         div.inside { pre { (failure.summary) @for line in &failure.evidence { "\n" (line) } } }
     };
     // Once there is a diagram, a reload would lose the reader's place in it.
-    Frame { reader: Some(reader), trail: &trail, live: !view.has_diagram }.around(html! {
+    Frame { reader: Some(reader), breadcrumbs: &breadcrumbs, live: !view.has_diagram }.around(html! {
         div.heading {
             div.lead {
                 h1 {

@@ -8,13 +8,13 @@ pub struct Frame<'a> {
     /// Who is signed in.
     pub reader: Option<&'a str>,
     /// The way down to this page, as names and addresses.
-    pub trail: &'a [(String, String)],
+    pub breadcrumbs: &'a [(String, String)],
     /// Whether the page reloads itself.
     pub live: bool,
 }
 
 impl Frame<'_> {
-    const BARE: Frame<'static> = Frame { reader: None, trail: &[], live: false };
+    const BARE: Frame<'static> = Frame { reader: None, breadcrumbs: &[], live: false };
 
     pub fn around(&self, content: Markup) -> String {
         let page = html! {
@@ -24,14 +24,14 @@ impl Frame<'_> {
                     meta charset="utf-8";
                     meta name="viewport" content="width=device-width, initial-scale=1";
                     @if self.live { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
-                    title { @if let Some((name, _)) = self.trail.last() { (name) " · " } "reprise farm" }
+                    title { @if let Some((name, _)) = self.breadcrumbs.last() { (name) " · " } "reprise farm" }
                     link rel="stylesheet" href="/dashboard.css";
                     link rel="icon" href="/icon.svg";
                 }
                 body {
                     header { nav {
                         a.brand href="/" { img src="/icon.svg" alt=""; "reprise farm" }
-                        @for (name, address) in self.trail { a.crumb href=(address) { (name) } }
+                        @for (name, address) in self.breadcrumbs { a.crumb href=(address) { (name) } }
                         @if let Some(reader) = self.reader {
                             form method="post" action="/sign-out" { (reader) button { "Sign out" } }
                         }
@@ -45,13 +45,13 @@ impl Frame<'_> {
 }
 
 /// A form that posts `token` to the address at which it is shown.
-pub fn sign_in(complaint: Option<&str>) -> String {
+pub fn sign_in(message: Option<&str>) -> String {
     Frame::BARE.around(html! {
         form.card.alone method="post" {
             h1 { "Sign in" }
             label.soft for="token" { "Paste the token that you keep in " code { "REPRISE_TOKEN" } "." }
             input #token name="token" type="password" autocomplete="current-password" required autofocus;
-            @if let Some(complaint) = complaint { p.notice.bad role="alert" { (complaint) } }
+            @if let Some(message) = message { p.notice.bad role="alert" { (message) } }
             button { "Sign in" }
         }
     })

@@ -10,7 +10,7 @@ use crate::dashboard::words::{ago, rate, span};
 use crate::dashboard::workers::workers;
 use maud::{Markup, html};
 use reprise_campaign::Label;
-use reprise_campaign::figures::{abridged, counted, grouped};
+use reprise_campaign::numbers::{abridged, counted, grouped};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -20,10 +20,10 @@ const GONE_SHOWN: usize = 5;
 /// The whole farm, for the reader of this name.
 pub fn overview(reader: &str, farm: &Overview) -> String {
     let keys = html! { "seeds a second" span.key.busy { "checked" } span.key.bad { "failed" } };
-    let mut standings = farm.findings.clone();
-    standings.sort_by_key(|it| (it.label == Label::Gone, it.label == Label::Known));
-    standings.truncate(standings.partition_point(|it| it.label != Label::Gone) + GONE_SHOWN);
-    Frame { reader: Some(reader), trail: &[], live: true }.around(html! {
+    let mut summaries = farm.findings.clone();
+    summaries.sort_by_key(|it| (it.label == Label::Gone, it.label == Label::Known));
+    summaries.truncate(summaries.partition_point(|it| it.label != Label::Gone) + GONE_SHOWN);
+    Frame { reader: Some(reader), breadcrumbs: &[], live: true }.around(html! {
         @if farm.canary.is_some_and(|canary| !canary.healthy) {
             p.notice.bad role="alert" {
                 "The canary, a campaign that must fail, has not produced its finding in time. "
@@ -32,7 +32,7 @@ pub fn overview(reader: &str, farm: &Overview) -> String {
         }
         (tiles(farm))
         div.columns { (card("throughput", "Throughput", keys, chart(farm))) (shares(farm)) }
-        (findings(&standings))
+        (findings(&summaries))
         (campaigns(farm))
         (workers(farm))
     })
@@ -43,7 +43,7 @@ fn tiles(farm: &Overview) -> Markup {
     let daily = format!("{} a day, at this rate", abridged((speed * 86_400.0) as u64));
     let alive = farm.workers.iter().filter(|worker| worker.alive);
     let (heard, cores) = (alive.clone().count(), alive.map(|it| u64::from(it.cores)).sum());
-    let crew = format!("{} · {} silent", counted(cores, "core"), farm.workers.len() - heard);
+    let cores_note = format!("{} · {} silent", counted(cores, "core"), farm.workers.len() - heard);
     let running = farm.campaigns.iter().filter(|status| !status.finished).count();
     let checked = format!("{} seeds checked in all", abridged(farm.seeds_checked));
     let new = farm.findings.iter().filter(|finding| finding.label == Label::New).count();
@@ -52,7 +52,7 @@ fn tiles(farm: &Overview) -> Markup {
     html! {
         div.tiles {
             (tile("Seeds a second", Tone::Plain, rate(speed), daily))
-            (tile("Workers", if unmanned { Tone::Bad } else { Tone::Plain }, grouped(heard as u64), crew))
+            (tile("Workers", if unmanned { Tone::Bad } else { Tone::Plain }, grouped(heard as u64), cores_note))
             (tile("Campaigns under way", Tone::Plain, running, checked))
             (tile("New findings", if new > 0 { Tone::Bad } else { Tone::Plain }, new, failed))
             @match farm.canary {

@@ -1,9 +1,9 @@
-//! Pieces that several pages use.
+//! Updates that several pages use.
 
-use crate::api::{Ending, FarmId, Standing, Status};
+use crate::api::{Ending, FarmId, FindingSummary, Status};
 use maud::{Markup, Render, html};
 use reprise_campaign::Label;
-use reprise_campaign::figures::{grouped, percent};
+use reprise_campaign::numbers::{grouped, percent};
 use std::fmt::Display;
 
 /// What a colour means. Words always say the same, for those who cannot see it.
@@ -76,19 +76,19 @@ pub fn stage(status: &Status) -> (Tone, &'static str) {
         None => (Tone::Busy, "running"),
         Some(_) if !status.finished && status.shrinking > 0 => (Tone::Busy, "shrinking"),
         Some(_) if !status.finished => (Tone::Busy, "finishing"),
-        Some(Ending::Flooded) => (Tone::Bad, "flooded"),
+        Some(Ending::TooManyFailures) => (Tone::Bad, "too many failures"),
         Some(_) if status.seeds_failed > 0 => (Tone::Bad, "failed"),
         Some(_) => (Tone::Good, "passed"),
     }
 }
 
-pub fn findings(standings: &[Standing]) -> Markup {
-    let count = |label| standings.iter().filter(|standing| standing.label == label).count();
+pub fn findings(summaries: &[FindingSummary]) -> Markup {
+    let count = |label| summaries.iter().filter(|summary| summary.label == label).count();
     let [new, known, gone] = [Label::New, Label::Known, Label::Gone].map(count);
     let rows = html! {
         table {
             tr { th { "Finding" } th {} th { "What went wrong" } th.number { "Seeds" } th { "Seen in" } }
-            @for it in standings { tr {
+            @for it in summaries { tr {
                 td { a href=(finding_address(it.campaign, &it.id)) { code { (it.id) } } }
                 td { (label(it.label)) }
                 td.wide title=(it.summary) {
@@ -106,6 +106,6 @@ pub fn findings(standings: &[Standing]) -> Markup {
             } }
         }
     };
-    let content = if standings.is_empty() { empty("There are none so far.") } else { rows };
+    let content = if summaries.is_empty() { empty("There are none so far.") } else { rows };
     card("findings", "Findings", format!("{new} new · {known} known · {gone} gone"), content)
 }

@@ -1,6 +1,6 @@
 //! Times and rates, written to be taken in at a glance.
 
-use reprise_campaign::figures::grouped;
+use reprise_campaign::numbers::grouped;
 
 /// A length of time, in its two largest units at most.
 pub fn span(seconds: u64) -> String {

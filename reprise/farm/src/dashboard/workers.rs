@@ -4,7 +4,7 @@ use crate::api::Overview;
 use crate::dashboard::parts::{Tone, badge, card, empty};
 use crate::dashboard::words::ago;
 use maud::{Markup, html};
-use reprise_campaign::figures::{counted, grouped};
+use reprise_campaign::numbers::{counted, grouped};
 
 const ROWS_MAX: usize = 40;
 

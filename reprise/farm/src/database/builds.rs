@@ -2,7 +2,7 @@
 
 use crate::api::EXECUTABLE_BYTES_MAX;
 use crate::database::sql::values;
-use crate::database::{Error, Record, quota};
+use crate::database::{Database, Error, quota};
 use reprise_driver::runner::BuildId;
 use std::io::{Read, Seek, Write};
 
@@ -14,7 +14,7 @@ fn scratch(error: std::io::Error) -> Error {
     Error::Unavailable(format!("cannot use a temporary file: {error}"))
 }
 
-impl Record {
+impl Database {
     /// Keeps a compressed executable, if it is the one that `id` names and its owner has room.
     pub fn store_build(
         &self,
@@ -26,20 +26,20 @@ impl Record {
         verify(id, &mut packed).map_err(|why| Error::Invalid(format!("build {id}: {why}")))?;
         let bytes = packed.stream_position().map_err(scratch)?;
         packed.rewind().map_err(scratch)?;
-        self.turn(|turn| {
+        self.transaction(|tx| {
             let insert =
                 "INSERT INTO builds VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING RETURNING bytes";
             let new: Option<u64> =
-                turn.sql.maybe(insert, values![id.as_str(), bytes, turn.now, owner])?;
+                tx.sql.maybe(insert, values![id.as_str(), bytes, tx.now, owner])?;
             if new.is_some() {
-                quota::make_room(turn.sql, owner, turn.now, &self.settings)?;
+                quota::make_room(tx.sql, owner, tx.now, &self.settings)?;
             }
             for number in 0..new.unwrap_or(0).div_ceil(CHUNK_BYTES) {
                 let mut data = Vec::new();
                 (&mut packed).take(CHUNK_BYTES).read_to_end(&mut data).map_err(scratch)?;
                 let row = values![id.as_str(), number, data];
-                turn.sql.change("INSERT INTO chunks VALUES ($1, $2, $3)", row);
-                turn.sql.flush()?;
+                tx.sql.change("INSERT INTO chunks VALUES ($1, $2, $3)", row);
+                tx.sql.flush()?;
             }
             Ok(())
         })
@@ -49,12 +49,12 @@ impl Record {
     /// collected between the question and the submission that follows.
     pub fn build_size(&self, id: &BuildId) -> Result<Option<u64>, Error> {
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
-        self.turn(|turn| turn.sql.maybe(touch, values![id.as_str(), turn.now]))
+        self.transaction(|tx| tx.sql.maybe(touch, values![id.as_str(), tx.now]))
     }
 
     /// Writes out a compressed build, and gives its size.
     pub fn copy_build(&self, id: &BuildId, mut to: impl Write) -> Result<u64, Error> {
-        self.database.read(|sql| {
+        self.pool.read(|sql| {
             let size = sql.maybe("SELECT bytes FROM builds WHERE id = $1", values![id.as_str()])?;
             let size: u64 = size.ok_or_else(|| Error::Unknown(format!("build {id}")))?;
             for number in 0..size.div_ceil(CHUNK_BYTES) {

@@ -6,7 +6,7 @@
 
 use crate::api::{Assignment, CorpusPart, FarmId};
 use crate::database::sql::{Packed, values};
-use crate::database::{Error, Record};
+use crate::database::{Database, Error};
 use reprise_campaign::guided::{Corpus, Entry};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Shares;
@@ -24,7 +24,7 @@ const CAMPAIGNS_MAX: usize = 1_000;
 
 /// One coordinator's copies.
 pub struct Corpora {
-    record: Record,
+    db: Database,
     copies: Mutex<BTreeMap<String, Copy>>,
 }
 
@@ -44,8 +44,8 @@ struct Copy {
 
 impl Corpora {
     /// No copies yet. Each is loaded when it is first wanted.
-    pub fn new(record: Record) -> Corpora {
-        Corpora { record, copies: Mutex::default() }
+    pub fn new(db: Database) -> Corpora {
+        Corpora { db, copies: Mutex::default() }
     }
 
     /// Gives a lease its part of the corpus. A campaign's leases go through the corpus in turn, so
@@ -77,13 +77,13 @@ impl Corpora {
     pub fn upload(&self, part: CorpusPart) -> Result<(), Error> {
         let name = part.name.clone();
         self.with(&name, |copy| copy.add(part));
-        self.attend(&name)
+        self.process(&name)
     }
 
     /// A whole corpus.
     pub fn download(&self, name: &str) -> Result<CorpusPart, Error> {
         self.with(name, |_| ());
-        self.attend(name)?;
+        self.process(name)?;
         let (shares, best) =
             self.with(name, |copy| (copy.corpus.shares.clone(), copy.order.clone()));
         let entries = best.iter().map(|entry| Entry::clone(entry)).collect();
@@ -93,10 +93,10 @@ impl Corpora {
     /// Loads, sorts and saves what needs it. Call it a few times a second.
     pub fn step(&self) -> Result<(), Error> {
         let names: Vec<_> = self.copies().keys().cloned().collect();
-        names.iter().try_for_each(|name| self.attend(name))
+        names.iter().try_for_each(|name| self.process(name))
     }
 
-    fn attend(&self, name: &str) -> Result<(), Error> {
+    fn process(&self, name: &str) -> Result<(), Error> {
         let is_due = |copy: &Copy| copy.merged.is_none_or(|at| at.elapsed() > MERGE_EVERY);
         let due = self.copies().get(name).filter(|copy| is_due(copy)).map(|copy| copy.version);
         let stored = due.map(|version| self.load(name, version)).transpose()?.flatten();
@@ -126,7 +126,7 @@ impl Corpora {
     /// What the database holds, unless it is `known` or damaged.
     fn load(&self, name: &str, known: u64) -> Result<Option<(u64, Shares, Vec<Entry>)>, Error> {
         let query = "SELECT version, contents FROM corpora WHERE name = $1 AND version <> $2";
-        match self.record.database.ask(|sql| sql.maybe(query, values![name, known])) {
+        match self.db.pool.ask(|sql| sql.maybe(query, values![name, known])) {
             Ok(row) => Ok(row.map(|(version, Packed((shares, all)))| (version, shares, all))),
             Err(Error::Inconsistent(_)) => Ok(None),
             Err(error) => Err(error),
@@ -142,7 +142,7 @@ impl Corpora {
     ) -> Result<(), Error> {
         let entries: Vec<&Entry> = entries.iter().map(|entry| &**entry).collect();
         let row = values![name, version, Packed((shares, entries))];
-        self.record.database.write(|sql| {
+        self.db.pool.write(|sql| {
             sql.change(
                 "INSERT INTO corpora VALUES ($1, $2, NOW_MS, $3) ON CONFLICT (name) DO UPDATE
                  SET version = excluded.version, saved = excluded.saved, contents = excluded.contents",

@@ -1,4 +1,4 @@
-//! Why the record did not do as it was asked.
+//! Why the database did not do as it was asked.
 
 /// After any of these but [`Error::Unavailable`], nothing has changed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -11,7 +11,7 @@ pub enum Error {
     #[error("cannot use the database: {0}")]
     Setup(String),
     /// The database holds, or was about to hold, something that it should not.
-    #[error("the record is inconsistent: {0}")]
+    #[error("the database is inconsistent: {0}")]
     Inconsistent(String),
     /// There is no such thing.
     #[error("{0} is unknown to this farm")]

@@ -1,13 +1,14 @@
 //! A farm's queue and record, on PostgreSQL or SQLite. Every decision about leases, shares and jobs
 //! is made here, once, for both.
 //!
-//! Writers take turns. Each turn is one transaction that locks the `farm` row, reads what is open,
-//! decides, and writes back what changed, so there are no races to reason about. Turns stay few
-//! because one [`Record::exchange`] serves any number of workers. Readers never wait for a turn.
+//! Writers run one at a time. Each transaction is one transaction that locks the `farm` row, reads what is open,
+//! decides, and writes back what changed, so there are no races to reason about. Transactions stay few
+//! because one [`Database::exchange`] serves any number of workers. Readers never wait for a transaction.
 //!
 //! Nothing here knows of HTTP, or runs a build. Every call blocks, and for a bounded time.
 
 mod builds;
+mod compaction;
 mod corpora;
 mod error;
 mod grouper;
@@ -17,17 +18,16 @@ mod settings;
 mod sql;
 mod state;
 mod tokens;
-mod turn;
-mod upkeep;
+mod transaction;
 
 pub use corpora::Corpora;
 pub use error::Error;
 pub use grouper::Grouper;
 pub use settings::Settings;
 pub use tokens::Tokens;
-pub use turn::TurnsTaken;
+pub use transaction::TransactionStats;
 
-use sql::{Database, Json, values};
+use sql::{Json, Pool, values};
 use state::Farm;
 use std::sync::{Arc, Mutex};
 
@@ -36,18 +36,18 @@ const LAYOUT: i64 = 7;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]
-pub struct Record {
-    database: Arc<Database>,
+pub struct Database {
+    pool: Arc<Pool>,
     settings: Settings,
-    turns_taken: Arc<Mutex<TurnsTaken>>,
+    transaction_stats: Arc<Mutex<TransactionStats>>,
 }
 
-impl Record {
+impl Database {
     /// Opens a `postgres://` URL, which may list several hosts, or else the SQLite file at this
     /// path. An empty database is given its tables.
-    pub fn open(location: &str) -> Result<Record, Error> {
-        let database = Database::new(location)?;
-        let layout: i64 = database.set_up(include_str!("schema.sql"), |sql, is_new| {
+    pub fn open(location: &str) -> Result<Database, Error> {
+        let pool = Pool::new(location)?;
+        let layout: i64 = pool.set_up(include_str!("schema.sql"), |sql, is_new| {
             if is_new {
                 let row = values![LAYOUT, Json(Farm::default())];
                 sql.change("INSERT INTO farm VALUES ($1, 0, $2)", row);
@@ -63,12 +63,12 @@ impl Record {
                  --state"
             )));
         }
-        let (settings, turns_taken) = Default::default();
-        Ok(Record { database: Arc::new(database), settings, turns_taken })
+        let (settings, transaction_stats) = Default::default();
+        Ok(Database { pool: Arc::new(pool), settings, transaction_stats })
     }
 
     /// Replaces the default settings. All of a farm's coordinators should have the same.
-    pub fn with_settings(self, settings: Settings) -> Record {
-        Record { settings, ..self }
+    pub fn with_settings(self, settings: Settings) -> Database {
+        Database { settings, ..self }
     }
 }

@@ -1,11 +1,11 @@
 -- One schema for PostgreSQL and SQLite. Times are milliseconds since 1970 by the database's clock.
 -- A seed is stored as the signed number with the same bits. `state` columns hold JSON.
 
--- One row. Every writer updates it first, which makes writers take turns.
+-- One row. Every writer updates it first, which makes writers run one at a time.
 CREATE TABLE farm (
-    layout BIGINT NOT NULL,
-    turns  BIGINT NOT NULL,
-    state  TEXT NOT NULL
+    layout       BIGINT NOT NULL,
+    transactions BIGINT NOT NULL,
+    state        TEXT NOT NULL
 );
 
 CREATE TABLE tokens (
@@ -75,7 +75,7 @@ CREATE INDEX leases_by_worker ON leases (worker);
 
 -- Leases that were taken back, with the seeds that they had left, and the count of their campaign's
 -- failures at the time. Their workers may yet report that one of those seeds failed.
-CREATE TABLE lapsed (
+CREATE TABLE expired_leases (
     id       BIGINT PRIMARY KEY,
     worker   BIGINT NOT NULL,
     campaign BIGINT NOT NULL,
@@ -84,7 +84,7 @@ CREATE TABLE lapsed (
     failures BIGINT NOT NULL,
     since    BIGINT NOT NULL
 );
-CREATE INDEX lapsed_by_age ON lapsed (since);
+CREATE INDEX expired_leases_by_age ON expired_leases (since);
 
 -- Work other than seeds, waiting or leased. `subject` is the plan or finding that it is about.
 CREATE TABLE jobs (
@@ -102,14 +102,14 @@ CREATE TABLE checked (
     PRIMARY KEY (campaign, start)
 ) /* clustered */;
 
--- Numbered in order of arrival, so that grouping can read on from where it was. `marks` has a
--- bit for each mark in the campaign's alphabet.
+-- Numbered in order of arrival, so that grouping can read on from where it was. `features` has a
+-- bit for each entry of the campaign's feature dictionary.
 CREATE TABLE failures (
-    seed     BIGINT NOT NULL,
-    campaign INTEGER NOT NULL,
-    number   INTEGER NOT NULL,
-    class    SMALLINT NOT NULL,
-    marks    BYTEA NOT NULL,
+    seed         BIGINT NOT NULL,
+    campaign     INTEGER NOT NULL,
+    number       INTEGER NOT NULL,
+    failure_type SMALLINT NOT NULL,
+    features     BYTEA NOT NULL,
     PRIMARY KEY (campaign, number)
 ) /* clustered */;
 
@@ -122,12 +122,12 @@ CREATE TABLE plans (
 );
 
 -- Each way in which a campaign's seeds failed, with the first such failure in full.
-CREATE TABLE classes (
-    campaign BIGINT NOT NULL,
-    number   BIGINT NOT NULL,
-    class    TEXT NOT NULL,
-    example  TEXT NOT NULL,
-    plan     TEXT NOT NULL,
+CREATE TABLE failure_types (
+    campaign     BIGINT NOT NULL,
+    number       BIGINT NOT NULL,
+    failure_type TEXT NOT NULL,
+    example      TEXT NOT NULL,
+    plan         TEXT NOT NULL,
     PRIMARY KEY (campaign, number)
 );
 
@@ -139,10 +139,10 @@ CREATE TABLE tallies (
     PRIMARY KEY (campaign, number)
 );
 
-CREATE TABLE examinations (
-    campaign    BIGINT NOT NULL,
-    number      BIGINT NOT NULL,
-    examination TEXT NOT NULL,
+CREATE TABLE analyses (
+    campaign BIGINT NOT NULL,
+    number   BIGINT NOT NULL,
+    analysis TEXT NOT NULL,
     PRIMARY KEY (campaign, number)
 );
 
@@ -153,17 +153,17 @@ CREATE TABLE confirmations (
     PRIMARY KEY (campaign, seed)
 );
 
--- Derived from failures, examinations and rechecks, and replaced as more of those come.
+-- Derived from failures, analyses and rechecks, and replaced as more of those come.
 CREATE TABLE findings (
-    campaign BIGINT NOT NULL,
-    id       TEXT NOT NULL,
-    place    BIGINT NOT NULL,
-    system   TEXT NOT NULL,
-    standing TEXT NOT NULL,
-    class    TEXT NOT NULL,
-    seed     BIGINT NOT NULL,
-    finding  TEXT NOT NULL,
-    members  BYTEA NOT NULL,
+    campaign     BIGINT NOT NULL,
+    id           TEXT NOT NULL,
+    place        BIGINT NOT NULL,
+    system       TEXT NOT NULL,
+    summary      TEXT NOT NULL,
+    failure_type TEXT NOT NULL,
+    seed         BIGINT NOT NULL,
+    finding      TEXT NOT NULL,
+    members      BYTEA NOT NULL,
     PRIMARY KEY (campaign, id)
 );
 CREATE INDEX findings_by_id ON findings (system, id, campaign);
@@ -193,7 +193,7 @@ CREATE TABLE throughput (
     cpu     BIGINT NOT NULL
 );
 
--- Each corpus as a whole, compressed. It can be recomputed, and is written outside of turns.
+-- Each corpus as a whole, compressed. It can be recomputed, and is written outside of transactions.
 CREATE TABLE corpora (
     name     TEXT PRIMARY KEY,
     version  BIGINT NOT NULL,

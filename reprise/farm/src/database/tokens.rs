@@ -6,7 +6,7 @@
 
 use crate::api::{NewToken, Role, TokenInfo};
 use crate::database::sql::{Json, values};
-use crate::database::{Error, Record};
+use crate::database::{Database, Error};
 use std::collections::HashMap;
 
 /// Every token, by its stored hash.
@@ -30,20 +30,20 @@ impl Tokens {
     }
 }
 
-impl Record {
+impl Database {
     /// Makes a token, unless that has been done already.
     pub fn create_token(&self, token: &NewToken) -> Result<TokenInfo, Error> {
         token.check().map_err(Error::Invalid)?;
         let NewToken { name, role, secret } = token;
         let hash = stored_hash(&Tokens::fingerprint(&secret.0));
-        self.turn(|turn| {
-            turn.sql.change(
+        self.transaction(|tx| {
+            tx.sql.change(
                 "INSERT INTO tokens
                  VALUES ((SELECT count(*) + 1 FROM tokens), $1, $2, $3, $4, 0) ON CONFLICT DO NOTHING",
-                values![hash.clone(), &**name, Json(role), turn.now],
+                values![hash.clone(), &**name, Json(role), tx.now],
             );
             let query = "SELECT hash, id, name, role, created, revoked FROM tokens WHERE hash = $1";
-            let (_, made) = read(turn.sql.one(query, values![hash.clone()])?);
+            let (_, made) = read(tx.sql.one(query, values![hash.clone()])?);
             if (&made.name, made.role, made.revoked) != (name, *role, false) {
                 return Err(Error::Invalid("that secret has been used before".into()));
             }
@@ -54,21 +54,21 @@ impl Record {
     /// Revokes a token for good.
     pub fn revoke_token(&self, id: u32) -> Result<(), Error> {
         let revoke = "UPDATE tokens SET revoked = 1 WHERE id = $1 RETURNING id";
-        let found: Option<u32> = self.turn(|turn| turn.sql.maybe(revoke, values![id]))?;
+        let found: Option<u32> = self.transaction(|tx| tx.sql.maybe(revoke, values![id]))?;
         found.map(drop).ok_or_else(|| Error::Unknown(format!("token {id}")))
     }
 
     /// Every token, the earliest first.
     pub fn tokens(&self) -> Result<Vec<TokenInfo>, Error> {
-        let mut tokens: Vec<_> = self.tokens_by_secret()?.0.into_values().collect();
+        let mut tokens: Vec<_> = self.tokens_by_hash()?.0.into_values().collect();
         tokens.sort_by_key(|token| token.id);
         Ok(tokens)
     }
 
     /// Every token, to check requests against.
-    pub fn tokens_by_secret(&self) -> Result<Tokens, Error> {
+    pub fn tokens_by_hash(&self) -> Result<Tokens, Error> {
         let query = "SELECT hash, id, name, role, created, revoked FROM tokens";
-        let rows = self.database.ask(|sql| sql.rows(query, values![]))?;
+        let rows = self.pool.ask(|sql| sql.rows(query, values![]))?;
         Ok(Tokens(rows.into_iter().map(read).collect()))
     }
 }

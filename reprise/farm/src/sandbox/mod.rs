@@ -12,4 +12,4 @@ mod launcher;
 mod process;
 
 pub use launcher::launch_if_asked;
-pub use process::{CannotConfine, Patience, Sandbox};
+pub use process::{CannotConfine, Sandbox, Timeouts};

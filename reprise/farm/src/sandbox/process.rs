@@ -1,7 +1,7 @@
 //! The driver's side: starting launchers, and ending builds that overstay.
 
 use crate::sandbox::launcher::{ADDRESS_SPACE_BYTES, LAUNCH, PROBE};
-use reprise_driver::runner::{Build, Keeper, Wait};
+use reprise_driver::runner::{Build, Supervisor, Wait};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -11,29 +11,29 @@ use std::time::Duration;
 /// A build has two: the simulation and its watchdog.
 const THREADS_MAX: u64 = 2;
 
-type Order = (Command, mpsc::Sender<io::Result<Child>>);
+type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 /// The means to confine builds on this machine.
 #[derive(Clone, Debug)]
 pub struct Sandbox {
     launcher: PathBuf,
-    patience: Patience,
+    timeouts: Timeouts,
     /// The kernel kills a build when the *thread* that started it ends, so one thread starts all.
-    parent: mpsc::Sender<Order>,
+    parent: mpsc::Sender<SpawnRequest>,
 }
 
 /// How long a build may keep its driver waiting.
 #[derive(Clone, Copy, Debug)]
-pub struct Patience {
+pub struct Timeouts {
     /// To say that it is ready.
     pub to_start: Duration,
     /// To finish one run.
     pub to_answer: Duration,
 }
 
-impl Default for Patience {
-    fn default() -> Patience {
-        Patience { to_start: Duration::from_secs(20), to_answer: Duration::from_secs(300) }
+impl Default for Timeouts {
+    fn default() -> Timeouts {
+        Timeouts { to_start: Duration::from_secs(20), to_answer: Duration::from_secs(300) }
     }
 }
 
@@ -48,7 +48,7 @@ pub struct CannotConfine(String);
 impl Sandbox {
     /// Checks that confinement works here. `launcher` is a program that calls
     /// [`launch_if_asked`](crate::sandbox::launch_if_asked), such as `/proc/self/exe`.
-    pub fn new(launcher: impl Into<PathBuf>, patience: Patience) -> Result<Sandbox, CannotConfine> {
+    pub fn new(launcher: impl Into<PathBuf>, timeouts: Timeouts) -> Result<Sandbox, CannotConfine> {
         let launcher = launcher.into();
         let probe = Command::new(&launcher).arg(PROBE).env_clear().output();
         let probe = probe.map_err(|error| CannotConfine(error.to_string()))?;
@@ -56,25 +56,25 @@ impl Sandbox {
             let said = String::from_utf8_lossy(&probe.stderr);
             return Err(CannotConfine(format!("{} ({})", said.trim(), probe.status)));
         }
-        let (parent, orders) = mpsc::channel::<Order>();
+        let (parent, requests) = mpsc::channel::<SpawnRequest>();
         std::thread::spawn(move || {
-            for (mut command, reply) in orders {
+            for (mut command, reply) in requests {
                 let child = command.spawn();
-                // It holds the child's end of the socket, which would hide the child's death.
+                // It holds the child's end of the socket, which would hide the child's crash.
                 drop(command);
                 let _ = reply.send(child);
             }
         });
-        Ok(Sandbox { launcher, patience, parent })
+        Ok(Sandbox { launcher, timeouts, parent })
     }
 
     /// The same build, confined wherever it is run.
     pub fn confine(&self, build: &Build) -> Build {
-        build.kept_by(Arc::new(self.clone()))
+        build.supervised_by(Arc::new(self.clone()))
     }
 }
 
-impl Keeper for Sandbox {
+impl Supervisor for Sandbox {
     fn command(&self, executable: &Path) -> Command {
         let mut command = Command::new(&self.launcher);
         command.arg(LAUNCH).arg(std::process::id().to_string()).arg(executable);
@@ -88,7 +88,7 @@ impl Keeper for Sandbox {
     }
 
     fn inspect(&self, process: u32, wait: Wait) -> Result<(), String> {
-        let Patience { to_start, to_answer } = self.patience;
+        let Timeouts { to_start, to_answer } = self.timeouts;
         match wait {
             _ if threads(process) > Some(THREADS_MAX) => {
                 Err("the build started threads of its own, which a farm does not allow".into())

@@ -14,9 +14,9 @@ use std::time::{Duration, SystemTime};
 const CACHED_BUILDS_MAX: usize = 128;
 const CACHED_BYTES_MAX: u64 = 2 << 30;
 /// How long a core waits for a download before it gives its lease back.
-const FARM_PATIENCE: Duration = Duration::from_secs(20);
+const FARM_TIMEOUT: Duration = Duration::from_secs(20);
 /// A mirror is only a convenience, so the farm is soon asked instead.
-const MIRROR_PATIENCE: Duration = Duration::from_secs(5);
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A verified executable in memory. There it cannot be damaged or evicted while it runs, and it
 /// needs neither free space nor a disk that allows programs.
@@ -49,11 +49,11 @@ pub struct Builds {
 }
 
 impl Builds {
-    pub fn new(farm: Client, mirror: Option<Client>, home: &Path) -> Builds {
+    pub fn new(farm: Client, mirror: Option<Client>, work_dir: &Path) -> Builds {
         Builds {
-            farm: farm.with_patience(FARM_PATIENCE),
-            mirror: mirror.map(|it| it.with_patience(MIRROR_PATIENCE)),
-            folder: home.join("builds"),
+            farm: farm.with_timeout(FARM_TIMEOUT),
+            mirror: mirror.map(|it| it.with_timeout(MIRROR_TIMEOUT)),
+            folder: work_dir.join("builds"),
             in_use: Mutex::default(),
         }
     }
@@ -141,9 +141,9 @@ impl Builds {
 
 #[test]
 fn the_cache_drops_what_was_used_longest_ago_and_trusts_nothing_damaged() {
-    let home = tempfile::tempdir().unwrap();
+    let work_dir = tempfile::tempdir().unwrap();
     let nowhere = Client::new("http://127.0.0.1:9", "", None).unwrap();
-    let builds = Builds::new(nowhere, None, home.path());
+    let builds = Builds::new(nowhere, None, work_dir.path());
     fs::create_dir(&builds.folder).unwrap();
     let ids: Vec<_> = (0..CACHED_BUILDS_MAX as u8).map(|byte| BuildId::of(&[byte])).collect();
     for (byte, id) in (0..).zip(&ids) {

@@ -1,20 +1,20 @@
-//! One lease, from its announcement until its last piece is acknowledged.
+//! One lease, from its announcement until its last update is acknowledged.
 
-use crate::api::{Assignment, End, Piece, Task};
-use crate::worker::hand::Hand;
-use crate::worker::spool::is_precious;
+use crate::api::{Assignment, End, LeaseUpdate, Task};
+use crate::worker::executor::Executor;
+use crate::worker::spool::needs_sync;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// Results are merged up to this size, beyond which a piece might pass the farm's bounds.
+/// Results are merged up to this size, beyond which an update might pass the farm's bounds.
 const MERGED_BYTES_MAX: usize = 512 << 10;
 const MERGED_NAMES_MAX: usize = 4096;
-/// A lease with so much unacknowledged is wound up, whatever its build may have left to say.
+/// A lease with so much unacknowledged is drained, whatever its build may have left to say.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 
-/// A piece, and at least as many bytes as it takes to send.
-pub struct Parcel {
-    pub piece: Piece,
+/// An update, and at least as many bytes as it takes to send.
+pub struct SizedUpdate {
+    pub update: LeaseUpdate,
     pub bytes: usize,
 }
 
@@ -23,23 +23,23 @@ pub enum Stage {
     Waiting,
     /// A core is getting its build.
     Starting,
-    /// This hand is at work on it.
-    Running(Hand),
-    /// Its last piece has been made.
+    /// This executor is at work on it.
+    Running(Executor),
+    /// Its last update has been made.
     Ended,
 }
 
 pub struct Lease {
     pub assignment: Assignment,
     pub stage: Stage,
-    /// When it was announced, or its hand last spoke.
+    /// When it was announced, or its executor last spoke.
     pub heard: Instant,
     /// When its seeds should run out, once they are under way.
     pub due: Option<Instant>,
     /// Numbered, never to change, and not yet acknowledged.
-    pub sealed: VecDeque<Parcel>,
-    open: Option<Parcel>,
-    pieces_sealed: u32,
+    pub sealed: VecDeque<SizedUpdate>,
+    open: Option<SizedUpdate>,
+    updates_sealed: u32,
     seeds_checked: u64,
     time_spent: Duration,
 }
@@ -53,7 +53,7 @@ impl Lease {
             due: None,
             sealed: VecDeque::new(),
             open: None,
-            pieces_sealed: 0,
+            updates_sealed: 0,
             seeds_checked: 0,
             time_spent: Duration::ZERO,
         }
@@ -63,15 +63,15 @@ impl Lease {
         matches!(self.stage, Stage::Ended)
     }
 
-    pub fn run(&mut self, hand: Hand) {
-        (self.stage, self.heard) = (Stage::Running(hand), Instant::now());
+    pub fn run(&mut self, executor: Executor) {
+        (self.stage, self.heard) = (Stage::Running(executor), Instant::now());
         self.estimate();
     }
 
-    /// Takes its hand back, alive, if it has one.
-    pub fn release(&mut self) -> Option<Hand> {
+    /// Takes its executor back, alive, if it has one.
+    pub fn release(&mut self) -> Option<Executor> {
         match std::mem::replace(&mut self.stage, Stage::Starting) {
-            Stage::Running(hand) => Some(hand),
+            Stage::Running(executor) => Some(executor),
             other => {
                 self.stage = other;
                 None
@@ -80,15 +80,15 @@ impl Lease {
     }
 
     /// Takes in more results.
-    pub fn add(&mut self, more: Parcel) {
+    pub fn add(&mut self, more: SizedUpdate) {
         if self.has_ended() {
             return;
         }
         self.heard = Instant::now();
-        self.seeds_checked += more.piece.batch.tally.totals.seeds_done();
-        self.time_spent += more.piece.batch.tally.totals.elapsed;
+        self.seeds_checked += more.update.batch.tally.totals.seeds_done();
+        self.time_spent += more.update.batch.tally.totals.elapsed;
         self.estimate();
-        if more.piece.end.is_some() {
+        if more.update.end.is_some() {
             (self.stage, self.due) = (Stage::Ended, None);
         }
         match &mut self.open {
@@ -98,21 +98,21 @@ impl Lease {
                 self.open = Some(more);
             }
         }
-        if self.sealed.iter().map(|parcel| parcel.bytes).sum::<usize>() > BACKLOG_BYTES_MAX {
+        if self.sealed.iter().map(|sized| sized.bytes).sum::<usize>() > BACKLOG_BYTES_MAX {
             self.end(End::Done);
         }
     }
 
-    /// Ends it now, unless it has ended, and kills its hand.
+    /// Ends it now, unless it has ended, and kills its executor.
     pub fn end(&mut self, end: End) {
-        let piece = Piece { end: Some(end), ..Piece::new(self.assignment.lease, 0) };
-        self.add(Parcel { piece, bytes: 16 << 10 });
+        let update = LeaseUpdate { end: Some(end), ..LeaseUpdate::new(self.assignment.lease, 0) };
+        self.add(SizedUpdate { update, bytes: 16 << 10 });
     }
 
     /// Ends it once the seed under way, if any, has its result.
-    pub fn wind_up(&mut self) {
+    pub fn drain(&mut self) {
         match (&mut self.stage, &self.assignment.task) {
-            (Stage::Running(hand), Task::Seeds { .. }) => hand.wind_up(),
+            (Stage::Running(executor), Task::Seeds { .. }) => executor.drain(),
             _ => self.end(End::Done),
         }
     }
@@ -121,28 +121,30 @@ impl Lease {
     pub fn withdraw(&mut self) {
         self.end(End::Done);
         self.seal();
-        self.sealed.retain(|parcel| !parcel.piece.batch.failures.is_empty());
+        self.sealed.retain(|sized| !sized.update.batch.failures.is_empty());
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.
-    pub fn has_news(&self) -> bool {
-        self.open.as_ref().is_some_and(|open| is_precious(&open.piece) || open.piece.end.is_some())
+    pub fn has_urgent_results(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| needs_sync(&open.update) || open.update.end.is_some())
     }
 
     pub fn seal(&mut self) {
         if let Some(mut open) = self.open.take() {
-            open.piece.number = self.pieces_sealed;
-            self.pieces_sealed += 1;
+            open.update.number = self.updates_sealed;
+            self.updates_sealed += 1;
             self.sealed.push_back(open);
         }
     }
 
     /// What is left to say of it, if the worker were to die now.
-    pub fn last_words(&self) -> impl Iterator<Item = Piece> {
-        let closed = self.sealed.back().is_some_and(|last| last.piece.end.is_some());
-        let end =
-            Piece { end: Some(End::Done), ..Piece::new(self.assignment.lease, self.pieces_sealed) };
-        self.sealed.iter().map(|parcel| parcel.piece.clone()).chain((!closed).then_some(end))
+    pub fn unsent_updates(&self) -> impl Iterator<Item = LeaseUpdate> {
+        let closed = self.sealed.back().is_some_and(|last| last.update.end.is_some());
+        let end = LeaseUpdate {
+            end: Some(End::Done),
+            ..LeaseUpdate::new(self.assignment.lease, self.updates_sealed)
+        };
+        self.sealed.iter().map(|sized| sized.update.clone()).chain((!closed).then_some(end))
     }
 
     /// Whether all of it has been acknowledged.
@@ -163,23 +165,23 @@ impl Lease {
     }
 }
 
-impl Parcel {
-    fn has_room_for(&self, more: &Parcel) -> bool {
-        let names = |parcel: &Parcel| {
-            let totals = &parcel.piece.batch.tally.totals;
+impl SizedUpdate {
+    fn has_room_for(&self, more: &SizedUpdate) -> bool {
+        let names = |sized: &SizedUpdate| {
+            let totals = &sized.update.batch.tally.totals;
             totals.stats.len().max(totals.faults.len())
         };
         self.bytes + more.bytes <= MERGED_BYTES_MAX && names(self) + names(more) <= MERGED_NAMES_MAX
     }
 
-    fn merge(&mut self, Parcel { piece: more, bytes }: Parcel) {
-        self.piece.batch.append(more.batch);
-        self.piece.plans.extend(more.plans);
-        let examples = &self.piece.batch.examples;
-        self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
-        self.piece.witness = self.piece.witness.or(more.witness);
-        self.piece.corpus = more.corpus.or(self.piece.corpus.take());
-        self.piece.end = more.end;
+    fn merge(&mut self, SizedUpdate { update: more, bytes }: SizedUpdate) {
+        self.update.batch.append(more.batch);
+        self.update.plans.extend(more.plans);
+        let examples = &self.update.batch.examples;
+        self.update.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
+        self.update.spot_check = self.update.spot_check.or(more.spot_check);
+        self.update.corpus = more.corpus.or(self.update.corpus.take());
+        self.update.end = more.end;
         self.bytes += bytes;
     }
 }

@@ -1,13 +1,13 @@
 //! Starting and stopping a worker.
 
 use crate::api::{self as api, Client, Exchange, Key, REQUEST_BYTES_MAX};
-use crate::sandbox::{CannotConfine, Patience, Sandbox};
+use crate::sandbox::{CannotConfine, Sandbox, Timeouts};
 use crate::worker::builds::Builds;
 use crate::worker::core::Core;
-use crate::worker::courier::Courier;
-use crate::worker::home::Home;
-use crate::worker::ledger::Ledger;
-use crate::worker::spool::{Spool, Testament};
+use crate::worker::lease_table::LeaseTable;
+use crate::worker::spool::{Spool, SpooledReport};
+use crate::worker::uploader::Uploader;
+use crate::worker::work_dir::WorkDir;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -28,7 +28,7 @@ pub struct Config {
     pub cores: u32,
     /// Where it keeps its spool and its cache. Workers may share one.
     pub state: PathBuf,
-    /// A program that calls [`assist_if_asked`](crate::worker::assist_if_asked), such as `/proc/self/exe`.
+    /// A program that calls [`run_helper_if_asked`](crate::worker::run_helper_if_asked), such as `/proc/self/exe`.
     pub program: PathBuf,
     /// The longest that one run may take.
     pub run_limit: Duration,
@@ -52,7 +52,7 @@ pub enum Error {
 /// seconds. Its threads stay behind, idle, until the process ends.
 pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     let Config { client, mirror, name, machine, cores, state, program, run_limit } = config;
-    let (want, leaving, holding, builds, pieces) = Default::default();
+    let (want, leaving, holding, builds, updates) = Default::default();
     let identity = Exchange {
         key: Key::random(),
         name,
@@ -62,53 +62,58 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
         leaving,
         holding,
         builds,
-        pieces,
+        updates,
     };
     identity.check().map_err(Error::Config)?;
-    Sandbox::new(&program, Patience::default())?;
+    Sandbox::new(&program, Timeouts::default())?;
 
-    let home = Home::claim(&state);
-    let (spool, left) = Spool::open(&home.path);
-    let executor = (client.clone().with_patience(Duration::MAX), identity.clone());
-    thread::spawn(move || left.iter().for_each(|file| execute(&executor.0, &executor.1, file)));
+    let work_dir = WorkDir::claim(&state);
+    let (spool, left) = Spool::open(&work_dir.path);
+    let sender = (client.clone().with_timeout(Duration::MAX), identity.clone());
+    thread::spawn(move || left.iter().for_each(|file| deliver_spool(&sender.0, &sender.1, file)));
 
-    let ledger = Arc::new(Ledger::default());
-    let builds = Arc::new(Builds::new(client.clone(), mirror, &home.path));
+    let lease_table = Arc::new(LeaseTable::default());
+    let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path));
     for _ in 0..cores {
-        let (ledger, builds, program) = (Arc::clone(&ledger), Arc::clone(&builds), program.clone());
-        thread::spawn(move || Core { ledger, builds, program, run_limit }.work());
+        let (lease_table, builds, program) =
+            (Arc::clone(&lease_table), Arc::clone(&builds), program.clone());
+        thread::spawn(move || Core { lease_table, builds, program, run_limit }.work());
     }
     tracing::info!(name = identity.name, cores, "working");
-    let client = client.with_patience(Duration::ZERO);
-    let worked = Courier::new(client, identity, Arc::clone(&ledger), builds, spool).run(stop);
-    ledger.leases().clear();
+    let client = client.with_timeout(Duration::ZERO);
+    let worked = Uploader::new(client, identity, Arc::clone(&lease_table), builds, spool).run(stop);
+    lease_table.leases().clear();
     tracing::info!("stopped");
     Ok(worked?)
 }
 
-/// Delivers what an earlier life left in `file`, and then removes that.
-fn execute(client: &Client, identity: &Exchange, file: &Path) {
-    if let Some(Testament { key, pieces }) = Spool::read(file) {
-        let mut holding: Vec<_> = pieces.iter().map(|piece| piece.lease).collect();
+/// Delivers what an earlier worker process left in `file`, and then removes that.
+fn deliver_spool(client: &Client, identity: &Exchange, file: &Path) {
+    if let Some(SpooledReport { key, updates }) = Spool::read(file) {
+        let mut holding: Vec<_> = updates.iter().map(|update| update.lease).collect();
         holding.dedup();
         let is_small =
             std::fs::metadata(file).is_ok_and(|it| it.len() < REQUEST_BYTES_MAX as u64 / 2);
-        for pieces in pieces.chunks(if is_small { api::PIECES_MAX } else { 1 }) {
-            let (key, holding, pieces) = (key.clone(), holding.clone(), pieces.to_vec());
+        for updates in updates.chunks(if is_small { api::UPDATES_MAX } else { 1 }) {
+            let (key, holding, updates) = (key.clone(), holding.clone(), updates.to_vec());
             match client.exchange(&Exchange {
                 key,
                 leaving: true,
                 holding,
-                pieces,
+                updates,
                 ..identity.clone()
             }) {
                 Ok(_) | Err(api::Error::Refused { status: 400 | 413 | 422, .. }) => {}
-                // A later life may have a better token.
+                // A later worker process may have a better token.
                 Err(_) => return,
             }
         }
-        let failures: usize = pieces.iter().map(|piece| piece.batch.failures.len()).sum();
-        tracing::info!(leases = holding.len(), failures, "delivered an earlier life's spool");
+        let failures: usize = updates.iter().map(|update| update.batch.failures.len()).sum();
+        tracing::info!(
+            leases = holding.len(),
+            failures,
+            "delivered the spool of an earlier worker process"
+        );
     }
     let _ = std::fs::remove_file(file);
 }

@@ -2,9 +2,9 @@
 //!
 //! Three kinds of process are involved, each trusted less than the last.
 //!
-//! - The **worker** has the token. One thread, the courier, talks to the coordinators, and one
-//!   thread for each core sees leases through. They meet in the ledger.
-//! - A **hand** does one core's leases of one build. It has no token, and is all that ever reads
+//! - The **worker** has the token. One thread, the uploader, talks to the coordinators, and one
+//!   thread for each core sees leases through. They meet in the lease table.
+//! - A **executor** does one core's leases of one build. It has no token, and is all that ever reads
 //!   what a build says or contains. Whatever a build does to it, the worker loses one lease.
 //! - The **build** runs in a sandbox.
 //!
@@ -13,13 +13,13 @@
 
 mod builds;
 mod core;
-mod courier;
-mod hand;
-mod home;
+mod executor;
 mod lease;
-mod ledger;
+mod lease_table;
 mod main_loop;
 mod spool;
+mod uploader;
+mod work_dir;
 
-pub use hand::assist_if_asked;
+pub use executor::run_helper_if_asked;
 pub use main_loop::{Config, Error, work};

@@ -1,20 +1,20 @@
 //! What a worker would have said next, kept on disk in case it is killed.
 //!
-//! Each life of a worker has its own key and its own file. A successor says an earlier life's last
+//! Each life of a worker has its own key and its own file. A successor says an earlier worker process's last
 //! words under that life's key, and never takes up its leases. So a file that is old, or is read
-//! twice, can only repeat pieces, which a coordinator ignores.
+//! twice, can only repeat updates, which a coordinator ignores.
 
-use crate::api::{Key, Piece};
+use crate::api::{Key, LeaseUpdate};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-/// A worker's unacknowledged pieces, with one more to end each lease that they leave open.
+/// A worker's unacknowledged updates, with one more to end each lease that they leave open.
 #[derive(Serialize, Deserialize)]
-pub struct Testament {
+pub struct SpooledReport {
     pub key: Key,
-    pub pieces: Vec<Piece>,
+    pub updates: Vec<LeaseUpdate>,
 }
 
 pub struct Spool {
@@ -25,30 +25,30 @@ pub struct Spool {
 }
 
 impl Spool {
-    /// A new spool, and the files that earlier lives left.
-    pub fn open(home: &Path) -> (Spool, Vec<PathBuf>) {
-        let folder = home.join("spool");
+    /// A new spool, and the files that earlier worker processes left.
+    pub fn open(work_dir: &Path) -> (Spool, Vec<PathBuf>) {
+        let folder = work_dir.join("spool");
         let left = fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
         let file = folder.join(format!("{:016x}.json", fastrand::u64(..)));
         (Spool { folder, file, written: Vec::new(), is_failing: false }, left.collect())
     }
 
-    /// Reads what an earlier life left. A file that is torn was never synced, and so had nothing
+    /// Reads what an earlier worker process left. A file that is torn was never synced, and so had nothing
     /// in it but passes.
-    pub fn read(file: &Path) -> Option<Testament> {
+    pub fn read(file: &Path) -> Option<SpooledReport> {
         serde_json::from_slice(&fs::read(file).ok()?).ok()
     }
 
-    /// Replaces what is kept. If the disk is full the pieces are still sent, and at worst their
+    /// Replaces what is kept. If the disk is full the updates are still sent, and at worst their
     /// seeds are run again.
-    pub fn keep(&mut self, testament: &Testament) {
-        let text = serde_json::to_vec(testament).expect("pieces are plain data");
+    pub fn keep(&mut self, report: &SpooledReport) {
+        let text = serde_json::to_vec(report).expect("updates are plain data");
         if text == self.written {
             return;
         }
-        let kept = match &testament.pieces[..] {
+        let kept = match &report.updates[..] {
             [] => fs::remove_file(&self.file).or(Ok(())),
-            pieces => self.write(&text, pieces.iter().any(is_precious)),
+            updates => self.write(&text, updates.iter().any(needs_sync)),
         };
         if let (Err(error), false) = (&kept, self.is_failing) {
             tracing::warn!(%error, "cannot write the spool; results wait in memory");
@@ -71,7 +71,7 @@ impl Spool {
     }
 }
 
-/// Whether a piece is worth a sync. A failure may not happen again, if it comes of a leak.
-pub fn is_precious(piece: &Piece) -> bool {
-    !piece.batch.failures.is_empty() || !piece.batch.examinations.is_empty()
+/// Whether an update is worth a sync. A failure may not happen again, if it comes of a leak.
+pub fn needs_sync(update: &LeaseUpdate) -> bool {
+    !update.batch.failures.is_empty() || !update.batch.analyses.is_empty()
 }

@@ -1,33 +1,33 @@
 //! A database that is full, down or without its standby acknowledges nothing that it could lose.
 
 use crate::farm::*;
-use reprise_farm::database::{Error, Record, Settings};
-use reprise_farm::fixtures::{Database, Postgres, StandIn, pretend};
+use reprise_farm::database::{Database, Error, Settings};
+use reprise_farm::fixtures::{FakeWorker, Postgres, TestDatabase, fake};
 use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::sync::Barrier;
 use std::time::Duration;
 
 const WAITING: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
-fn with_one_result_in_hand(record: &Record) -> StandIn {
-    let (id, packed) = pretend::build("old");
-    record.store_build("ann", &id, Cursor::new(packed)).unwrap();
-    record.submit("ann", &pretend::submission("old", "0..1")).unwrap();
-    let mut worker = StandIn::new("worker", sevenths);
-    worker.obey(record.exchange(&[(1, &worker.exchange())]).unwrap().remove(0));
+fn with_one_result_in_hand(db: &Database) -> FakeWorker {
+    let (id, packed) = fake::build("old");
+    db.store_build("ann", &id, Cursor::new(packed)).unwrap();
+    db.submit("ann", &fake::submission("old", "0..1")).unwrap();
+    let mut worker = FakeWorker::new("worker", sevenths);
+    worker.apply(db.exchange(&[(1, &worker.exchange())]).unwrap().remove(0));
     worker.work(1);
     worker
 }
 
-fn is_acknowledged(record: &Record, worker: &StandIn) -> bool {
-    match record.exchange(&[(1, &worker.exchange())]) {
+fn is_acknowledged(db: &Database, worker: &FakeWorker) -> bool {
+    match db.exchange(&[(1, &worker.exchange())]) {
         Err(Error::Unavailable(_)) => false,
-        orders => orders.map(|_| true).unwrap(),
+        reply => reply.map(|_| true).unwrap(),
     }
 }
 
-fn failures(record: &Record) -> u64 {
-    record.campaigns().unwrap()[0].seeds_failed
+fn failures(db: &Database) -> u64 {
+    db.campaigns().unwrap()[0].seeds_failed
 }
 
 #[test]
@@ -35,45 +35,45 @@ fn a_report_that_only_the_primary_has_is_never_acknowledged_and_survives_its_los
     let mut primary = Postgres::start();
     let mut standby = primary.standby();
     primary.wait_for_standbys();
-    let record = Record::open(&Postgres::url_of(&[&standby, &primary])).unwrap();
-    let worker = with_one_result_in_hand(&record);
+    let db = Database::open(&Postgres::url_of(&[&standby, &primary])).unwrap();
+    let worker = with_one_result_in_hand(&db);
     standby.crash();
 
     // Cancelling the wait makes the commit visible, and PostgreSQL then calls it a success.
     std::thread::scope(|scope| {
-        let report = scope.spawn(|| is_acknowledged(&record, &worker));
+        let report = scope.spawn(|| is_acknowledged(&db, &worker));
         primary.until(&format!("SELECT pg_cancel_backend(pid) {WAITING}"), "t");
         assert!(!report.join().unwrap());
     });
     primary.until("SELECT count(*) FROM failures", "1");
-    assert!(!is_acknowledged(&record, &worker), "the repeat finds it done, but must still wait");
+    assert!(!is_acknowledged(&db, &worker), "the repeat finds it done, but must still wait");
 
     primary.crash();
     standby.restart();
-    assert!(!is_acknowledged(&record, &worker), "a standby takes no writes");
+    assert!(!is_acknowledged(&db, &worker), "a standby takes no writes");
     standby.sql("SELECT pg_promote()");
-    assert_eq!(failures(&record), 0);
-    assert!(is_acknowledged(&record, &worker));
-    assert_eq!(failures(&record), 1);
+    assert_eq!(failures(&db), 0);
+    assert!(is_acknowledged(&db, &worker));
+    assert_eq!(failures(&db), 1);
 }
 
 #[test]
 fn an_outage_longer_than_a_lease_costs_no_lease() {
     let mut postgres = Postgres::start();
     let settings = Settings { lease_life: LEASE_LIFE, ..Settings::default() };
-    let record = Record::open(&postgres.url()).unwrap().with_settings(settings);
-    let worker = with_one_result_in_hand(&record);
+    let db = Database::open(&postgres.url()).unwrap().with_settings(settings);
+    let worker = with_one_result_in_hand(&db);
     postgres.crash();
-    assert!(!is_acknowledged(&record, &worker));
+    assert!(!is_acknowledged(&db, &worker));
 
     postgres.restart();
     let later = (2 * LEASE_LIFE).as_millis();
     postgres.sql(&format!("UPDATE farm SET state = state::jsonb || '{{\"offset\": {later}}}'"));
-    record.sweep().unwrap();
-    record.advance_clock(Duration::from_secs(5)).unwrap();
-    record.sweep().unwrap();
-    assert!(is_acknowledged(&record, &worker));
-    assert_eq!(failures(&record), 1);
+    db.sweep().unwrap();
+    db.advance_clock(Duration::from_secs(5)).unwrap();
+    db.sweep().unwrap();
+    assert!(is_acknowledged(&db, &worker));
+    assert_eq!(failures(&db), 1);
 }
 
 /// A build that stops at a barrier, twice, when it is read again to be stored.
@@ -101,11 +101,11 @@ impl Seek for Freezing<'_> {
 }
 
 #[test]
-fn a_coordinator_that_freezes_in_its_turn_loses_it() {
+fn a_coordinator_that_freezes_in_its_transaction_loses_it() {
     let postgres = Postgres::start();
-    let [frozen, other] = [(); 2].map(|()| Record::open(&postgres.url()).unwrap());
+    let [frozen, other] = [(); 2].map(|()| Database::open(&postgres.url()).unwrap());
     let worker = with_one_result_in_hand(&other);
-    let ((id, packed), barrier) = (pretend::build("new"), Barrier::new(2));
+    let ((id, packed), barrier) = (fake::build("new"), Barrier::new(2));
     let build = Freezing { packed: Cursor::new(packed), rewinds: 0, barrier: Some(&barrier) };
 
     std::thread::scope(|scope| {
@@ -122,15 +122,15 @@ fn a_coordinator_that_freezes_in_its_turn_loses_it() {
 reprise_farm::fixtures::on_both_databases!(a_report_that_cannot_all_be_written_leaves_no_trace);
 
 /// As on a full disk, the transaction fails after some of its rows are written.
-fn a_report_that_cannot_all_be_written_leaves_no_trace(database: Database) {
-    let record = Record::open(&database.location()).unwrap();
-    let worker = with_one_result_in_hand(&record);
+fn a_report_that_cannot_all_be_written_leaves_no_trace(database: TestDatabase) {
+    let db = Database::open(&database.location()).unwrap();
+    let worker = with_one_result_in_hand(&db);
     database.execute("ALTER TABLE tallies RENAME TO away");
-    assert!(record.exchange(&[(1, &worker.exchange())]).is_err());
-    assert_eq!(failures(&record), 0);
+    assert!(db.exchange(&[(1, &worker.exchange())]).is_err());
+    assert_eq!(failures(&db), 0);
 
     database.execute("ALTER TABLE away RENAME TO tallies");
-    assert!(is_acknowledged(&record, &worker));
-    let audit = record.audit(record.campaigns().unwrap()[0].id).unwrap();
+    assert!(is_acknowledged(&db, &worker));
+    let audit = db.audit(db.campaigns().unwrap()[0].id).unwrap();
     assert_eq!((audit.failed, audit.problems), (1, vec![]));
 }

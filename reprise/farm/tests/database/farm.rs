@@ -1,8 +1,8 @@
 //! A farm with no network and no threads, which does only what a test tells it to.
 
-use reprise_farm::api::{FarmId, Orders, Role, Status, Submission, TokenInfo};
-use reprise_farm::database::{Grouper, Record, Settings};
-use reprise_farm::fixtures::{Database, StandIn, pretend};
+use reprise_farm::api::{ExchangeReply, FarmId, Role, Status, Submission, TokenInfo};
+use reprise_farm::database::{Database, Grouper, Settings};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake};
 use reprise_plan::Seed;
 use std::io::Cursor;
 use std::time::Duration;
@@ -11,9 +11,9 @@ use std::time::Duration;
 pub const LEASE_LIFE: Duration = Duration::from_secs(3600);
 
 pub struct Farm {
-    pub record: Record,
+    pub db: Database,
     pub grouper: Grouper,
-    pub database: Database,
+    pub database: TestDatabase,
 }
 
 pub fn never(_: Seed) -> Option<String> {
@@ -24,8 +24,8 @@ pub fn sevenths(seed: Seed) -> Option<String> {
     seed.0.is_multiple_of(7).then(|| "stale read".into())
 }
 
-pub fn crew(count: usize, symptom: fn(Seed) -> Option<String>) -> Vec<StandIn> {
-    (0..count).map(|number| StandIn::new(&format!("machine-{number}"), symptom)).collect()
+pub fn fake_workers(count: usize, symptom: fn(Seed) -> Option<String>) -> Vec<FakeWorker> {
+    (0..count).map(|number| FakeWorker::new(&format!("machine-{number}"), symptom)).collect()
 }
 
 pub fn user(name: &str) -> TokenInfo {
@@ -33,17 +33,17 @@ pub fn user(name: &str) -> TokenInfo {
 }
 
 impl Farm {
-    pub fn on(database: Database) -> Farm {
+    pub fn on(database: TestDatabase) -> Farm {
         Farm::with(database, Settings { canary_every: None, ..Settings::default() })
     }
 
-    pub fn with(database: Database, settings: Settings) -> Farm {
+    pub fn with(database: TestDatabase, settings: Settings) -> Farm {
         let settings = Settings { lease_life: LEASE_LIFE, ..settings };
-        let record = Record::open(&database.location()).unwrap().with_settings(settings);
-        for (id, packed) in ["old", "edited", "new"].map(pretend::build) {
-            record.store_build("operator", &id, Cursor::new(packed)).unwrap();
+        let db = Database::open(&database.location()).unwrap().with_settings(settings);
+        for (id, packed) in ["old", "edited", "new"].map(fake::build) {
+            db.store_build("operator", &id, Cursor::new(packed)).unwrap();
         }
-        Farm { grouper: Grouper::new(record.clone()), record, database }
+        Farm { grouper: Grouper::new(db.clone()), db, database }
     }
 
     pub fn submit(&self, owner: &str, seeds: &str) -> FarmId {
@@ -51,47 +51,47 @@ impl Farm {
     }
 
     pub fn submit_with(&self, owner: &str, seeds: &str, edit: impl Fn(&mut Submission)) -> FarmId {
-        let mut submission = pretend::submission("old", seeds);
+        let mut submission = fake::submission("old", seeds);
         edit(&mut submission);
-        self.record.submit(owner, &submission).unwrap().id
+        self.db.submit(owner, &submission).unwrap().id
     }
 
     pub fn status(&self, id: FarmId) -> Status {
-        self.record.status(id).unwrap()
+        self.db.status(id).unwrap()
     }
 
     /// The worker's exchange arrives, but the answer is only returned.
-    pub fn hear(&self, worker: &StandIn) -> Orders {
+    pub fn hear(&self, worker: &FakeWorker) -> ExchangeReply {
         let exchange = worker.exchange();
         exchange.check().unwrap();
-        self.record.exchange(&[(1, &exchange)]).unwrap().remove(0)
+        self.db.exchange(&[(1, &exchange)]).unwrap().remove(0)
     }
 
-    pub fn talk(&self, worker: &mut StandIn) {
-        worker.obey(self.hear(worker));
+    pub fn talk(&self, worker: &mut FakeWorker) {
+        worker.apply(self.hear(worker));
     }
 
-    pub fn talk_to_all(&self, workers: &mut [StandIn]) {
-        let exchanges: Vec<_> = workers.iter().map(StandIn::exchange).collect();
+    pub fn talk_to_all(&self, workers: &mut [FakeWorker]) {
+        let exchanges: Vec<_> = workers.iter().map(FakeWorker::exchange).collect();
         let exchanges: Vec<_> = exchanges.iter().map(|exchange| (1, exchange)).collect();
-        let orders = self.record.exchange(&exchanges).unwrap();
-        workers.iter_mut().zip(orders).for_each(|(worker, orders)| worker.obey(orders));
+        let reply = self.db.exchange(&exchanges).unwrap();
+        workers.iter_mut().zip(reply).for_each(|(worker, reply)| worker.apply(reply));
     }
 
     /// Each worker does its lease, reports, and gets another.
-    pub fn round(&mut self, workers: &mut [StandIn]) {
+    pub fn round(&mut self, workers: &mut [FakeWorker]) {
         workers.iter_mut().for_each(|worker| worker.work(u64::MAX));
         self.talk_to_all(workers);
-        self.record.sweep().unwrap();
+        self.db.sweep().unwrap();
         self.grouper.step().unwrap();
     }
 
     /// Also checks the campaign's audit.
-    pub fn finish(&mut self, id: FarmId, workers: &mut [StandIn]) -> Status {
+    pub fn finish(&mut self, id: FarmId, workers: &mut [FakeWorker]) -> Status {
         for _ in 0..2000 {
             self.round(workers);
             if self.status(id).finished {
-                assert_eq!(self.record.audit(id).unwrap().problems, [""; 0]);
+                assert_eq!(self.db.audit(id).unwrap().problems, [""; 0]);
                 return self.status(id);
             }
         }
@@ -99,11 +99,11 @@ impl Farm {
     }
 
     pub fn pass(&self, time: Duration) {
-        self.record.advance_clock(time).unwrap();
-        self.record.sweep().unwrap();
+        self.db.advance_clock(time).unwrap();
+        self.db.sweep().unwrap();
     }
 
     pub fn failing(&self, id: FarmId) -> Vec<u64> {
-        self.record.failing_seeds(id).unwrap().into_iter().map(|seed| seed.0).collect()
+        self.db.failing_seeds(id).unwrap().into_iter().map(|seed| seed.0).collect()
     }
 }

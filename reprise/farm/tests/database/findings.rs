@@ -2,10 +2,10 @@
 
 use crate::farm::*;
 use reprise_campaign::{IgnoredFinding, Label};
-use reprise_driver::triage::{Class, FindingId};
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
-use reprise_farm::fixtures::{Database, on_both_databases, pretend};
+use reprise_farm::fixtures::{TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
 use std::time::Duration;
 
@@ -16,41 +16,41 @@ on_both_databases!(
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     machines_that_disagree_make_a_finding,
     another_coordinator_takes_over_the_grouping,
-    a_rare_bug_within_a_flood_is_shrunk_and_a_failure_costs_under_200_bytes,
-    a_build_cannot_invent_classes_without_end,
+    a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes,
+    a_build_cannot_invent_failure_types_without_end,
     the_canary_tells_whether_failures_get_through,
 );
 
-fn a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn(database: Database) {
+fn a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..30");
-    let mut workers = crew(3, sevenths);
+    let mut workers = fake_workers(3, sevenths);
     (0..2).for_each(|_| farm.round(&mut workers));
-    assert!(!farm.record.results(id).unwrap().findings[0].finding.shrunk);
+    assert!(!farm.db.results(id).unwrap().findings[0].finding.shrunk);
 
     farm.finish(id, &mut workers);
     (0..3).for_each(|_| farm.round(&mut workers));
-    let [view] = &farm.record.results(id).unwrap().findings[..] else { panic!("not one") };
+    let [view] = &farm.db.results(id).unwrap().findings[..] else { panic!("not one") };
     let confirmation = view.confirmation.as_ref().unwrap();
     assert!(view.finding.shrunk && view.finding.replayed && view.has_diagram);
     assert!(confirmation.same && confirmation.first != confirmation.second);
-    let page = farm.record.diagram(id, &view.finding.id).unwrap();
+    let page = farm.db.diagram(id, &view.finding.id).unwrap();
     assert_eq!(page, Some(format!("<p>{}", view.finding.id)));
-    assert_eq!(farm.record.export(id).unwrap().findings[0].1, [0, 7, 14, 21, 28].map(Seed));
+    assert_eq!(farm.db.export(id).unwrap().findings[0].1, [0, 7, 14, 21, 28].map(Seed));
 }
 
-fn findings_are_new_then_known_then_gone(database: Database) {
+fn findings_are_new_then_known_then_gone(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let mut workers = crew(2, sevenths);
+    let mut workers = fake_workers(2, sevenths);
     let mut hunt = |build, symptom| {
         workers.iter_mut().for_each(|worker| worker.symptom = symptom);
         let id = farm.submit_with("ann", "0..10", |it| {
-            (it.build_id, it.goal.recheck) = (pretend::build(build).0, true);
+            (it.build_id, it.goal.recheck) = (fake::build(build).0, true);
         });
         farm.finish(id, &mut workers);
-        let findings = farm.record.results(id).unwrap().findings;
+        let findings = farm.db.results(id).unwrap().findings;
         let labels: Vec<_> = findings.into_iter().map(|it| (it.finding.id, it.label)).collect();
-        (labels, farm.record.overview().unwrap().findings[0].label)
+        (labels, farm.db.overview().unwrap().findings[0].label)
     };
     let (labels, overall) = hunt("old", sevenths);
     let name = labels[0].0.clone();
@@ -61,16 +61,16 @@ fn findings_are_new_then_known_then_gone(database: Database) {
     assert_eq!(hunt("new", never), (vec![], Label::Gone));
 }
 
-fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: Database) {
+fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let flood = farm.submit("ann", "0..50");
-    farm.finish(flood, &mut crew(2, |_| Some("stale".into())));
+    let failing = farm.submit("ann", "0..50");
+    farm.finish(failing, &mut fake_workers(2, |_| Some("stale".into())));
     let fixed = farm.submit_with("ann", "100..110", |it| {
-        (it.build_id, it.goal.recheck) = (pretend::build("new").0, true);
+        (it.build_id, it.goal.recheck) = (fake::build("new").0, true);
     });
-    farm.finish(fixed, &mut crew(2, |seed| (seed.0 == 31).then(|| "stale".into())));
+    farm.finish(fixed, &mut fake_workers(2, |seed| (seed.0 == 31).then(|| "stale".into())));
 
-    let results = farm.record.results(fixed).unwrap();
+    let results = farm.db.results(fixed).unwrap();
     let [new, gone] = &results.findings[..] else { panic!("not two") };
     assert_eq!((new.label, gone.label), (Label::New, Label::Gone));
     assert!(new.finding.shrunk && new.finding.example_seed == Seed(31));
@@ -80,45 +80,45 @@ fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: Database) {
 }
 
 fn an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure(
-    database: Database,
+    database: TestDatabase,
 ) {
     let mut farm = Farm::on(database);
     let id = farm.submit_with("ann", "0..100000", |it| {
-        let class = Class::of(&pretend::failure("common"));
+        let failure_type = FailureType::of(&fake::failure("common"));
         it.goal.first = true;
-        it.goal.ignore = vec![IgnoredFinding { id: FindingId("F-1".into()), class }];
+        it.goal.ignore = vec![IgnoredFinding { id: FindingId("F-1".into()), failure_type }];
     });
     let symptom = |seed: Seed| Some(if seed.0 == 300 { "rare" } else { "common" }.into());
-    let status = farm.finish(id, &mut crew(2, symptom));
+    let status = farm.finish(id, &mut fake_workers(2, symptom));
     assert!(status.seeds_checked < 100_000 && status.seeds_failed == status.seeds_checked);
-    let findings = farm.record.results(id).unwrap().findings;
+    let findings = farm.db.results(id).unwrap().findings;
     let listed =
         findings.iter().map(|it| (it.finding.seeds, it.finding.ignored, it.finding.shrunk));
     assert_eq!(Vec::from_iter(listed), [(1, false, true), (status.seeds_failed - 1, true, false)]);
 }
 
-fn machines_that_disagree_make_a_finding(database: Database) {
+fn machines_that_disagree_make_a_finding(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..10");
-    let mut workers = crew(2, never);
-    workers[1].quirk = 1;
+    let mut workers = fake_workers(2, never);
+    workers[1].hash_offset = 1;
     let status = farm.finish(id, &mut workers);
     assert_eq!((status.seeds_checked, status.seeds_failed), (10, 1));
-    let failure = &farm.record.results(id).unwrap().findings[0].finding.failure;
+    let failure = &farm.db.results(id).unwrap().findings[0].finding.failure;
     assert_eq!(failure.kind, FailureKind::Nondeterminism);
     assert!(failure.summary.contains("machine-0") && failure.summary.contains("machine-1"));
     assert_eq!(failure.events, [7], "each machine took its turn, and they found the event");
     assert_eq!(failure.evidence.last().unwrap(), "other side: that");
 }
 
-fn another_coordinator_takes_over_the_grouping(database: Database) {
+fn another_coordinator_takes_over_the_grouping(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..50");
-    let mut workers = crew(2, sevenths);
+    let mut workers = fake_workers(2, sevenths);
     while !workers.iter().any(|worker| matches!(worker.task(), Some(Task::Shrink(_)))) {
         farm.round(&mut workers);
     }
-    let mut first = std::mem::replace(&mut farm.grouper, Grouper::new(farm.record.clone()));
+    let mut first = std::mem::replace(&mut farm.grouper, Grouper::new(farm.db.clone()));
     farm.pass(Duration::from_secs(10));
     farm.grouper.step().unwrap();
     first.step().unwrap();
@@ -126,46 +126,48 @@ fn another_coordinator_takes_over_the_grouping(database: Database) {
 
     let status = farm.finish(id, &mut workers);
     assert_eq!((status.findings, status.findings_shrunk), (1, 1));
-    assert_eq!(farm.record.results(id).unwrap().findings[0].finding.seeds, 8);
+    assert_eq!(farm.db.results(id).unwrap().findings[0].finding.seeds, 8);
 }
 
-fn a_rare_bug_within_a_flood_is_shrunk_and_a_failure_costs_under_200_bytes(database: Database) {
+fn a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes(
+    database: TestDatabase,
+) {
     let mut farm = Farm::on(database);
     let before = farm.database.bytes();
     let id = farm.submit("ann", "0..50000");
     let mut workers =
-        crew(40, |seed| Some(if seed.0 == 31_337 { "rare" } else { "common" }.into()));
+        fake_workers(40, |seed| Some(if seed.0 == 31_337 { "rare" } else { "common" }.into()));
     workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(50));
     while !farm.status(id).finished {
         farm.round(&mut workers);
         farm.pass(Duration::from_secs(4));
-        farm.record.tidy().unwrap();
+        farm.db.tidy().unwrap();
     }
-    assert_eq!(farm.record.audit(id).unwrap().problems, [""; 0]);
-    let findings = farm.record.results(id).unwrap().findings;
+    assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
+    let findings = farm.db.results(id).unwrap().findings;
     let sizes: Vec<_> = findings.iter().map(|it| (it.finding.seeds, it.finding.shrunk)).collect();
     assert_eq!(sizes, [(49_999, true), (1, true)]);
     let each = (farm.database.bytes() - before) / 50_000;
     assert!(each < 200, "{each} bytes a seed");
 }
 
-fn a_build_cannot_invent_classes_without_end(database: Database) {
+fn a_build_cannot_invent_failure_types_without_end(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit_with("ann", "0..300", |it| it.goal.shrink = false);
-    let status = farm.finish(id, &mut crew(8, |seed| Some(format!("<b>\0{seed}"))));
-    assert_eq!((status.seeds_failed, status.classes, status.findings), (300, 101, 101));
+    let status = farm.finish(id, &mut fake_workers(8, |seed| Some(format!("<b>\0{seed}"))));
+    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (300, 101, 101));
 }
 
-fn the_canary_tells_whether_failures_get_through(database: Database) {
+fn the_canary_tells_whether_failures_get_through(database: TestDatabase) {
     let every = Duration::from_secs(1000);
     let mut farm =
         Farm::with(database, Settings { canary_every: Some(every), ..Settings::default() });
     let id = farm.submit("ann", "0..5");
-    let mut workers = crew(2, never);
+    let mut workers = fake_workers(2, never);
     farm.finish(id, &mut workers);
     farm.finish(FarmId(2), &mut workers);
-    farm.record.sweep().unwrap();
-    let overview = farm.record.overview().unwrap();
+    farm.db.sweep().unwrap();
+    let overview = farm.db.overview().unwrap();
     assert!(overview.canary.unwrap().healthy);
     assert_eq!(
         (overview.campaigns.len(), overview.findings.len(), overview.seeds_failed),
@@ -177,6 +179,6 @@ fn the_canary_tells_whether_failures_get_through(database: Database) {
     farm.talk(&mut workers[0]);
     workers[0].leases[0].0.limits = Default::default();
     farm.finish(FarmId(3), &mut workers);
-    farm.record.sweep().unwrap();
-    assert!(!farm.record.overview().unwrap().canary.unwrap().healthy);
+    farm.db.sweep().unwrap();
+    assert!(!farm.db.overview().unwrap().canary.unwrap().healthy);
 }

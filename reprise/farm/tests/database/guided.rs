@@ -4,9 +4,9 @@
 use crate::farm::*;
 use reprise_campaign::guided::{Entry, failure_id};
 use reprise_campaign::{Batch, Mode};
-use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Task};
+use reprise_farm::api::{CorpusPart, Exchange, FarmId, LeaseUpdate, Task};
 use reprise_farm::database::Corpora;
-use reprise_farm::fixtures::{Database, StandIn, on_both_databases, pretend};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::Seed;
 use serde_json::json;
 
@@ -18,7 +18,7 @@ on_both_databases!(
     a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans,
 );
 
-fn mixed(database: Database, shrink: bool) -> (Farm, FarmId) {
+fn mixed(database: TestDatabase, shrink: bool) -> (Farm, FarmId) {
     let farm = Farm::on(database);
     let id = farm
         .submit_with("ann", "0..5", |it| (it.goal.mode, it.goal.shrink) = (Mode::Mixed, shrink));
@@ -26,43 +26,43 @@ fn mixed(database: Database, shrink: bool) -> (Farm, FarmId) {
 }
 
 fn the_failure() -> Seed {
-    failure_id(&pretend::plan(Seed(77)))
+    failure_id(&fake::plan(Seed(77)))
 }
 
 /// A worker that has a lease, and has seen the one short run fail without telling yet.
-fn finder(farm: &Farm, name: &str) -> StandIn {
+fn finder(farm: &Farm, name: &str) -> FakeWorker {
     let mut worker =
-        StandIn::new(name, |seed| (seed == the_failure()).then(|| "stale read".into()));
+        FakeWorker::new(name, |seed| (seed == the_failure()).then(|| "stale read".into()));
     farm.talk(&mut worker);
-    let (assignment, pieces, _) = worker.leases.front_mut().unwrap();
+    let (assignment, updates, _) = worker.leases.front_mut().unwrap();
     let mut seen = Batch::default();
-    pretend::check(&mut seen, the_failure(), worker.seed_time, Some("stale read"));
+    fake::check(&mut seen, the_failure(), worker.seed_time, Some("stale read"));
     let mut batch = Batch { failures: seen.failures, examples: seen.examples, ..Batch::default() };
-    batch.plans.insert(the_failure(), pretend::plan(Seed(77)));
+    batch.plans.insert(the_failure(), fake::plan(Seed(77)));
     (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (1, 1);
-    worker.outbox.push(Piece { batch, ..Piece::new(assignment.lease, *pieces) });
-    *pieces += 1;
+    worker.outbox.push(LeaseUpdate { batch, ..LeaseUpdate::new(assignment.lease, *updates) });
+    *updates += 1;
     worker
 }
 
-fn tell_twice(farm: &Farm, worker: &StandIn) {
+fn tell_twice(farm: &Farm, worker: &FakeWorker) {
     let exchange = Exchange { want: 0, ..worker.exchange() };
     exchange.check().unwrap();
-    farm.record.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
-    farm.record.exchange(&[(1, &exchange)]).unwrap();
+    farm.db.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
+    farm.db.exchange(&[(1, &exchange)]).unwrap();
 }
 
-fn assert_recorded_once(farm: &mut Farm, id: FarmId, workers: &mut [StandIn]) {
+fn assert_recorded_once(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) {
     let status = farm.finish(id, workers);
     assert_eq!((status.seeds_checked, status.seeds_failed, status.findings), (5, 1, 1));
     assert_eq!(farm.failing(id), [the_failure().0]);
-    let copy = farm.record.export(id).unwrap();
-    assert_eq!(copy.plans, [(the_failure(), pretend::plan(Seed(77)))].into());
+    let copy = farm.db.export(id).unwrap();
+    assert_eq!(copy.plans, [(the_failure(), fake::plan(Seed(77)))].into());
     assert_eq!(copy.tally.totals.guided.failed, 1);
 }
 
 fn a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan(
-    database: Database,
+    database: TestDatabase,
 ) {
     let (mut farm, id) = mixed(database, true);
     let mut workers = [finder(&farm, "finder")];
@@ -76,41 +76,41 @@ fn a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from
             break;
         }
     }
-    assert_eq!(workers[0].leases[0].0.plan.as_deref(), Some(&pretend::plan(Seed(77))));
+    assert_eq!(workers[0].leases[0].0.plan.as_deref(), Some(&fake::plan(Seed(77))));
     assert_recorded_once(&mut farm, id, &mut workers);
 }
 
-fn a_failure_that_two_workers_find_and_repeat_is_recorded_once(database: Database) {
+fn a_failure_that_two_workers_find_and_repeat_is_recorded_once(database: TestDatabase) {
     let (mut farm, id) = mixed(database, false);
     let mut workers = [finder(&farm, "east"), finder(&farm, "west")];
     workers.iter().for_each(|worker| tell_twice(&farm, worker));
     assert_recorded_once(&mut farm, id, &mut workers);
 }
 
-fn a_failure_that_is_told_late_reopens_a_finished_campaign(database: Database) {
+fn a_failure_that_is_told_late_reopens_a_finished_campaign(database: TestDatabase) {
     let (mut farm, id) = mixed(database, false);
-    let (sleeper, mut others) = (finder(&farm, "sleeper"), crew(2, never));
+    let (sleeper, mut others) = (finder(&farm, "sleeper"), fake_workers(2, never));
     farm.pass(2 * LEASE_LIFE);
     assert_eq!(farm.finish(id, &mut others).seeds_failed, 0);
     tell_twice(&farm, &sleeper);
     assert_recorded_once(&mut farm, id, &mut others);
 }
 
-fn a_failure_counts_only_from_the_worker_that_had_the_lease(database: Database) {
+fn a_failure_counts_only_from_the_worker_that_had_the_lease(database: TestDatabase) {
     let (mut farm, id) = mixed(database, false);
-    let mut forger = StandIn::new("finder", never);
+    let mut forger = FakeWorker::new("finder", never);
     forger.outbox = finder(&farm, "finder").outbox;
     tell_twice(&farm, &forger);
     farm.pass(2 * LEASE_LIFE);
     tell_twice(&farm, &forger);
-    assert_eq!(farm.finish(id, &mut crew(2, never)).seeds_failed, 0);
+    assert_eq!(farm.finish(id, &mut fake_workers(2, never)).seeds_failed, 0);
 }
 
-fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: Database) {
+fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: TestDatabase) {
     let entry = |number: u64| -> Entry {
         let entry = json!({
-            "plan": pretend::plan(Seed(number)), "features": [number / 2], "events": 100,
-            "build": pretend::build("old").0, "trace_hash": "00", "fingerprint": "",
+            "plan": fake::plan(Seed(number)), "features": [number / 2], "events": 100,
+            "build": fake::build("old").0, "trace_hash": "00", "fingerprint": "",
             "change": "not_compared", "confirmed": true,
         });
         serde_json::from_str(&entry.to_string()).unwrap()
@@ -118,12 +118,12 @@ fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database
     let (farm, _) = mixed(database, false);
     let part =
         CorpusPart { entries: (0..40).map(entry).collect(), ..CorpusPart::new("pretend".into()) };
-    Corpora::new(farm.record.clone()).upload(part).unwrap();
+    Corpora::new(farm.db.clone()).upload(part).unwrap();
 
-    let other = Corpora::new(farm.record.clone());
+    let other = Corpora::new(farm.db.clone());
     assert_eq!(other.download("pretend").unwrap().entries.len(), 20, "half showed nothing new");
     let mut plans = std::collections::BTreeSet::new();
-    for worker in crew(2, never) {
+    for worker in fake_workers(2, never) {
         let mut assignment = farm.hear(&worker).assignments.remove(0);
         assignment.corpus_room = 10;
         other.supply(&mut assignment);

@@ -3,7 +3,7 @@
 use crate::farm::*;
 use reprise_farm::api::{End, Ending, Priority, Task};
 use reprise_farm::database::Error;
-use reprise_farm::fixtures::{Database, StandIn, on_both_databases, pretend};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::time::Duration;
 
 on_both_databases!(
@@ -17,18 +17,18 @@ on_both_databases!(
     only_its_owner_cancels_a_campaign_and_its_leases_go_at_once,
     a_build_that_no_worker_can_start_fails_once,
     one_broken_worker_does_not_fail_a_good_build,
-    broken_machines_do_not_fail_a_soak_that_sound_ones_are_too_busy_for,
+    broken_machines_do_not_fail_a_background_campaign_that_sound_ones_are_too_busy_for,
     a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it,
     a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them,
-    the_audit_sees_a_record_that_was_tampered_with,
+    the_audit_sees_a_database_that_was_tampered_with,
 );
 
 /// The seeds straddle 2^63, where the databases' numbers change sign.
-fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: Database) {
+fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let seeds = (1 << 63) - 300..(1u64 << 63) + 300;
     let id = farm.submit("ann", &format!("{seeds:?}"));
-    let (mut workers, mut ghosts) = (crew(6, sevenths), Vec::new());
+    let (mut workers, mut ghosts) = (fake_workers(6, sevenths), Vec::new());
     let mut luck = fastrand::Rng::with_seed(5);
     for step in 0..900 {
         let worker = &mut workers[luck.usize(..6)];
@@ -36,18 +36,18 @@ fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: Databas
         match luck.u8(..20) {
             0..3 => ghosts.push(worker.clone()),
             3..6 => drop(farm.hear(worker)),
-            6 => *worker = StandIn::new(&worker.name, sevenths),
+            6 => *worker = FakeWorker::new(&worker.name, sevenths),
             7 => farm.pass(LEASE_LIFE / 2),
             8..11 if !ghosts.is_empty() => drop(farm.hear(&ghosts[luck.usize(..ghosts.len())])),
             _ => farm.talk(worker),
         }
         if step % 30 == 0 {
-            farm.record.tidy().unwrap();
+            farm.db.tidy().unwrap();
             farm.grouper.step().unwrap();
-            assert_eq!(farm.record.audit(id).unwrap().problems, [""; 0]);
+            assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
         }
     }
-    assert!(farm.record.overview().unwrap().leases_expired > 10);
+    assert!(farm.db.overview().unwrap().leases_expired > 10);
     farm.pass(2 * LEASE_LIFE);
 
     let status = farm.finish(id, &mut workers);
@@ -55,15 +55,15 @@ fn every_seed_has_one_result_whatever_is_lost_repeated_or_late(database: Databas
     assert_eq!(farm.failing(id), seeds.filter(|seed| seed % 7 == 0).collect::<Vec<_>>());
 }
 
-fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: Database) {
+fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..1");
-    let mut sleeper = StandIn::new("sleeper", never);
+    let mut sleeper = FakeWorker::new("sleeper", never);
     farm.talk(&mut sleeper);
     let lease = sleeper.leases[0].0.lease;
 
     farm.pass(2 * LEASE_LIFE);
-    let mut others = crew(1, sevenths);
+    let mut others = fake_workers(1, sevenths);
     farm.talk(&mut others[0]);
     assert_eq!(farm.hear(&sleeper).withdrawn, [lease]);
     sleeper.work(1);
@@ -71,40 +71,41 @@ fn a_worker_that_wakes_after_its_lease_is_fenced_off(database: Database) {
     assert_eq!(farm.status(id).seeds_checked, 0);
 
     farm.pass(Duration::from_secs(1));
-    others.push(StandIn::new("second", sevenths));
+    others.push(FakeWorker::new("second", sevenths));
     assert_eq!(farm.finish(id, &mut others).seeds_failed, 1);
 }
 
-fn a_worker_cannot_report_on_a_lease_of_another(database: Database) {
+fn a_worker_cannot_report_on_a_lease_of_another(database: TestDatabase) {
     let farm = Farm::on(database);
     let id = farm.submit("ann", "0..1");
-    let (mut holder, mut thief) = (StandIn::new("same", never), StandIn::new("same", sevenths));
+    let (mut holder, mut thief) =
+        (FakeWorker::new("same", never), FakeWorker::new("same", sevenths));
     farm.talk(&mut holder);
     thief.leases = holder.leases.clone();
     thief.work(1);
     farm.talk(&mut thief);
     holder.work(1);
     // Even the right key is no use with another token.
-    farm.record.exchange(&[(2, &holder.exchange())]).unwrap();
+    farm.db.exchange(&[(2, &holder.exchange())]).unwrap();
     assert_eq!(farm.status(id).seeds_checked, 0);
 
     farm.talk(&mut holder);
     assert_eq!((farm.status(id).seeds_checked, farm.status(id).seeds_failed), (1, 0));
 }
 
-fn a_lease_whose_announcement_was_lost_is_announced_again(database: Database) {
+fn a_lease_whose_announcement_was_lost_is_announced_again(database: TestDatabase) {
     let farm = Farm::on(database);
     let id = farm.submit("ann", "0..100");
-    let worker = StandIn::new("deaf", never);
+    let worker = FakeWorker::new("deaf", never);
     let [first, second] = [(); 2].map(|()| farm.hear(&worker).assignments[0].lease);
     assert_eq!((first, farm.status(id).leases), (second, 1));
 }
 
-fn leases_are_sized_by_measured_speed(database: Database) {
+fn leases_are_sized_by_measured_speed(database: TestDatabase) {
     let mut farm = Farm::on(database);
     for (millis, size) in [(50, 80), (2000, 2), (9000, 1)] {
         let id = farm.submit("ann", "0..100000");
-        let mut workers = crew(4, never);
+        let mut workers = fake_workers(4, never);
         workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(millis));
         (0..6).for_each(|_| farm.round(&mut workers));
         let sizes = workers.iter().filter_map(|worker| match worker.task()? {
@@ -112,34 +113,34 @@ fn leases_are_sized_by_measured_speed(database: Database) {
             _ => None,
         });
         assert_eq!(sizes.max(), Some(size));
-        farm.record.cancel(&user("ann"), id).unwrap();
+        farm.db.cancel(&user("ann"), id).unwrap();
     }
 }
 
-fn a_repeated_submission_is_one_campaign(database: Database) {
+fn a_repeated_submission_is_one_campaign(database: TestDatabase) {
     let farm = Farm::on(database);
-    let submission = pretend::submission("old", "0..10");
+    let submission = fake::submission("old", "0..10");
     let [first, again, other] =
-        ["ann", "ann", "bob"].map(|owner| farm.record.submit(owner, &submission).unwrap().id);
+        ["ann", "ann", "bob"].map(|owner| farm.db.submit(owner, &submission).unwrap().id);
     assert!(first == again && first != other);
 
-    let missing = farm.record.submit("ann", &pretend::submission("never uploaded", "0..10"));
+    let missing = farm.db.submit("ann", &fake::submission("never uploaded", "0..10"));
     assert!(matches!(missing, Err(Error::Unknown(_))));
-    assert_eq!(farm.record.campaigns().unwrap().len(), 2);
+    assert_eq!(farm.db.campaigns().unwrap().len(), 2);
 }
 
-fn a_hunt_stops_at_its_budget_its_time_or_its_first_failure(database: Database) {
+fn a_hunt_stops_at_its_budget_its_time_or_its_first_failure(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let endless = format!("1..{}", u64::MAX);
     let budget = Duration::from_secs(100);
     let id = farm.submit_with("ann", &endless, |it| it.goal.budget = Some(budget));
-    let status = farm.finish(id, &mut crew(30, never));
+    let status = farm.finish(id, &mut fake_workers(30, never));
     assert_eq!(status.ending, Some(Ending::Limit));
     assert!(status.cpu >= budget && status.cpu <= budget.mul_f64(1.03), "{status:?}");
     farm.pass(2 * LEASE_LIFE);
 
     let id = farm.submit_with("ann", &endless, |it| it.goal.time_limit = Some(LEASE_LIFE / 4));
-    let mut workers = crew(3, never);
+    let mut workers = fake_workers(3, never);
     (0..3).for_each(|_| farm.round(&mut workers));
     assert_eq!(farm.status(id).ending, None);
     farm.pass(LEASE_LIFE / 4);
@@ -151,15 +152,15 @@ fn a_hunt_stops_at_its_budget_its_time_or_its_first_failure(database: Database) 
     assert!(status.findings_shrunk == 1 && status.seeds_checked < 30, "{status:?}");
 }
 
-fn only_its_owner_cancels_a_campaign_and_its_leases_go_at_once(database: Database) {
+fn only_its_owner_cancels_a_campaign_and_its_leases_go_at_once(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..100000");
-    let mut workers = crew(3, sevenths);
+    let mut workers = fake_workers(3, sevenths);
     (0..3).for_each(|_| farm.round(&mut workers));
-    assert!(matches!(farm.record.cancel(&user("bob"), id), Err(Error::Forbidden(_))));
+    assert!(matches!(farm.db.cancel(&user("bob"), id), Err(Error::Forbidden(_))));
     assert_eq!(farm.status(id).ending, None);
 
-    let cancelled = farm.record.cancel(&user("ann"), id).unwrap();
+    let cancelled = farm.db.cancel(&user("ann"), id).unwrap();
     farm.talk_to_all(&mut workers);
     assert!(workers.iter().all(|worker| worker.leases.is_empty()));
     let status = farm.finish(id, &mut workers);
@@ -167,7 +168,7 @@ fn only_its_owner_cancels_a_campaign_and_its_leases_go_at_once(database: Databas
     assert_eq!(status.seeds_checked, cancelled.seeds_checked);
 }
 
-fn fail_all_work(farm: &Farm, worker: &mut StandIn) {
+fn fail_all_work(farm: &Farm, worker: &mut FakeWorker) {
     farm.talk(worker);
     while worker.task().is_some() {
         worker.end(End::Failed("exec format error".into()));
@@ -175,10 +176,10 @@ fn fail_all_work(farm: &Farm, worker: &mut StandIn) {
     }
 }
 
-fn a_build_that_no_worker_can_start_fails_once(database: Database) {
+fn a_build_that_no_worker_can_start_fails_once(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let id = farm.submit("ann", "0..1000");
-    let mut workers = crew(4, never);
+    let mut workers = fake_workers(4, never);
     workers.iter_mut().for_each(|worker| fail_all_work(&farm, worker));
     farm.pass(Duration::from_secs(31));
     let status = farm.finish(id, &mut workers);
@@ -186,9 +187,9 @@ fn a_build_that_no_worker_can_start_fails_once(database: Database) {
     assert_eq!((status.ending, status.seeds_checked), (Some(Ending::Broken(why)), 0));
 }
 
-fn one_broken_worker_does_not_fail_a_good_build(database: Database) {
+fn one_broken_worker_does_not_fail_a_good_build(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let (mut broken, mut sound) = (StandIn::new("broken", never), crew(2, never));
+    let (mut broken, mut sound) = (FakeWorker::new("broken", never), fake_workers(2, never));
     farm.talk_to_all(&mut sound);
     let id = farm.submit("ann", "0..20");
     for _ in 0..10 {
@@ -196,15 +197,17 @@ fn one_broken_worker_does_not_fail_a_good_build(database: Database) {
         farm.pass(Duration::from_secs(40));
     }
     assert_eq!(farm.finish(id, &mut sound).ending, Some(Ending::Complete));
-    let workers = farm.record.overview().unwrap().workers;
+    let workers = farm.db.overview().unwrap().workers;
     assert_eq!(workers[0].trouble.as_deref(), Some("farm-1: exec format error"));
 }
 
-fn broken_machines_do_not_fail_a_soak_that_sound_ones_are_too_busy_for(database: Database) {
+fn broken_machines_do_not_fail_a_background_campaign_that_sound_ones_are_too_busy_for(
+    database: TestDatabase,
+) {
     let mut farm = Farm::on(database);
     farm.submit("ann", "0..100000");
     let soak = farm.submit_with("bob", "0..100000", |it| it.priority = Priority::Background);
-    let mut workers = crew(7, never);
+    let mut workers = fake_workers(7, never);
     let (broken, sound) = workers.split_at_mut(4);
     for _ in 0..5 {
         farm.round(sound);
@@ -214,9 +217,9 @@ fn broken_machines_do_not_fail_a_soak_that_sound_ones_are_too_busy_for(database:
     assert_eq!(farm.status(soak).ending, None);
 }
 
-fn a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it(database: Database) {
+fn a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let mut workers = crew(9, never);
+    let mut workers = fake_workers(9, never);
     farm.talk_to_all(&mut workers);
     let bad = farm.submit("ann", "0..1000");
     let tried = &mut workers[..3];
@@ -227,24 +230,24 @@ fn a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it(database: 
     assert!(matches!(farm.status(bad).ending, Some(Ending::Broken(_))));
 }
 
-fn a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them(database: Database) {
+fn a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them(database: TestDatabase) {
     let farm = Farm::on(database);
     farm.submit("ann", "0..1");
-    let mut workers = crew(2, never);
+    let mut workers = fake_workers(2, never);
     farm.talk(&mut workers[0]);
     workers[0].end(End::Done);
     farm.talk_to_all(&mut workers);
     assert!(workers[0].task().is_none() && workers[1].task().is_some());
 }
 
-fn the_audit_sees_a_record_that_was_tampered_with(database: Database) {
+fn the_audit_sees_a_database_that_was_tampered_with(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let mut workers = crew(2, sevenths);
+    let mut workers = fake_workers(2, sevenths);
     for (tampering, problem) in [
         ("UPDATE checked SET until = 19 WHERE campaign = 1", "19..20 are not accounted for"),
         ("INSERT INTO checked VALUES (2, 5, 6)", "5..6 are accounted for twice"),
         (
-            "INSERT INTO failures VALUES (7, 3, 99, 0, (SELECT marks FROM failures LIMIT 1))",
+            "INSERT INTO failures VALUES (7, 3, 99, 0, (SELECT features FROM failures LIMIT 1))",
             "7 has failed twice",
         ),
         ("DELETE FROM failures WHERE campaign = 4 AND seed = 7", "2 seeds have failed, but"),
@@ -252,7 +255,7 @@ fn the_audit_sees_a_record_that_was_tampered_with(database: Database) {
         let id = farm.submit("ann", "0..20");
         farm.finish(id, &mut workers);
         farm.database.execute(tampering);
-        let problems = farm.record.audit(id).unwrap().problems;
+        let problems = farm.db.audit(id).unwrap().problems;
         assert!(problems.iter().any(|it| it.contains(problem)), "{problems:?}");
     }
 }

@@ -1,4 +1,4 @@
-//! The record's decisions, on both databases, with stand-ins for workers and a clock that jumps.
+//! The database's decisions, on both databases, with fake workers for workers and a clock that jumps.
 
 mod failover;
 mod farm;
@@ -6,5 +6,5 @@ mod findings;
 mod guided;
 mod late;
 mod leases;
+mod maintenance;
 mod shares;
-mod upkeep;

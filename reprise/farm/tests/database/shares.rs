@@ -2,25 +2,25 @@
 
 use crate::farm::*;
 use reprise_farm::api::{Exchange, FarmId, Priority, Task};
-use reprise_farm::fixtures::{Database, StandIn, on_both_databases, pretend};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::time::Duration;
 
 on_both_databases!(
     users_get_equal_time_however_many_campaigns_they_have_and_however_slow,
     a_newcomer_gets_the_next_core_but_no_credit_for_time_away,
-    workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd,
-    a_background_soak_gets_only_idle_time,
+    workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm,
+    a_background_background_campaign_gets_only_idle_time,
     shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most,
     an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones,
 );
 
 const ENDLESS: &str = "0..100000000";
 
-fn campaign_of(worker: &StandIn) -> FarmId {
+fn campaign_of(worker: &FakeWorker) -> FarmId {
     worker.leases[0].0.campaign
 }
 
-fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(database: Database) {
+fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(database: TestDatabase) {
     let farm = Farm::on(database);
     let mut owners = Vec::new();
     for owner in 0..40 {
@@ -29,7 +29,7 @@ fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(databa
             owners.push(owner);
         }
     }
-    let mut workers = crew(16, never);
+    let mut workers = fake_workers(16, never);
     farm.talk_to_all(&mut workers);
     for _ in 0..80 {
         for worker in &mut workers {
@@ -40,7 +40,7 @@ fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(databa
         farm.talk_to_all(&mut workers);
     }
     let mut times = [0.0; 40];
-    for status in farm.record.campaigns().unwrap() {
+    for status in farm.db.campaigns().unwrap() {
         assert!(status.seeds_checked > 0);
         times[owners[status.id.0 as usize - 1]] += status.cpu.as_secs_f64();
     }
@@ -48,10 +48,10 @@ fn users_get_equal_time_however_many_campaigns_they_have_and_however_slow(databa
     assert!(times.iter().all(|time| (time / equal - 1.0).abs() < 0.1), "{times:?}");
 }
 
-fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: Database) {
+fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let early = farm.submit("ann", ENDLESS);
-    let mut workers = crew(8, never);
+    let mut workers = fake_workers(8, never);
     (0..30).for_each(|_| farm.round(&mut workers));
 
     let (late, had) = (farm.submit("bob", ENDLESS), farm.status(early).cpu);
@@ -62,14 +62,16 @@ fn a_newcomer_gets_the_next_core_but_no_credit_for_time_away(database: Database)
     assert!((0.8..1.25).contains(&ratio), "{ratio}");
 }
 
-fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd(database: Database) {
+fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm(
+    database: TestDatabase,
+) {
     let farm = Farm::on(database);
-    let builds = ["old", "new"].map(|name| pretend::build(name).0);
+    let builds = ["old", "new"].map(|name| fake::build(name).0);
     for user in 0..8 {
         let build = &builds[user % 2];
         farm.submit_with(&format!("user-{user}"), "0..600", |it| it.build_id = build.clone());
     }
-    let mut workers = crew(128, never);
+    let mut workers = fake_workers(128, never);
     // Each has both builds, and the one that it ran last comes first.
     let mut at_hand: Vec<_> = workers.iter().map(|_| builds.to_vec()).collect();
     let (mut changes, mut seeds) = (0, 0);
@@ -81,10 +83,10 @@ fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd(datab
             .map(|(worker, builds)| Exchange { builds: builds.clone(), ..worker.exchange() })
             .collect();
         let exchanges: Vec<_> = exchanges.iter().map(|exchange| (1, exchange)).collect();
-        let orders = farm.record.exchange(&exchanges).unwrap();
+        let reply = farm.db.exchange(&exchanges).unwrap();
         (changes, seeds) = (0, 0);
-        for ((worker, builds), orders) in workers.iter_mut().zip(&mut at_hand).zip(orders) {
-            worker.obey(orders);
+        for ((worker, builds), reply) in workers.iter_mut().zip(&mut at_hand).zip(reply) {
+            worker.apply(reply);
             if worker.leases[0].0.build_id != builds[0] {
                 changes += 1;
                 builds.reverse();
@@ -99,10 +101,10 @@ fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_crowd(datab
     assert!(seeds >= 120 * 4, "their leases had {seeds} seeds");
 }
 
-fn a_background_soak_gets_only_idle_time(database: Database) {
+fn a_background_background_campaign_gets_only_idle_time(database: TestDatabase) {
     let mut farm = Farm::on(database);
     let soak = farm.submit_with("ann", ENDLESS, |it| it.priority = Priority::Background);
-    let mut workers = crew(4, never);
+    let mut workers = fake_workers(4, never);
     (0..3).for_each(|_| farm.round(&mut workers));
     assert!(workers.iter().all(|worker| campaign_of(worker) == soak));
 
@@ -111,17 +113,18 @@ fn a_background_soak_gets_only_idle_time(database: Database) {
         farm.round(&mut workers);
         assert!(workers.iter().all(|worker| campaign_of(worker) == hunt));
     }
-    farm.record.cancel(&user("bob"), hunt).unwrap();
+    farm.db.cancel(&user("bob"), hunt).unwrap();
     farm.round(&mut workers);
     assert!(workers.iter().all(|worker| campaign_of(worker) == soak));
 }
 
-fn shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most(database: Database) {
+fn shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let flood = farm.submit("ann", "0..1000");
+    let failing = farm.submit("ann", "0..1000");
     let other = farm.submit("bob", "1000..100000000");
-    let mut workers = crew(12, |seed| (seed.0 < 1000).then(|| format!("way {}", seed.0 % 20)));
-    let is_shrinking = |worker: &&StandIn| matches!(worker.task(), Some(Task::Shrink(_)));
+    let mut workers =
+        fake_workers(12, |seed| (seed.0 < 1000).then(|| format!("way {}", seed.0 % 20)));
+    let is_shrinking = |worker: &&FakeWorker| matches!(worker.task(), Some(Task::Shrink(_)));
     // No shrinker ever finishes.
     for _ in 0..20 {
         for worker in workers.iter_mut().filter(|worker| !is_shrinking(&&**worker)) {
@@ -131,14 +134,16 @@ fn shrinking_goes_first_but_takes_a_quarter_of_the_cores_at_most(database: Datab
         farm.grouper.step().unwrap();
     }
     assert_eq!(workers.iter().filter(is_shrinking).count(), 3);
-    assert!(farm.status(flood).shrinking > 3);
-    assert!(farm.status(other).cpu >= farm.status(flood).cpu);
+    assert!(farm.status(failing).shrinking > 3);
+    assert!(farm.status(other).cpu >= farm.status(failing).cpu);
 }
 
-fn an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones(database: Database) {
+fn an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones(
+    database: TestDatabase,
+) {
     let mut farm = Farm::on(database);
     let finish = |farm: &mut Farm, owner, ids: &[FarmId]| {
-        ids.iter().for_each(|&id| drop(farm.record.cancel(&user(owner), id).unwrap()));
+        ids.iter().for_each(|&id| drop(farm.db.cancel(&user(owner), id).unwrap()));
         ids.iter().for_each(|&id| drop(farm.finish(id, &mut [])));
         farm.pass(Duration::from_secs(1));
     };
@@ -150,6 +155,6 @@ fn an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones(d
     finish(&mut farm, "ann", &[old]);
     let running = farm.submit("ann", ENDLESS);
 
-    let listed: Vec<FarmId> = farm.record.campaigns().unwrap().iter().map(|it| it.id).collect();
+    let listed: Vec<FarmId> = farm.db.campaigns().unwrap().iter().map(|it| it.id).collect();
     assert_eq!((listed.len(), listed[0], listed[100]), (101, running, old));
 }

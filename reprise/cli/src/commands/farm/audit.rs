@@ -24,12 +24,12 @@ pub fn run(mut args: Args) -> anyhow::Result<Answer> {
     let (mut audits, mut problems) = (Vec::new(), Vec::new());
     for id in args.campaigns {
         let audit = farm.ask(|client| client.audit(id))?;
-        let standing = if audit.finished { "over" } else { "running" };
+        let state = if audit.finished { "over" } else { "running" };
         let [passed, failed, leased] = [audit.passed, audit.failed, audit.leased].map(grouped);
         // A hunt of fresh seeds has a range that reaches to the last there is.
         let unissued =
             if audit.unissued > 1 << 48 { "endless".into() } else { grouped(audit.unissued) };
-        table.row([id.to_string(), standing.into(), passed, failed, leased, unissued]);
+        table.row([id.to_string(), state.into(), passed, failed, leased, unissued]);
         problems.extend(audit.problems.iter().map(|problem| format!("{id}: {problem}")));
         audits.push(audit);
     }

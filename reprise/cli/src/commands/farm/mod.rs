@@ -2,8 +2,8 @@
 
 mod audit;
 mod cancel;
-mod part;
 mod serve;
+mod service;
 mod status;
 mod token;
 mod up;

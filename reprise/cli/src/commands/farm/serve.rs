@@ -1,6 +1,6 @@
 //! `reprise farm serve`
 
-use super::part::Tether;
+use super::service::ParentLink;
 use crate::jobs::{interrupted, wait_for};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
@@ -50,7 +50,7 @@ pub struct Args {
     )]
     canary_every: u64,
     #[command(flatten)]
-    tether: Tether,
+    parent_link: ParentLink,
 }
 
 /// Where a farm keeps its record.
@@ -64,13 +64,13 @@ pub struct DatabaseChoice {
 impl DatabaseChoice {
     /// The one that was named, or else the state directory's if that exists.
     pub fn existing(&self, cx: &Context) -> Option<String> {
-        let own = cx.directory().join("farm").join(RECORD);
+        let own = cx.directory().join("farm").join(DATABASE_FILE);
         self.database.clone().or_else(|| own.exists().then(|| own.display().to_string()))
     }
 }
 
 /// The name of the default database, in [`farm_folder`].
-pub const RECORD: &str = "record.sqlite";
+pub const DATABASE_FILE: &str = "record.sqlite";
 
 /// The state directory's folder for a farm's own files, which is made if need be.
 pub fn farm_folder(cx: &Context) -> Result<PathBuf> {
@@ -90,10 +90,10 @@ pub fn address(text: &str) -> Result<SocketAddr, &'static str> {
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let stop = interrupted()?;
-    args.tether.tie()?;
+    args.parent_link.exit_with_parent()?;
     let database = match args.database.database {
         Some(database) => database,
-        None => farm_folder(cx)?.join(RECORD).display().to_string(),
+        None => farm_folder(cx)?.join(DATABASE_FILE).display().to_string(),
     };
     let tls =
         args.tls_certificate.zip(args.tls_key).map(|(certificate, key)| Tls { certificate, key });
@@ -108,7 +108,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let url = coordinator.url();
     let ready =
         Answer { found: false, text: format!("Serving on {url}\n"), json: json!({ "url": url }) };
-    let given = ready.give_early(cx);
+    let given = ready.print_now(cx);
     wait_for(&stop);
     coordinator.stop();
     Ok(given)

@@ -6,7 +6,7 @@ use crate::show::{Table, ago, note};
 use crate::{Answer, Context};
 use anyhow::{Result, anyhow, bail};
 use reprise_farm::api::{Client, NewToken, Role, TokenInfo};
-use reprise_farm::coordinator::Record;
+use reprise_farm::coordinator::Database;
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -25,70 +25,70 @@ enum Action {
         #[arg(long, default_value = "user")]
         role: Role,
         #[command(flatten)]
-        way: Way,
+        access: Access,
     },
     /// List the tokens, without their secrets
-    List(Way),
+    List(Access),
     /// Revoke a token
     Revoke {
         /// Its number in the list
         id: u32,
         #[command(flatten)]
-        way: Way,
+        access: Access,
     },
 }
 
 /// Through a coordinator with an admin's token, or else straight to the database.
 #[derive(clap::Args)]
-struct Way {
+struct Access {
     #[command(flatten)]
     farm: FarmChoice,
     #[command(flatten)]
     database: DatabaseChoice,
 }
 
-enum Keys {
+enum TokenStore {
     Farm(Farm),
-    Record(Record),
+    Database(Database),
 }
 
-impl Way {
-    fn open(&self, cx: &Context) -> Result<Keys> {
+impl Access {
+    fn open(&self, cx: &Context) -> Result<TokenStore> {
         match self.database.existing(cx) {
             Some(database) if self.farm.farm.is_none() => {
-                Ok(Keys::Record(Record::open(&database)?))
+                Ok(TokenStore::Database(Database::open(&database)?))
             }
             None if self.farm.url().is_none() => bail!(
                 "{} holds no farm yet; start one with `farm up`, or name one with --database, --farm or $REPRISE_FARM",
                 cx.directory().display()
             ),
-            _ => Ok(Keys::Farm(self.farm.require()?)),
+            _ => Ok(TokenStore::Farm(self.farm.require()?)),
         }
     }
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     match args.action {
-        Action::Create { name, role, way } => {
+        Action::Create { name, role, access } => {
             let token = NewToken::new(&name, role);
             token.check().map_err(|problem| anyhow!(problem))?;
-            let TokenInfo { id, .. } = match way.open(cx)? {
-                Keys::Farm(farm) => farm.ask(|client| client.create_token(&token))?,
-                Keys::Record(record) => record.create_token(&token)?,
+            let TokenInfo { id, .. } = match access.open(cx)? {
+                TokenStore::Farm(farm) => farm.ask(|client| client.create_token(&token))?,
+                TokenStore::Database(db) => db.create_token(&token)?,
             };
             note(format_args!("Token {id}, for {name} as {role}. It cannot be shown again."));
             let secret = token.secret.0;
             let json = json!({ "id": id, "name": name, "role": role, "token": secret });
             Ok(Answer { found: false, text: format!("{secret}\n"), json })
         }
-        Action::List(way) => Ok(list(&match way.open(cx)? {
-            Keys::Farm(farm) => farm.ask(Client::tokens)?,
-            Keys::Record(record) => record.tokens()?,
+        Action::List(access) => Ok(list(&match access.open(cx)? {
+            TokenStore::Farm(farm) => farm.ask(Client::tokens)?,
+            TokenStore::Database(db) => db.tokens()?,
         })),
-        Action::Revoke { id, way } => {
-            match way.open(cx)? {
-                Keys::Farm(farm) => farm.ask(|client| client.revoke_token(id))?,
-                Keys::Record(record) => record.revoke_token(id)?,
+        Action::Revoke { id, access } => {
+            match access.open(cx)? {
+                TokenStore::Farm(farm) => farm.ask(|client| client.revoke_token(id))?,
+                TokenStore::Database(db) => db.revoke_token(id)?,
             }
             let text = format!("Token {id} is revoked.\n");
             Ok(Answer { found: false, text, json: json!({ "revoked": id }) })
@@ -99,8 +99,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 fn list(tokens: &[TokenInfo]) -> Answer {
     let mut table = Table::new([">token", "name", "role", "made", ""]);
     for TokenInfo { id, name, role, created, revoked } in tokens {
-        let standing = if *revoked { "revoked" } else { "" };
-        table.row([id.to_string(), name.clone(), role.to_string(), ago(*created), standing.into()]);
+        let state = if *revoked { "revoked" } else { "" };
+        table.row([id.to_string(), name.clone(), role.to_string(), ago(*created), state.into()]);
     }
     Answer { found: false, text: table.to_string(), json: json!({ "tokens": tokens }) }
 }

@@ -1,7 +1,7 @@
 //! `reprise farm up`
 
-use super::part::{self, Part};
-use super::serve::{DEFAULT_ADDRESS, RECORD, address, farm_folder};
+use super::serve::{DATABASE_FILE, DEFAULT_ADDRESS, address, farm_folder};
+use super::service::{self, Service};
 use crate::jobs::interrupted;
 use crate::show::{counted, quoted};
 use crate::{Answer, Context};
@@ -10,7 +10,7 @@ use console::style;
 use nix::sys::prctl::set_child_subreaper;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use reprise_farm::api::{Client, NewToken, Role};
-use reprise_farm::coordinator::{Record, Tokens};
+use reprise_farm::coordinator::{Database, Tokens};
 use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 const TICK: Duration = Duration::from_millis(50);
 /// An earlier farm on the same state may still be on its way out.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,7 +52,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut workers = (1..=args.workers.map_or_else(all_cores, usize::from))
-        .map(|number| Part::start(format!("worker {number}"), work(&folder, &url), &folder))
+        .map(|number| Service::start(format!("worker {number}"), work(&folder, &url), &folder))
         .collect::<Result<Vec<_>>>()?;
     let answer = await_workers(&Client::new(&url, &token, None)?, &mut workers, &stop).map(|()| {
         let json = json!({
@@ -63,17 +63,17 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             "worker_pids": workers.iter().map(|worker| worker.child.id()).collect::<Vec<_>>(),
         });
         let text = welcome(cx, &folder, &url, &token, workers.len());
-        Answer { found: false, text, json }.give_early(cx)
+        Answer { found: false, text, json }.print_now(cx)
     });
     while answer.is_ok() && !stop.load(Relaxed) {
-        workers.iter_mut().chain([&mut coordinator]).for_each(Part::revive);
+        workers.iter_mut().chain([&mut coordinator]).for_each(Service::restart_if_dead);
         std::thread::sleep(TICK);
     }
     // Builds die a moment after their workers. Adopting them lets this process be the last to end.
     let _ = set_child_subreaper(true);
     // The workers first, so that they can give their leases back.
-    part::stop(&mut workers);
-    part::stop(&mut [coordinator]);
+    service::stop(&mut workers);
+    service::stop(&mut [coordinator]);
     soon(has_no_children);
     answer
 }
@@ -92,7 +92,7 @@ fn has_no_children() -> bool {
 fn soon(mut condition: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !condition() {
-        if began.elapsed() > PREDECESSOR_PATIENCE {
+        if began.elapsed() > PREDECESSOR_TIMEOUT {
             return false;
         }
         std::thread::sleep(TICK);
@@ -102,14 +102,14 @@ fn soon(mut condition: impl FnMut() -> bool) -> bool {
 
 /// The token in `file`, which is made anew if it is missing or has been revoked.
 fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<String> {
-    let (record, path) =
-        (Record::open(&folder.join(RECORD).display().to_string())?, folder.join(file));
+    let (db, path) =
+        (Database::open(&folder.join(DATABASE_FILE).display().to_string())?, folder.join(file));
     let kept = fs::read_to_string(&path).unwrap_or_default();
-    if record.tokens_by_secret()?.find(&Tokens::fingerprint(kept.trim())).is_some() {
+    if db.tokens_by_hash()?.find(&Tokens::fingerprint(kept.trim())).is_some() {
         return Ok(kept.trim().into());
     }
     let token = NewToken::new(name, role);
-    record.create_token(&token)?;
+    db.create_token(&token)?;
     write_durably(&path, &token.secret.0)?;
     Ok(token.secret.0)
 }
@@ -128,7 +128,7 @@ fn write_durably(path: &Path, text: &str) -> Result<()> {
 }
 
 /// Returns once it is serving, with its URL.
-fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Part, String)> {
+fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Service, String)> {
     // Clients that are waiting for a farm to come back will look for it where it was.
     let memo = folder.join("address");
     let last = fs::read_to_string(&memo).ok().and_then(|text| text.parse::<SocketAddr>().ok());
@@ -141,38 +141,38 @@ fn start_coordinator(folder: &Path, listen: Option<SocketAddr>) -> Result<(Part,
 
     let mut command = serve(folder, listen);
     command.stdout(Stdio::piped());
-    let mut part = Part::start("coordinator".into(), command, folder)?;
+    let mut service = Service::start("coordinator".into(), command, folder)?;
     let mut line = String::new();
-    BufReader::new(part.child.stdout.take().expect("it is piped")).read_line(&mut line)?;
+    BufReader::new(service.child.stdout.take().expect("it is piped")).read_line(&mut line)?;
     let said: Value = serde_json::from_str(&line).unwrap_or_default();
     let Some(url) = said["url"].as_str() else {
         let why =
-            said["error"].as_str().map_or(format!("see {}", part.log.display()), String::from);
+            said["error"].as_str().map_or(format!("see {}", service.log.display()), String::from);
         bail!("the coordinator did not start: {why}");
     };
     listen.set_port(url.rsplit(':').next().unwrap_or_default().parse()?);
     write_durably(&memo, &listen.to_string())?;
-    part.restart_with(serve(folder, listen))?;
-    Ok((part, url.into()))
+    service.restart_with(serve(folder, listen))?;
+    Ok((service, url.into()))
 }
 
 fn serve(folder: &Path, listen: SocketAddr) -> Command {
-    let mut command = Part::command("serve");
+    let mut command = Service::command("serve");
     command
         .args(["--json", "--listen", &listen.to_string(), "--database"])
-        .arg(folder.join(RECORD));
+        .arg(folder.join(DATABASE_FILE));
     command
 }
 
 fn work(folder: &Path, url: &str) -> Command {
-    let mut command = Part::command("work");
+    let mut command = Service::command("work");
     command.args(["--jobs", "1", "--farm", url, "--state"]).arg(folder);
     command.arg("--token-file").arg(folder.join("worker-token")).env_remove("REPRISE_TOKEN");
     command
 }
 
 /// Returns once the farm has heard from each of them.
-fn await_workers(client: &Client, workers: &mut [Part], stop: &AtomicBool) -> Result<()> {
+fn await_workers(client: &Client, workers: &mut [Service], stop: &AtomicBool) -> Result<()> {
     for worker in workers {
         let ending = format!("/{}", worker.child.id());
         while !client.overview()?.workers.iter().any(|seen| seen.name.ends_with(&ending)) {

@@ -1,6 +1,6 @@
 //! `reprise farm work`
 
-use super::part::Tether;
+use super::service::ParentLink;
 use crate::farm::FarmChoice;
 use crate::jobs::{Jobs, interrupted};
 use crate::{Answer, Context};
@@ -27,12 +27,12 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=900))]
     run_limit: u64,
     #[command(flatten)]
-    tether: Tether,
+    parent_link: ParentLink,
 }
 
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let stop = interrupted()?;
-    args.tether.tie()?;
+    args.parent_link.exit_with_parent()?;
     let machine = args.machine.map_or_else(host_name, Ok)?;
     let name = args.name.unwrap_or_else(|| format!("{machine}/{}", std::process::id()));
     let client = args.farm.require()?.client;

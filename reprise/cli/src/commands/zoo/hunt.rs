@@ -6,7 +6,7 @@ use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use console::style;
-use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, Sighting};
+use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
 use reprise_driver::runner::{Input, Runner};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
@@ -24,7 +24,7 @@ struct Row<'a> {
     searching: f64,
     shrinking: f64,
     /// The finding, and whether its plan passes on the clean build.
-    catch: Option<(Sighting, bool)>,
+    catch: Option<(StoredFinding, bool)>,
 }
 
 pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
@@ -57,9 +57,9 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
 
         let Report { totals, findings, .. } = Report::read(&state, id)?;
         let mut catch = None;
-        if let Some(sighting) = findings.into_iter().next() {
-            let passes = clean.check(&Input::Plan(&sighting.finding.plan))?.failure.is_none();
-            catch = Some((sighting, passes));
+        if let Some(stored) = findings.into_iter().next() {
+            let passes = clean.check(&Input::Plan(&stored.finding.plan))?.failure.is_none();
+            catch = Some((stored, passes));
         }
         let searching = totals.cpu.saturating_sub(totals.shrink_cpu).as_secs_f64();
         let shrinking = totals.shrink_cpu.as_secs_f64();
@@ -80,13 +80,13 @@ impl Row<'_> {
     }
 
     fn faults_after(&self) -> Option<usize> {
-        self.catch.as_ref().map(|(sighting, _)| sighting.finding.plan.faults.len())
+        self.catch.as_ref().map(|(stored, _)| stored.finding.plan.faults.len())
     }
 
     fn cells(&self) -> [String; 8] {
         let (faults, shrinking, result) = match &self.catch {
             None => (String::new(), String::new(), style("not found".to_string()).yellow()),
-            Some((Sighting { finding, .. }, passes_clean)) => (
+            Some((StoredFinding { finding, .. }, passes_clean)) => (
                 format!("{} → {}", finding.faults_before, finding.plan.faults.len()),
                 format!("{:.1}", self.shrinking),
                 match passes_clean {
@@ -112,7 +112,7 @@ impl Row<'_> {
     }
 
     fn json(&self) -> Value {
-        let sighting = self.catch.as_ref().map(|(sighting, _)| sighting);
+        let stored = self.catch.as_ref().map(|(stored, _)| stored);
         json!({
             "name": self.bug.name,
             "area": self.bug.area,
@@ -122,13 +122,13 @@ impl Row<'_> {
             "cpu_seconds": self.searching + self.shrinking,
             "search_cpu_seconds": self.searching,
             "shrink_cpu_seconds": self.shrinking,
-            "faults_before": sighting.map(|it| it.finding.faults_before),
+            "faults_before": stored.map(|it| it.finding.faults_before),
             "faults_after": self.faults_after(),
-            "finding": sighting.map(|it| &it.finding.id),
-            "build_id": sighting.map(|it| &it.build_id),
-            "example_seed": sighting.map(|it| it.finding.example_seed),
-            "property": sighting.map(|it| &it.finding.failure.property),
-            "plan": sighting.map(|it| it.plan_file.display().to_string()),
+            "finding": stored.map(|it| &it.finding.id),
+            "build_id": stored.map(|it| &it.build_id),
+            "example_seed": stored.map(|it| it.finding.example_seed),
+            "property": stored.map(|it| &it.finding.failure.property),
+            "plan": stored.map(|it| it.plan_file.display().to_string()),
             "passes_on_clean_build": self.catch.as_ref().map(|(_, passes)| passes),
         })
     }
@@ -160,9 +160,9 @@ fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
         );
         json["geometric_mean_cpu_seconds"] = mean.into();
     }
-    for (row, (sighting, _)) in rows.iter().filter_map(|row| Some((row, row.catch.as_ref()?))) {
+    for (row, (stored, _)) in rows.iter().filter_map(|row| Some((row, row.catch.as_ref()?))) {
         // Two bugs with one symptom may share a finding's name, so the build is named too.
-        let (id, build) = (&sighting.finding.id, sighting.build_id.short());
+        let (id, build) = (&stored.finding.id, stored.build_id.short());
         let command = apart.command(format_args!("explain {id} --build {build}"));
         text += &format!("  {command}  # {}\n", row.bug.name);
     }

@@ -23,9 +23,9 @@ pub struct Args {
     /// Only this many bugs, taken in rotation
     #[arg(long, value_name = "N", conflicts_with = "only")]
     rotate: Option<usize>,
-    /// Whose turn it is in the rotation [default: changes daily]
-    #[arg(long, value_name = "N", requires = "rotate")]
-    turn: Option<usize>,
+    /// Which round of the rotation to run [default: changes daily]
+    #[arg(long, value_name = "N", alias = "turn", requires = "rotate")]
+    round: Option<usize>,
     /// Give up on a bug after this many seeds
     #[arg(long, value_name = "N", default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
@@ -76,8 +76,8 @@ impl Args {
             return Ok(bugs.iter().filter(wanted).collect());
         };
         let today = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() / (24 * 60 * 60);
-        let (turn, count) = (self.turn.unwrap_or(today as usize), count.min(bugs.len()));
-        Ok(bugs.iter().cycle().skip(turn % bugs.len() * count).take(count).collect())
+        let (round, count) = (self.round.unwrap_or(today as usize), count.min(bugs.len()));
+        Ok(bugs.iter().cycle().skip(round % bugs.len() * count).take(count).collect())
     }
 
     /// The working tree's build, with a bug or clean.

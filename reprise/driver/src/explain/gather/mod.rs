@@ -1,16 +1,16 @@
 //! The two passes over a trace.
 
 mod excerpt;
+mod highlight;
 mod links;
-mod mark;
 mod summary;
-mod trail;
+mod usage_log;
 
 pub use excerpt::Excerpt;
+pub use highlight::{Highlight, HighlightKind};
 pub use links::{Link, Links};
-pub use mark::{Mark, MarkKind};
 pub use summary::{FaultTrack, Occurrence, Series, Summary};
-pub use trail::{Trail, Use, Verb};
+pub use usage_log::{UsageLog, Use, Verb};
 
 use crate::explain::words::{join, shorten, shortened};
 use crate::explain::{Case, Replayer};

@@ -1,6 +1,6 @@
 //! The first pass: a summary of the whole run, small enough to hold whatever its length.
 
-use super::{Links, Mark, MarkKind, Seen, Trail, field};
+use super::{Highlight, HighlightKind, Links, Seen, UsageLog, field};
 use crate::explain::{Case, words};
 use reprise_plan::{
     Action, Actor, Effect, EventKind, Fault, NodeId, Span, TraceEvent, UnsyncedChange,
@@ -22,11 +22,11 @@ const DISK_CALLS_KEPT: usize = 2_000;
 const UNSYNCED_MAX: usize = 2_000;
 const DISK_LISTINGS_MAX: usize = 24;
 
-/// One occurrence of a mark.
+/// One occurrence of a highlight.
 pub struct Occurrence {
     pub event: u64,
     pub at: Span,
-    /// Its place among the event's marks.
+    /// Its place among the event's highlights.
     pub order: usize,
     pub text: String,
     pub source: Option<String>,
@@ -47,7 +47,7 @@ pub struct Unsynced {
 /// fault starts or ends, a process dies or boots, or a piece of evidence arises.
 pub struct Series {
     pub actor: Actor,
-    pub kind: MarkKind,
+    pub kind: HighlightKind,
     pub topic: String,
     pub count: usize,
     /// The first and the last few.
@@ -107,7 +107,7 @@ pub struct Summary {
     /// All that was marked up to the point of failure.
     pub series: Vec<Series>,
     /// How often each topic came up, over all actors.
-    pub totals: BTreeMap<(MarkKind, String), usize>,
+    pub totals: BTreeMap<(HighlightKind, String), usize>,
     pub faults: Vec<FaultTrack>,
     pub nodes: Vec<NodeTrack>,
     /// The events at which the evidence arose, in order.
@@ -117,14 +117,14 @@ pub struct Summary {
     /// The last message of each kind to be delivered up to the point of failure, with its sender and receiver.
     pub last_messages: BTreeMap<String, String>,
     /// Where each followed text appears.
-    pub trails: Vec<Trail>,
+    pub usage_logs: Vec<UsageLog>,
     pub unsynced: Vec<Unsynced>,
     /// How many lines the event of the failure logged.
     pub last_logged: usize,
     /// The events in which a process ended or a disk was damaged.
     pub stops: Vec<u64>,
     visible_at: Option<Span>,
-    interval: BTreeMap<(Actor, MarkKind, String), usize>,
+    interval: BTreeMap<(Actor, HighlightKind, String), usize>,
 }
 
 impl Summary {
@@ -145,7 +145,7 @@ impl Summary {
             evidence,
             failure: (0, Span::ZERO),
             last_messages: BTreeMap::new(),
-            trails: follow.iter().map(|text| Trail::new(text)).collect(),
+            usage_logs: follow.iter().map(|text| UsageLog::new(text)).collect(),
             unsynced: Vec::new(),
             last_logged: 0,
             stops: Vec::new(),
@@ -157,17 +157,17 @@ impl Summary {
     pub fn add(&mut self, seen: &Seen) {
         let event = &seen.event;
         self.links.add(event);
-        let mut marks =
-            Mark::all(seen, |index| self.faults.get(index).is_some_and(|it| it.hits_messages));
+        let mut highlights =
+            Highlight::all(seen, |index| self.faults.get(index).is_some_and(|it| it.hits_messages));
         if let Some(sent) = self.late_since(event).filter(|_| seen.before != seen.after) {
             let delay = words::roughly(event.at - sent);
             let text = format!("after {delay} on its way, {}", words::trigger(event));
-            let (kind, topic) = (MarkKind::LateMessage, event.label.clone());
-            marks.insert(0, Mark { kind, topic, text, source: None });
+            let (kind, topic) = (HighlightKind::LateMessage, event.label.clone());
+            highlights.insert(0, Highlight { kind, topic, text, source: None });
         }
         let mut turning_point = self.evidence.binary_search(&event.number).is_ok();
-        for mark in &marks {
-            turning_point |= self.track(seen, mark);
+        for highlight in &highlights {
+            turning_point |= self.track(seen, highlight);
         }
         let before_failure = self.visible_at.is_none_or(|at| event.at <= at)
             || self.evidence.last().is_some_and(|&last| event.number <= last);
@@ -177,16 +177,21 @@ impl Summary {
         }
         if before_failure {
             self.failure = (event.number, event.at);
-            let logs = marks.iter().filter(|it| matches!(it.kind, MarkKind::Log | MarkKind::Down));
+            let logs = highlights
+                .iter()
+                .filter(|it| matches!(it.kind, HighlightKind::Log | HighlightKind::Down));
             self.last_logged = logs.count();
-            self.trails.iter_mut().enumerate().for_each(|(index, trail)| trail.add(index, seen));
+            self.usage_logs
+                .iter_mut()
+                .enumerate()
+                .for_each(|(index, usage_log)| usage_log.add(index, seen));
             self.follow_disk(event);
             if event.kind == EventKind::Message {
                 let text = format!("{} {}", event.actor, words::trigger(event));
                 self.last_messages.insert(event.label.clone(), text);
             }
-            for (order, mark) in marks.into_iter().enumerate() {
-                self.note(seen, order, mark);
+            for (order, highlight) in highlights.into_iter().enumerate() {
+                self.note(seen, order, highlight);
             }
         }
     }
@@ -254,11 +259,11 @@ impl Summary {
         }
     }
 
-    /// Follows faults and outages, and tells whether the mark begins an interval.
-    fn track(&mut self, seen: &Seen, mark: &Mark) -> bool {
+    /// Follows faults and outages, and tells whether the highlight begins an interval.
+    fn track(&mut self, seen: &Seen, highlight: &Highlight) -> bool {
         let event = &seen.event;
-        match mark.kind {
-            MarkKind::Fault(index) => {
+        match highlight.kind {
+            HighlightKind::Fault(index) => {
                 let Some(fault) = self.faults.get_mut(index) else { return false };
                 let begins = fault.began.is_none();
                 if begins {
@@ -273,23 +278,23 @@ impl Summary {
                     fault.nodes.push(node);
                 }
                 if event.kind != EventKind::Fault && !begins {
-                    *fault.effects.entry(mark.topic.clone()).or_default() += 1;
+                    *fault.effects.entry(highlight.topic.clone()).or_default() += 1;
                 }
                 begins
             }
-            MarkKind::FaultEnded(index) => {
+            HighlightKind::FaultEnded(index) => {
                 if let Some(fault) = self.faults.get_mut(index) {
                     fault.ended = Some(event.at);
                 }
                 true
             }
-            MarkKind::Down => {
+            HighlightKind::Down => {
                 if let Some(node) = self.node(event.actor) {
-                    node.outages.push((event.at, mark.text.clone(), None));
+                    node.outages.push((event.at, highlight.text.clone(), None));
                 }
                 true
             }
-            MarkKind::Boot => {
+            HighlightKind::Boot => {
                 if let Some(outage) = self.node(event.actor).and_then(|n| n.outages.last_mut()) {
                     outage.2.get_or_insert(event.at);
                 }
@@ -322,7 +327,12 @@ impl Summary {
         }
     }
 
-    fn note(&mut self, seen: &Seen, order: usize, Mark { kind, topic, text, source }: Mark) {
+    fn note(
+        &mut self,
+        seen: &Seen,
+        order: usize,
+        Highlight { kind, topic, text, source }: Highlight,
+    ) {
         let event = &seen.event;
         let key = (event.actor, kind, topic);
         let index = match self.interval.get(&key) {

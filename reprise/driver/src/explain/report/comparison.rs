@@ -1,7 +1,7 @@
 //! The failing run beside the nearest run that passes.
 
 use crate::explain::experiments::PassingRun;
-use crate::explain::gather::{MarkKind, Series, Summary};
+use crate::explain::gather::{HighlightKind, Series, Summary};
 use crate::explain::words::{clock, shortened};
 use reprise_plan::{Actor, Span};
 use serde::Serialize;
@@ -36,7 +36,7 @@ pub fn compare(failing: &Summary, passing: &PassingRun) -> Comparison {
 }
 
 /// The kinds of log line, probe and change of state that an actor shows from `since` on.
-pub fn topics(run: &Summary, since: Span) -> BTreeSet<(Actor, MarkKind, &str)> {
+pub fn topics(run: &Summary, since: Span) -> BTreeSet<(Actor, HighlightKind, &str)> {
     let late = |series: &&Series| series.occurrences.last().is_some_and(|it| it.at >= since);
     run.series.iter().filter(late).map(|it| (it.actor, it.kind, &*it.topic)).collect()
 }
@@ -55,10 +55,10 @@ fn only_in(run: &Summary, other: &Summary, since: Span) -> Vec<(String, f64)> {
         let is_new = !other_topics.contains(&(series.actor, series.kind, &*series.topic));
         let is_rare = run.totals[&(series.kind, series.topic.clone())] <= 3 * run.nodes.len();
         let weight = match series.kind {
-            MarkKind::Log | MarkKind::Down if is_new => 1.0,
-            MarkKind::Fall if is_new => 0.9,
-            MarkKind::Probe if is_new => 0.6,
-            MarkKind::Log
+            HighlightKind::Log | HighlightKind::Down if is_new => 1.0,
+            HighlightKind::Fall if is_new => 0.9,
+            HighlightKind::Probe if is_new => 0.6,
+            HighlightKind::Log
                 if is_rare && !other_texts.contains(&(series.actor, first.text.clone())) =>
             {
                 0.5
@@ -79,7 +79,7 @@ fn only_in(run: &Summary, other: &Summary, since: Span) -> Vec<(String, f64)> {
                 words.splice(CONTEXT_WORDS..shared - CONTEXT_WORDS, ["…"]);
             }
             let text = shortened(&words.join(" "), 200);
-            let text = if series.kind == MarkKind::Probe { format!("[{text}]") } else { text };
+            let text = if series.kind == HighlightKind::Probe { format!("[{text}]") } else { text };
             (format!("{} {} {text}", clock(first.at), series.actor), weight * 0.8f64.powi(place))
         });
     lines.collect()

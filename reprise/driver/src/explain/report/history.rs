@@ -1,6 +1,6 @@
 //! The history of a key, value or file: how it reached each node, and where the nodes first differ.
 
-use crate::explain::gather::{Summary, Trail, Use, Verb};
+use crate::explain::gather::{Summary, UsageLog, Use, Verb};
 use crate::explain::words::{clock, join};
 use reprise_plan::{Actor, NodeId, Span};
 use serde::Serialize;
@@ -41,19 +41,20 @@ pub struct Entry {
 /// The texts that appear anywhere: the first `asked`, which the user named, and then data before
 /// other texts, and rare before common.
 pub fn histories(summary: &Summary, asked: usize) -> Vec<History> {
-    let trails = summary.trails.iter().enumerate();
-    let trails = trails.filter(|(index, trail)| *index < asked || trail.count > 0);
-    let mut ranked: Vec<_> = trails.map(|(index, it)| (index, it, history(summary, it))).collect();
-    ranked.sort_by_key(|(index, trail, history)| {
-        (*index.min(&asked), !history.is_data, history.difference.is_none(), trail.count)
+    let usage_logs = summary.usage_logs.iter().enumerate();
+    let usage_logs = usage_logs.filter(|(index, usage_log)| *index < asked || usage_log.count > 0);
+    let mut ranked: Vec<_> =
+        usage_logs.map(|(index, it)| (index, it, history(summary, it))).collect();
+    ranked.sort_by_key(|(index, usage_log, history)| {
+        (*index.min(&asked), !history.is_data, history.difference.is_none(), usage_log.count)
     });
     let finish =
         |(index, _, it): (_, _, History)| History { is_data: it.is_data || index < asked, ..it };
     ranked.into_iter().map(finish).collect()
 }
 
-fn history(summary: &Summary, trail: &Trail) -> History {
-    let all = trail.uses();
+fn history(summary: &Summary, usage_log: &UsageLog) -> History {
+    let all = usage_log.uses();
     let request = last_write_request(summary, &all);
     let recent: Vec<&Use> = all
         .iter()
@@ -71,12 +72,12 @@ fn history(summary: &Summary, trail: &Trail) -> History {
         Entry { event: it.event, at: it.at, who, verb: it.verb, text }
     };
     History {
-        text: trail.text.clone(),
+        text: usage_log.text.clone(),
         is_data: !of_clients.is_empty()
             || all.iter().any(|it| matches!(it.verb, Verb::Wrote | Verb::Disk)),
         since: request.map(line),
         rows: by_node.iter().map(|(node, uses)| (node.to_string(), phrases(uses))).collect(),
-        difference: difference(trail, &by_node),
+        difference: difference(usage_log, &by_node),
         operations: (of_clients[of_clients.len().saturating_sub(OPERATIONS_MAX)..].iter())
             .map(|it| line(it))
             .collect(),
@@ -150,9 +151,9 @@ fn phrase(group: &[&Use]) -> String {
 }
 
 /// Says which nodes never got the text, never stored it or lost it, while another holds it.
-fn difference(trail: &Trail, by_node: &BTreeMap<Actor, Vec<&Use>>) -> Option<String> {
+fn difference(usage_log: &UsageLog, by_node: &BTreeMap<Actor, Vec<&Use>>) -> Option<String> {
     let did = |uses: &[&Use], verb| uses.iter().any(|it| it.verb == verb);
-    let holds = |node: &Actor| trail.files.get(node).is_some_and(|files| !files.is_empty());
+    let holds = |node: &Actor| usage_log.files.get(node).is_some_and(|files| !files.is_empty());
     let holders: Vec<&Actor> =
         by_node.keys().filter(|node| holds(node) && did(&by_node[node], Verb::Wrote)).collect();
     let losses = by_node.iter().filter(|(node, _)| !holds(node));

@@ -1,16 +1,16 @@
 //! Which steps to tell.
 //!
-//! Every mark is weighed by what it is, how rare it is, whom it concerns, and how near it lies to a
-//! fault or to the evidence. The heaviest events are told. Heartbeats have no marks, and whatever
+//! Every highlight is weighed by what it is, how rare it is, whom it concerns, and how near it lies to a
+//! fault or to the evidence. The heaviest events are told. Heartbeats have no highlights, and whatever
 //! else is routine is light, so nothing here needs to know a system's names for things.
 
 use crate::explain::Case;
 use crate::explain::experiments::Experiments;
-use crate::explain::gather::{MarkKind, Occurrence, Series, Summary, Verb};
+use crate::explain::gather::{HighlightKind, Occurrence, Series, Summary, Verb};
 use reprise_plan::{Actor, EventKind, Span};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Lighter marks are not told even if there is room.
+/// Lighter highlights are not told even if there is room.
 const LEAST_WEIGHT: f64 = 1.0;
 /// At most this many pieces of evidence get a step: the first and the last ones.
 const EVIDENCE_LIMIT: usize = 8;
@@ -24,7 +24,7 @@ const FEW_FAULTS: usize = 10;
 /// Actors that say the same within this time share one step.
 const MERGED_WITHIN: Span = Span::millis(250);
 
-/// One mark that is told.
+/// One highlight that is told.
 pub struct Line<'a> {
     pub series: &'a Series,
     pub occurrence: &'a Occurrence,
@@ -48,7 +48,7 @@ pub struct Selected<'a> {
 /// Why an event is told.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    /// For its marks.
+    /// For its highlights.
     Marked,
     /// It sent a message that led straight to the evidence.
     Answer,
@@ -155,10 +155,10 @@ fn data_events(summary: &Summary, experiments: &Experiments) -> impl Iterator<It
     let made = needed.filter_map(|(&index, _)| summary.unsynced[index].made).take(2);
     let is_own =
         |event: &u64| summary.links.get(*event).is_some_and(|it| it.kind != EventKind::Fault);
-    let losses = summary.trails.iter().filter_map(move |trail| {
-        let is_gone = |actor| trail.files.get(&actor).is_some_and(Vec::is_empty);
+    let losses = summary.usage_logs.iter().filter_map(move |usage_log| {
+        let is_gone = |actor| usage_log.files.get(&actor).is_some_and(Vec::is_empty);
         let losses =
-            trail.uses().into_iter().filter(|it| it.verb == Verb::Lost && is_gone(it.actor));
+            usage_log.uses().into_iter().filter(|it| it.verb == Verb::Lost && is_gone(it.actor));
         losses.map(|it| it.event).rfind(is_own)
     });
     made.chain(losses.take(2)).map(|event| (event, Role::Data))
@@ -188,13 +188,13 @@ fn drop_details_after_logs<'a>(
 ) -> impl Iterator<Item = Selected<'a>> {
     let mut spoke: BTreeMap<Actor, Span> = BTreeMap::new();
     chosen.filter_map(move |mut selected| {
-        if selected.lines.iter().any(|line| line.series.kind == MarkKind::Log) {
+        if selected.lines.iter().any(|line| line.series.kind == HighlightKind::Log) {
             spoke.insert(selected.actors[0], selected.at);
         }
         if spoke.get(&selected.actors[0]).is_some_and(|&at| selected.at <= at + AFTER_A_LOG) {
             selected.lines.retain(|line| match line.series.kind {
-                MarkKind::Change => false,
-                MarkKind::Probe => line.weight >= RARE_PROBE,
+                HighlightKind::Change => false,
+                HighlightKind::Probe => line.weight >= RARE_PROBE,
                 _ => true,
             });
         }
@@ -228,7 +228,7 @@ fn merge_repeats<'a>(chosen: impl Iterator<Item = Selected<'a>>) -> Vec<Selected
     joined
 }
 
-/// What is needed to weigh a mark.
+/// What is needed to weigh a highlight.
 struct Weights<'a> {
     summary: &'a Summary,
     /// The nodes that the failure names, or that the evidence passed through.
@@ -244,7 +244,7 @@ struct Weights<'a> {
     /// The event at which the run stopped being routine.
     opening: u64,
     /// What the nearest passing run shows too, if there is one.
-    also_passing: Option<BTreeSet<(Actor, MarkKind, &'a str)>>,
+    also_passing: Option<BTreeSet<(Actor, HighlightKind, &'a str)>>,
 }
 
 impl<'a> Weights<'a> {
@@ -277,18 +277,18 @@ impl<'a> Weights<'a> {
         let each = (total as f64 / self.summary.nodes.len().max(1) as f64).max(1.0);
         let mut weight = match series.kind {
             // The list of faults says when each began and counts what it hit, so neither weighs much.
-            MarkKind::Fault(fault) if self.begins(fault, occurrence) => 4.0,
-            MarkKind::Fault(_) if total > 2 && !self.is_first(series, index) => 0.0,
-            MarkKind::Fault(_) => 9.0 / (total as f64).powf(1.2),
-            MarkKind::FaultEnded(_) => 6.0,
-            MarkKind::Down => 20.0,
-            MarkKind::Boot if self.restarts(series.actor, occurrence.at) => 20.0,
-            MarkKind::Boot => 0.0,
-            MarkKind::Log => 20.0 / each.powf(0.4),
-            MarkKind::LateMessage => 22.0 / (total as f64).powf(0.5),
-            MarkKind::Change => 5.0 / each.powf(0.6),
-            MarkKind::Fall => 15.0 / each.powf(0.6),
-            MarkKind::Probe => {
+            HighlightKind::Fault(fault) if self.begins(fault, occurrence) => 4.0,
+            HighlightKind::Fault(_) if total > 2 && !self.is_first(series, index) => 0.0,
+            HighlightKind::Fault(_) => 9.0 / (total as f64).powf(1.2),
+            HighlightKind::FaultEnded(_) => 6.0,
+            HighlightKind::Down => 20.0,
+            HighlightKind::Boot if self.restarts(series.actor, occurrence.at) => 20.0,
+            HighlightKind::Boot => 0.0,
+            HighlightKind::Log => 20.0 / each.powf(0.4),
+            HighlightKind::LateMessage => 22.0 / (total as f64).powf(0.5),
+            HighlightKind::Change => 5.0 / each.powf(0.6),
+            HighlightKind::Fall => 15.0 / each.powf(0.6),
+            HighlightKind::Probe => {
                 let usual = self.usual_hits.get(&*series.topic).copied().unwrap_or(0.0);
                 12.0 / (total as f64 + usual).powf(0.6)
             }
@@ -305,16 +305,16 @@ impl<'a> Weights<'a> {
         }
         let topic = (series.actor, series.kind, &*series.topic);
         if self.also_passing.as_ref().is_some_and(|passing| !passing.contains(&topic))
-            && !matches!(series.kind, MarkKind::Fault(_) | MarkKind::FaultEnded(_))
+            && !matches!(series.kind, HighlightKind::Fault(_) | HighlightKind::FaultEnded(_))
         {
             weight *= 1.4;
         }
         if self.causes.contains(&occurrence.event) {
             weight *= 3.0;
         } else if occurrence.event < self.opening {
-            weight *= if series.kind == MarkKind::Log { 0.5 } else { 0.0 };
+            weight *= if series.kind == HighlightKind::Log { 0.5 } else { 0.0 };
         }
-        let begins = matches!(series.kind, MarkKind::Fault(it) if self.begins(it, occurrence));
+        let begins = matches!(series.kind, HighlightKind::Fault(it) if self.begins(it, occurrence));
         (weight * self.nearness(occurrence.at)).max(if begins { LEAST_WEIGHT } else { 0.0 })
     }
 

@@ -2,7 +2,7 @@
 
 use super::selection::{Line, Role, Selected, Selection};
 use crate::explain::Case;
-use crate::explain::gather::{Excerpt, Link, MarkKind, Notes, Seen, Summary};
+use crate::explain::gather::{Excerpt, HighlightKind, Link, Notes, Seen, Summary};
 use crate::explain::words::{self, clock, count, roughly, shortened};
 use reprise_plan::{Actor, Effect, EventKind, Span};
 use serde::Serialize;
@@ -142,18 +142,18 @@ fn step(
 fn marked_lines(case: &Case<'_>, selected: &Selected<'_>) -> Vec<StepLine> {
     let heaviest = selected.lines.iter().map(|line| line.weight).fold(f64::MIN_POSITIVE, f64::max);
     let has = |kind| selected.lines.iter().any(|line| line.series.kind == kind);
-    let is_killed = has(MarkKind::Down)
-        && selected.lines.iter().any(|line| matches!(line.series.kind, MarkKind::Fault(_)));
+    let is_killed = has(HighlightKind::Down)
+        && selected.lines.iter().any(|line| matches!(line.series.kind, HighlightKind::Fault(_)));
     let (mut lines, mut details) = (Vec::new(), StepLine::detail(String::new(), 0.0));
     for line in &selected.lines {
         let (text, share) = (repeated(line), line.weight / heaviest);
         match line.series.kind {
             // The fault that ended the process has said so already, in better words.
-            MarkKind::Down if is_killed => {}
-            MarkKind::Probe | MarkKind::Change | MarkKind::Fall => {
+            HighlightKind::Down if is_killed => {}
+            HighlightKind::Probe | HighlightKind::Change | HighlightKind::Fall => {
                 let mut sites = case.catalog.probes.iter();
                 let site = sites.find(|it| it.name == line.series.topic);
-                let is_probe = line.series.kind == MarkKind::Probe;
+                let is_probe = line.series.kind == HighlightKind::Probe;
                 details.places.extend(site.filter(|_| is_probe).map(|it| it.location.clone()));
                 details.text += if details.text.is_empty() { "" } else { "; " };
                 details.text += &if is_probe { format!("[{text}]") } else { text };
@@ -183,12 +183,13 @@ fn trigger(summary: &Summary, seen: &Seen) -> String {
 }
 
 fn tone(selected: &Selected<'_>) -> Tone {
-    let has = |wanted: fn(MarkKind) -> bool| selected.lines.iter().any(|l| wanted(l.series.kind));
+    let has =
+        |wanted: fn(HighlightKind) -> bool| selected.lines.iter().any(|l| wanted(l.series.kind));
     if selected.role == Role::Evidence {
         Tone::Evidence
-    } else if has(|kind| matches!(kind, MarkKind::Fault(_) | MarkKind::FaultEnded(_))) {
+    } else if has(|kind| matches!(kind, HighlightKind::Fault(_) | HighlightKind::FaultEnded(_))) {
         Tone::Fault
-    } else if has(|kind| matches!(kind, MarkKind::Down | MarkKind::Boot)) {
+    } else if has(|kind| matches!(kind, HighlightKind::Down | HighlightKind::Boot)) {
         Tone::Process
     } else {
         Tone::Plain
@@ -199,7 +200,7 @@ fn tone(selected: &Selected<'_>) -> Tone {
 fn repeated(line: &Line<'_>) -> String {
     let text = shortened(&line.occurrence.text, LINE_LIMIT);
     match (line.skipped, line.series.kind) {
-        (0, _) | (_, MarkKind::Change | MarkKind::Fall) => text,
+        (0, _) | (_, HighlightKind::Change | HighlightKind::Fall) => text,
         (skipped, _) => format!("{text} (after {skipped} more like it)"),
     }
 }

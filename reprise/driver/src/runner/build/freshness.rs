@@ -17,14 +17,14 @@ use std::path::{Path, PathBuf};
 /// that is missing here may have had any.
 type Digests = BTreeMap<String, String>;
 /// When a file was last written, renamed or given a date. Unlike that date, it cannot be set back.
-type Moment = (i64, i64);
+type ChangeTime = (i64, i64);
 
 /// A compilation in a slot, from before cargo starts until it has ended.
 pub struct Watch<'a> {
     workspace: &'a Workspace,
     tree: &'a Path,
     output_directory: &'a Path,
-    began: Moment,
+    began: ChangeTime,
 }
 
 impl<'a> Watch<'a> {
@@ -50,7 +50,7 @@ impl<'a> Watch<'a> {
         }
         // Now, since a compilation that is killed leaves some of its outputs behind.
         watch.save(&present)?;
-        Ok(Watch { began: moment(&fs::metadata(&record).at(&record)?), ..watch })
+        Ok(Watch { began: change_time(&fs::metadata(&record).at(&record)?), ..watch })
     }
 
     /// Learns the inputs that are new, and forgets those that were touched while cargo ran.
@@ -77,7 +77,7 @@ impl<'a> Watch<'a> {
         let mut hasher = blake3::Hasher::new();
         for file in self.files(input) {
             let Ok(contents) = fs::read(&file) else { continue };
-            (moment(&fs::metadata(&file).ok()?) <= self.began).then_some(())?;
+            (change_time(&fs::metadata(&file).ok()?) <= self.began).then_some(())?;
             hasher.update(blake3::hash(&contents).as_bytes()).update(name(&file).as_bytes());
         }
         Some(hasher.finalize().to_string())
@@ -100,6 +100,6 @@ fn name(path: &Path) -> String {
     path.display().to_string()
 }
 
-fn moment(file: &fs::Metadata) -> Moment {
+fn change_time(file: &fs::Metadata) -> ChangeTime {
     (file.ctime(), file.ctime_nsec())
 }

@@ -19,7 +19,7 @@ pub(crate) use sources::is_of_tester;
 pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols};
 
-use crate::runner::Keeper;
+use crate::runner::Supervisor;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -77,18 +77,18 @@ pub struct Build {
     id: BuildId,
     path: PathBuf,
     pub(crate) symbols: Arc<Symbols>,
-    pub(crate) keeper: Option<Arc<dyn Keeper>>,
+    pub(crate) supervisor: Option<Arc<dyn Supervisor>>,
 }
 
 impl Build {
     /// The executable at this absolute path, which the caller has verified against `id`.
     pub fn new(id: BuildId, path: PathBuf) -> Build {
-        Build { id, symbols: Arc::new(Symbols::new(&path)), path, keeper: None }
+        Build { id, symbols: Arc::new(Symbols::new(&path)), path, supervisor: None }
     }
 
     /// The same build, all of whose processes are started and watched by `keeper`.
-    pub fn kept_by(&self, keeper: Arc<dyn Keeper>) -> Build {
-        Build { keeper: Some(keeper), ..self.clone() }
+    pub fn supervised_by(&self, supervisor: Arc<dyn Supervisor>) -> Build {
+        Build { supervisor: Some(supervisor), ..self.clone() }
     }
 
     /// Its ID.

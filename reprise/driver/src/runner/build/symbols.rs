@@ -43,7 +43,7 @@ pub struct Static {
     pub variable: Variable,
 }
 
-/// Remembers its answers, because a flood of deaths has few distinct addresses.
+/// Remembers its answers, because a flood of crashes has few distinct addresses.
 #[derive(Debug)]
 pub struct Symbols {
     executable: PathBuf,

@@ -1,8 +1,8 @@
 //! Checked runs: the same input in processes that have as little in common as possible.
 
-use super::death::{MEMORY, SPIN};
+use super::crash::{MEMORY, SPIN};
 use super::process::Sink;
-use super::runner::{Attempt, FRESH, LASTING};
+use super::runner::{Attempt, FRESH, PERSISTENT};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::FailureKind;
 use reprise_plan::protocol::Tracing;
@@ -12,7 +12,7 @@ use std::time::Duration;
 /// One pass in so many is rerun as a failure would be.
 const PASSES_PER_RERUN: u64 = 256;
 /// One run in so many has the very words of its trace compared.
-const RUNS_PER_WORDING: u64 = 512;
+const RUNS_PER_TEXT_COMPARISON: u64 = 512;
 
 impl Runner {
     /// Runs twice and compares the whole outcomes. A failure, and a sample of passes, is also
@@ -20,10 +20,10 @@ impl Runner {
     pub fn check(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         // Two processes that ran the same seeds would share their history. With three taking
         // turns, a seed's two runs never follow the same run.
-        self.turn += 1;
-        let places = [self.turn % LASTING, (self.turn + 1) % LASTING];
+        self.checks += 1;
+        let slots = [self.checks % PERSISTENT, (self.checks + 1) % PERSISTENT];
         let mut check = Check { runner: self, input, cost: Cost::default() };
-        let run = check.run(places)?;
+        let run = check.run(slots)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
         Ok(Run { cpu, slowest, peak_memory, ..run })
     }
@@ -48,9 +48,9 @@ impl Check<'_> {
         let was_new = self.runner.needs_process(here);
         let first = self.attempt(here, Tracing::Off, &mut |_| Ok(()))?;
         let mut reruns = VecDeque::new();
-        // A death's second run is the one in a fresh process.
+        // A crash's second run is the one in a fresh process.
         if first.run.outcome.is_some() {
-            self.vary_past(there, was_new)?;
+            self.vary_history(there, was_new)?;
             reruns.push_back((there, Tracing::Off));
         }
         let is_sampled = first.run.trace_hash.0.is_multiple_of(PASSES_PER_RERUN);
@@ -61,19 +61,19 @@ impl Check<'_> {
 
         // Otherwise the first run has met what other runs left in the same variables.
         let mut may_repeat = first.left_residue;
-        while let Some((place, tracing)) = reruns.pop_front() {
-            let rerun = self.attempt(place, tracing, &mut |_| Ok(()))?;
+        while let Some((slot, tracing)) = reruns.pop_front() {
+            let rerun = self.attempt(slot, tracing, &mut |_| Ok(()))?;
             if !agree(&first.run, &rerun.run) {
                 return self.disagreement(first, rerun);
             }
             // If the run left something behind, see whether it finds that the next time.
-            if place == there && rerun.left_residue && std::mem::take(&mut may_repeat) {
+            if slot == there && rerun.left_residue && std::mem::take(&mut may_repeat) {
                 reruns.push_front((there, Tracing::Off));
             }
         }
         if first.run.outcome.is_some()
-            && first.run.trace_hash.0.is_multiple_of(RUNS_PER_WORDING)
-            && let Some(failure) = self.compare_wording(there)?
+            && first.run.trace_hash.0.is_multiple_of(RUNS_PER_TEXT_COMPARISON)
+            && let Some(failure) = self.compare_trace_text(there)?
         {
             return Ok(Run { failure: Some(failure), outcome: None, ..first.run });
         }
@@ -94,11 +94,11 @@ impl Check<'_> {
 
     pub fn attempt(
         &mut self,
-        place: usize,
+        slot: usize,
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
-        let attempt = self.runner.attempt(place, self.input, tracing, sink)?;
+        let attempt = self.runner.attempt(slot, self.input, tracing, sink)?;
         self.cost.cpu += attempt.run.cpu;
         self.cost.slowest = self.cost.slowest.max(attempt.run.slowest);
         self.cost.peak_memory = self.cost.peak_memory.max(attempt.run.peak_memory);
@@ -119,7 +119,7 @@ fn agree(first: &Run, second: &Run) -> bool {
     match (&first.outcome, &second.outcome, &first.failure, &second.failure) {
         (None, None, Some(one), Some(other)) => {
             let same_place = (first.trace_hash, first.events) == (second.trace_hash, second.events);
-            deaths_agree([&one.property, &other.property], same_place)
+            crashes_agree([&one.property, &other.property], same_place)
         }
         // The stack of an endless loop depends on the instruction at which it was stopped.
         (Some(_), Some(_), Some(one), Some(other)) if is_endless_loop(one) => {
@@ -134,9 +134,9 @@ fn is_endless_loop(failure: &reprise_plan::Failure) -> bool {
     failure.property == reprise_plan::Violation::PROGRAM_HANG
 }
 
-fn deaths_agree(properties: [&str; 2], same_place: bool) -> bool {
+fn crashes_agree(properties: [&str; 2], same_place: bool) -> bool {
     match properties {
-        // Tracing needs memory too, so a slow leak may reach the limit a few events sooner.
+        // Tracing needs memory too, so a slow nondeterminism may reach the limit a few events sooner.
         [MEMORY, MEMORY] => true,
         // Which limit stops a loop that allocates depends on the machine's speed.
         [MEMORY, SPIN] | [SPIN, MEMORY] => same_place,
@@ -150,8 +150,8 @@ mod tests {
 
     #[test]
     fn a_handler_that_runs_away_is_no_leak_whichever_limit_stops_it() {
-        assert!(deaths_agree([SPIN, MEMORY], true) && deaths_agree([MEMORY, SPIN], true));
-        assert!(!deaths_agree([SPIN, MEMORY], false));
-        assert!(!deaths_agree([SPIN, "panic"], true));
+        assert!(crashes_agree([SPIN, MEMORY], true) && crashes_agree([MEMORY, SPIN], true));
+        assert!(!crashes_agree([SPIN, MEMORY], false));
+        assert!(!crashes_agree([SPIN, "panic"], true));
     }
 }

@@ -1,18 +1,18 @@
 //! What a mismatch was found to depend on.
 
-use super::death::innermost;
+use super::crash::innermost;
 use crate::runner::build::Frame;
 use std::fmt;
 
 pub enum Diagnosis {
     /// Memory that was never written, with the backtrace of its allocation if that was found.
-    Garbage(Vec<Frame>),
+    Uninitialised(Vec<Frame>),
     /// The order of heap addresses.
     AddressOrder,
     /// What a process is started with.
-    Surroundings,
+    Environment,
     /// Something that an earlier run left, with the variable's name if that was found.
-    Residue(Option<String>),
+    LeakedStatic(Option<String>),
     /// Whether the run is traced.
     Tracing,
     /// Nothing that can be held still.
@@ -24,17 +24,17 @@ impl Diagnosis {
     /// many handlers, and should still be one finding.
     pub fn source(&self) -> String {
         match self {
-            Diagnosis::Garbage(origin) => match innermost(origin) {
+            Diagnosis::Uninitialised(origin) => match innermost(origin) {
                 Some(Frame { function, file, .. }) => {
                     format!("uninitialised memory from {function} ({file})")
                 }
                 None => "uninitialised memory".into(),
             },
             Diagnosis::Tracing => "tracing changes the run".into(),
-            Diagnosis::Residue(Some(name)) => format!("state left in {name}"),
-            Diagnosis::Residue(None) => "state left by an earlier run".into(),
+            Diagnosis::LeakedStatic(Some(name)) => format!("state left in {name}"),
+            Diagnosis::LeakedStatic(None) => "state left by an earlier run".into(),
             Diagnosis::AddressOrder => "the order of heap addresses".into(),
-            Diagnosis::Surroundings => "the process's environment or memory layout".into(),
+            Diagnosis::Environment => "the process's environment or memory layout".into(),
             Diagnosis::Chance => "an unidentified source".into(),
         }
     }
@@ -43,21 +43,21 @@ impl Diagnosis {
 impl fmt::Display for Diagnosis {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Diagnosis::Garbage(origin) => {
+            Diagnosis::Uninitialised(origin) => {
                 f.write_str("it follows the garbage in uninitialised memory")?;
                 innermost(origin).map_or(Ok(()), |Frame { file, line, .. }| {
                     write!(f, ", allocated at {file}:{line}")
                 })
             }
             Diagnosis::AddressOrder => f.write_str("it follows the order of heap addresses"),
-            Diagnosis::Surroundings => f.write_str(
+            Diagnosis::Environment => f.write_str(
                 "it follows the process's environment, its arguments, or where its stack and \
                  large blocks lie",
             ),
-            Diagnosis::Residue(Some(name)) => {
+            Diagnosis::LeakedStatic(Some(name)) => {
                 write!(f, "it follows state that an earlier run left in the static {name}")
             }
-            Diagnosis::Residue(None) => f.write_str(
+            Diagnosis::LeakedStatic(None) => f.write_str(
                 "fresh processes agree, so it follows what an earlier run left, in a static or in \
                  the layout of the heap",
             ),

@@ -2,12 +2,12 @@
 
 use super::check::Check;
 use super::diagnosis::Diagnosis;
+use super::diff::{both_sides, show_both, show_unrepeated};
+use super::experiments::Verdict;
 use super::process::misunderstood;
 use super::recording::Step;
 use super::runner::{Attempt, FRESH};
-use super::sides::{both_sides, show_both, show_unrepeated};
-use super::trials::Verdict;
-use super::{Run, RunError, death};
+use super::{Run, RunError, crash};
 use reprise_plan::protocol::Tracing;
 use reprise_plan::recorder::FIRST_EVENTS;
 use reprise_plan::{Failure, FailureKind, HandlerInfo, Span, TraceEvent, TraceOptions, Window};
@@ -21,7 +21,7 @@ impl Check<'_> {
     /// The place comes from the notes of the very runs that differed, so it is known even if the
     /// difference never shows again. Only the event's contents need reruns.
     pub fn locate(&mut self, first: &Attempt, second: &Attempt) -> Result<Failure, RunError> {
-        let recordings = [first, second].map(|attempt| self.runner.recording(attempt.place));
+        let recordings = [first, second].map(|attempt| self.runner.recording(attempt.slot));
         let mut evidence = vec![
             format!("one run {}", ending(&first.run)),
             format!("another {}", ending(&second.run)),
@@ -45,8 +45,8 @@ impl Check<'_> {
         };
         let next = recordings.map(|recording| recording.step(culprit.handler.number + 1));
 
-        let places = [first.place, second.place];
-        let verdict = self.vary_conditions(culprit.handler.number, places);
+        let slots = [first.slot, second.slot];
+        let verdict = self.vary_conditions(culprit.handler.number, slots);
         let (handler, diagnosis) = match verdict {
             Some(Verdict::Follows { diagnosis, handler, versions }) => {
                 evidence.extend(show_both(&versions[0], &versions[1]));
@@ -54,15 +54,15 @@ impl Check<'_> {
             }
             Some(Verdict::Tracing) => (culprit.handler, Some(Diagnosis::Tracing)),
             _ => {
-                let versions = self.versions(&culprit, [first.place, second.place, FRESH])?;
+                let versions = self.versions(&culprit, [first.slot, second.slot, FRESH])?;
                 evidence.extend(match &versions[..] {
                     [one, other] => show_both(one, other),
                     _ => show_unrepeated(versions.first(), &next, RERUNS_MAX),
                 });
                 let diagnosis = match verdict {
-                    Some(Verdict::Erratic) => Some(Diagnosis::Chance),
-                    Some(Verdict::Steady(fresh)) => {
-                        self.find_residue(culprit.handler.number, fresh, places)
+                    Some(Verdict::Flaky) => Some(Diagnosis::Chance),
+                    Some(Verdict::Stable(fresh)) => {
+                        self.find_leaked_static(culprit.handler.number, fresh, slots)
                     }
                     _ => None,
                 };
@@ -73,28 +73,24 @@ impl Check<'_> {
         let why = diagnosis.as_ref().map_or(String::new(), |diagnosis| format!(": {diagnosis}"));
         let summary = format!("Two runs of one plan first differed in {handler}{why}.");
         let symptom = diagnosis.as_ref().unwrap_or(&Diagnosis::Chance).source();
-        if let Some(Diagnosis::Garbage(origin)) = &diagnosis
+        if let Some(Diagnosis::Uninitialised(origin)) = &diagnosis
             && !origin.is_empty()
         {
             evidence.push("the memory was allocated".into());
-            evidence.extend(death::listed(origin));
+            evidence.extend(crash::listed(origin));
         }
         Ok(Failure { evidence, ..mismatch(symptom, summary, Some(handler)) })
     }
 
     /// Traces the culprit again and again, until it has gone two different ways.
-    fn versions(
-        &mut self,
-        culprit: &Step,
-        places: [usize; 3],
-    ) -> Result<Vec<TraceEvent>, RunError> {
+    fn versions(&mut self, culprit: &Step, slots: [usize; 3]) -> Result<Vec<TraceEvent>, RunError> {
         let number = culprit.handler.number;
         let mut versions: Vec<TraceEvent> = Vec::new();
-        for place in places.into_iter().cycle().take(RERUNS_MAX) {
+        for slot in slots.into_iter().cycle().take(RERUNS_MAX) {
             let mut traced = None;
-            self.attempt(place, close_up(&culprit.handler), &mut keep(number, &mut traced))?;
+            self.attempt(slot, trace_instant(&culprit.handler), &mut keep(number, &mut traced))?;
             // A rerun may have gone its own way even earlier.
-            let began_alike = self.runner.recording(place).step(number).as_ref() == Some(culprit);
+            let began_alike = self.runner.recording(slot).step(number).as_ref() == Some(culprit);
             versions.extend(traced.filter(|_| began_alike));
             versions.dedup_by_key(|event| event.hash);
             if versions.len() == 2 {
@@ -106,7 +102,7 @@ impl Check<'_> {
 }
 
 /// Traces just the instant of this handler, down to the bytes.
-pub fn close_up(handler: &HandlerInfo) -> Tracing {
+pub fn trace_instant(handler: &HandlerInfo) -> Tracing {
     let window = Window { from: handler.at, until: handler.at + Span::micros(1) };
     Tracing::Send(TraceOptions { window: Some(window), bytes: true, ..TraceOptions::default() })
 }
@@ -126,7 +122,7 @@ pub fn keep(
 }
 
 pub fn mismatch(symptom: String, summary: String, handler: Option<HandlerInfo>) -> Failure {
-    death::failure(FailureKind::Nondeterminism, MISMATCH, symptom, summary, handler)
+    crash::failure(FailureKind::Nondeterminism, MISMATCH, symptom, summary, handler)
 }
 
 fn ending(run: &Run) -> String {

@@ -2,28 +2,28 @@
 
 mod again;
 mod check;
-mod death;
+mod crash;
 mod diagnosis;
-mod keeper;
+mod diff;
+mod experiments;
+mod leaked_static;
 mod mismatch;
 mod pasts;
 mod process;
 mod recorded;
 mod recording;
-mod residue;
 mod runner;
 mod search;
-mod sides;
-mod trials;
+mod supervisor;
+mod trace_text;
 mod two_machines;
-mod wording;
 
-pub(crate) use death::backtrace;
-pub use keeper::{Keeper, Wait};
+pub(crate) use crash::backtrace;
 pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;
 pub use search::{SearchProcess, StepEnd, StepResult, unrepeated_in_search};
-pub use two_machines::{Clue, MACHINE_MISMATCH};
+pub use supervisor::{Supervisor, Wait};
+pub use two_machines::{BisectStep, MACHINE_MISMATCH};
 
 use reprise_plan::protocol::Subject;
 use reprise_plan::{Failure, Outcome, Plan, PlanError, Seed, Span, TraceHash};
@@ -83,7 +83,7 @@ pub struct Run {
     pub peak_memory: u64,
 }
 
-/// Why there is no result. A death of the system under test is a result, not an error.
+/// Why there is no result. A crash of the system under test is a result, not an error.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum RunError {
@@ -93,7 +93,7 @@ pub enum RunError {
     /// The build could not be started or understood.
     #[error("{0}")]
     Process(String),
-    /// The build's [`Keeper`] ended the run, for this reason.
+    /// The build's [`Supervisor`] ended the run, for this reason.
     #[error("{0}")]
     Ended(String),
     /// The trace could not be written.

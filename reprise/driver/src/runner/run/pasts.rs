@@ -13,17 +13,17 @@ const EARLY_SEEDS: usize = 8;
 
 impl Check<'_> {
     /// Prepares the process in which a seed is about to have its second run.
-    pub fn vary_past(&mut self, place: usize, other_was_new: bool) -> Result<(), RunError> {
+    pub fn vary_history(&mut self, slot: usize, other_was_new: bool) -> Result<(), RunError> {
         let Input::Seed { seed, profile } = *self.input else { return Ok(()) };
-        if self.runner.turn > EARLY_SEEDS {
+        if self.runner.checks > EARLY_SEEDS {
             return Ok(());
         }
         if !other_was_new {
-            self.runner.processes[place] = None;
-        } else if self.runner.needs_process(place) {
+            self.runner.processes[slot] = None;
+        } else if self.runner.needs_process(slot) {
             // It usually changes the same variables, and so spares the seed a third run.
-            let stranger = Input::seed(Seed(!seed.0), profile);
-            match self.runner.attempt(place, &stranger, Tracing::Off, &mut |_| Ok(())) {
+            let other_run = Input::seed(Seed(!seed.0), profile);
+            match self.runner.attempt(slot, &other_run, Tracing::Off, &mut |_| Ok(())) {
                 Err(RunError::Invalid(_)) => {}
                 attempt => self.spend(attempt?.run.cpu),
             }

@@ -1,8 +1,8 @@
 //! One child process of a build.
 
 use super::RunError;
-use super::keeper::{Keeper, TICK, Watch};
 use super::recording::Recording;
+use super::supervisor::{Supervisor, TICK, Watch};
 use reprise_plan::protocol::{Death, REPLY_MARK, Reply, Request, VERSION};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LINE_BYTES_MAX: usize = 256 << 20;
-/// A build that needs a keeper gets less of the driver's memory.
-const KEPT_LINE_BYTES_MAX: usize = 8 << 20;
+/// A build that needs a supervisor gets less of the driver's memory.
+const SUPERVISED_LINE_BYTES_MAX: usize = 8 << 20;
 
 /// Takes each line of a trace.
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
@@ -28,23 +28,23 @@ pub struct Process {
     /// The CPU time that has been charged to runs.
     charged: Duration,
     /// Whether it has ended, or must not be asked anything more.
-    pub spent: bool,
+    pub retired: bool,
 }
 
 impl Process {
-    /// Starts `command` in surroundings that differ from those of every other variant.
+    /// Starts `command` in environment that differ from those of every other variant.
     pub fn start(
         command: Command,
-        keeper: Option<&Arc<dyn Keeper>>,
+        supervisor: Option<&Arc<dyn Supervisor>>,
         variant: u8,
     ) -> Result<Process, RunError> {
         let name =
-            keeper.map_or(command.get_program().display().to_string(), |_| "the build".into());
+            supervisor.map_or(command.get_program().display().to_string(), |_| "the build".into());
         let failed = |problem: &dyn std::fmt::Display| {
             RunError::Process(format!("cannot start {name}: {problem}"))
         };
         let mut process =
-            Process::spawn(command, keeper, variant).map_err(|error| failed(&error))?;
+            Process::spawn(command, supervisor, variant).map_err(|error| failed(&error))?;
         let errors = process.child.stderr.take();
         match process.receive(&mut |_| Ok(()))? {
             Some(Reply::Ready { version: VERSION }) => Ok(process),
@@ -62,7 +62,7 @@ impl Process {
 
     fn spawn(
         mut command: Command,
-        keeper: Option<&Arc<dyn Keeper>>,
+        supervisor: Option<&Arc<dyn Supervisor>>,
         variant: u8,
     ) -> io::Result<Process> {
         let (ours, theirs) = UnixStream::pair()?;
@@ -71,19 +71,19 @@ impl Process {
         command.stdin(OwnedFd::from(theirs)).stdout(recorder).stderr(Stdio::piped());
         // In a group of its own, Ctrl-C does not kill it and pass for a crash.
         command.process_group(0);
-        vary_surroundings(&mut command, variant);
+        vary_environment(&mut command, variant);
 
-        let child = match keeper {
-            Some(keeper) => {
+        let child = match supervisor {
+            Some(supervisor) => {
                 ours.set_read_timeout(Some(TICK))?;
                 ours.set_write_timeout(Some(TICK))?;
-                keeper.spawn(command)?
+                supervisor.spawn(command)?
             }
-            None => spawn_patiently(command)?,
+            None => spawn_with_retries(command)?,
         };
-        let watch = keeper.map(|keeper| Watch::new(Arc::clone(keeper), child.id()));
+        let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), child.id()));
         let socket = BufReader::with_capacity(64 << 10, ours);
-        Ok(Process { child, socket, watch, recording, charged: Duration::ZERO, spent: false })
+        Ok(Process { child, socket, watch, recording, charged: Duration::ZERO, retired: false })
     }
 
     /// Gives `None` if the process ends without a word.
@@ -93,7 +93,7 @@ impl Process {
         sink: Sink<'_>,
     ) -> Result<Option<Reply<'static>>, RunError> {
         let reply = self.send(request).and_then(|()| self.receive(sink));
-        self.spent |=
+        self.retired |=
             matches!(reply, Err(_) | Ok(None | Some(Reply::Died(_) | Reply::Stopped { .. })));
         reply
     }
@@ -132,7 +132,8 @@ impl Process {
 
     /// A line that lacks its newline is all that the process will say.
     fn read_line(&mut self, line: &mut Vec<u8>) -> Result<(), RunError> {
-        let bytes_max = if self.watch.is_some() { KEPT_LINE_BYTES_MAX } else { LINE_BYTES_MAX };
+        let bytes_max =
+            if self.watch.is_some() { SUPERVISED_LINE_BYTES_MAX } else { LINE_BYTES_MAX };
         while line.last() != Some(&b'\n') {
             self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
             let mut arrived = match self.socket.fill_buf() {
@@ -189,13 +190,13 @@ impl Drop for Process {
     }
 }
 
-fn spawn_patiently(mut command: Command) -> io::Result<Child> {
-    let mut patience = 100;
+fn spawn_with_retries(mut command: Command) -> io::Result<Child> {
+    let mut attempts_left = 100;
     loop {
         match command.spawn() {
             // Another thread's child may hold a newly written build open until it starts.
-            Err(error) if error.kind() == ErrorKind::ExecutableFileBusy && patience > 0 => {
-                patience -= 1;
+            Err(error) if error.kind() == ErrorKind::ExecutableFileBusy && attempts_left > 0 => {
+                attempts_left -= 1;
                 std::thread::sleep(Duration::from_millis(10));
             }
             result => return result,
@@ -213,7 +214,7 @@ pub fn misunderstood(error: impl std::fmt::Display) -> RunError {
 
 /// Code can read its arguments and list its environment without any call that could be trapped,
 /// so those are made to differ in number, length and content.
-fn vary_surroundings(command: &mut Command, variant: u8) {
+fn vary_environment(command: &mut Command, variant: u8) {
     let letter = char::from(b'a' + variant % 26).to_string();
     let word = letter.repeat(3 + 7 * usize::from(variant));
     command.current_dir(["/", "/dev", "/proc"][usize::from(variant) % 3]);

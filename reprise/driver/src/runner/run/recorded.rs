@@ -3,7 +3,7 @@
 //! The two runs of a check share a machine, so they cannot show that a run depends on the
 //! processor. A hash that travels with the plan can.
 
-use super::death::MEMORY;
+use super::crash::MEMORY;
 use super::{Run, Runner};
 use crate::runner::BuildId;
 use reprise_plan::{FailureKind, Plan, RecordedRun, TraceHash};

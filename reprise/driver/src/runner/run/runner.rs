@@ -2,7 +2,7 @@
 
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
-use super::{Input, Run, RunError, death};
+use super::{Input, Run, RunError, crash};
 use crate::runner::Build;
 use reprise_plan::protocol::{Limits, Reply, Request, Tracing};
 use reprise_plan::{
@@ -13,9 +13,9 @@ use std::process::Command;
 use std::time::Duration;
 
 /// The number of processes that live from run to run.
-pub(super) const LASTING: usize = 3;
+pub(super) const PERSISTENT: usize = 3;
 /// The place of the process that is started anew for each run.
-pub(super) const FRESH: usize = LASTING;
+pub(super) const FRESH: usize = PERSISTENT;
 
 /// A process that has grown beyond this is replaced, so that one big run or a slow leak does not
 /// hold memory for the rest of a campaign.
@@ -35,16 +35,16 @@ pub struct Runner {
     /// The executable, after the emulator and its arguments if there is one.
     program: Vec<OsString>,
     pub(super) limits: Limits,
-    pub(super) processes: [Option<Process>; LASTING + 1],
+    pub(super) processes: [Option<Process>; PERSISTENT + 1],
     /// Counts checked runs, to rotate the processes.
-    pub(super) turn: usize,
+    pub(super) checks: usize,
 }
 
 /// One run in one process.
 pub(super) struct Attempt {
     pub run: Run,
     /// The process's place in the runner.
-    pub place: usize,
+    pub slot: usize,
     /// See [`Reply::Finished`].
     pub left_residue: bool,
 }
@@ -55,8 +55,8 @@ impl Runner {
     /// If `$REPRISE_EMULATOR` is set, it is passed to [`Runner::under`].
     pub fn new(build: &Build) -> Runner {
         let emulator = std::env::var("REPRISE_EMULATOR").unwrap_or_default();
-        let (program, limits, processes, turn) = Default::default();
-        let runner = Runner { build: build.clone(), program, limits, processes, turn };
+        let (program, limits, processes, checks) = Default::default();
+        let runner = Runner { build: build.clone(), program, limits, processes, checks };
         runner.under(&emulator)
     }
 
@@ -79,7 +79,7 @@ impl Runner {
 
     /// What the build says about itself.
     pub fn catalog(&mut self) -> Result<Catalog, RunError> {
-        match self.inquire(&Request::Catalog)? {
+        match self.query(&Request::Catalog)? {
             Reply::Catalog(catalog) => Ok(catalog),
             _ => Err(misunderstood("it did not answer with a catalog")),
         }
@@ -87,7 +87,7 @@ impl Runner {
 
     /// The plan for a seed, under a profile's TOML text or the reference profile.
     pub fn expand(&mut self, seed: Seed, profile: Option<&str>) -> Result<Plan, RunError> {
-        match self.inquire(&Request::Expand(Input::seed(seed, profile).subject()))? {
+        match self.query(&Request::Expand(Input::seed(seed, profile).subject()))? {
             Reply::Plan(plan) => Ok(plan),
             _ => Err(misunderstood("it did not answer with a plan")),
         }
@@ -111,7 +111,7 @@ impl Runner {
 
     /// As [`Runner::run`], with a fraction of the memory, CPU time and events. It shows early which
     /// runs are running away, and proves nothing.
-    pub fn run_impatiently(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
+    pub fn run_with_tight_limits(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         let real = self.limits;
         self.limits = Limits {
             memory_bytes: real.memory_bytes / 8,
@@ -151,10 +151,10 @@ impl Runner {
         Ok(run)
     }
 
-    /// A new process, in the surroundings of this place.
-    pub(super) fn start(&self, place: usize) -> Result<Process, RunError> {
-        let mut command = match &self.build.keeper {
-            Some(keeper) => keeper.command(self.build.path()),
+    /// A new process, in the environment of this place.
+    pub(super) fn start(&self, slot: usize) -> Result<Process, RunError> {
+        let mut command = match &self.build.supervisor {
+            Some(supervisor) => supervisor.command(self.build.path()),
             None => {
                 let mut command = Command::new(&self.program[0]);
                 command.args(&self.program[1..]);
@@ -164,58 +164,58 @@ impl Runner {
         // The path is only needed to find an emulator. Otherwise it is the same on every machine.
         let path = std::env::var_os("PATH").filter(|_| self.program.len() > 1);
         command.env_clear().env("PATH", path.unwrap_or_default());
-        Process::start(command, self.build.keeper.as_ref(), place as u8)
+        Process::start(command, self.build.supervisor.as_ref(), slot as u8)
     }
 
     /// Whether the next run in this place will be its process's first.
-    pub(super) fn needs_process(&self, place: usize) -> bool {
-        self.processes[place].as_ref().is_none_or(|process| process.spent)
+    pub(super) fn needs_process(&self, slot: usize) -> bool {
+        self.processes[slot].as_ref().is_none_or(|process| process.retired)
     }
 
     /// The notes of the latest attempt in this place.
-    pub(super) fn recording(&self, place: usize) -> &Recording {
-        &self.processes[place].as_ref().expect("an attempt was made there").recording
+    pub(super) fn recording(&self, slot: usize) -> &Recording {
+        &self.processes[slot].as_ref().expect("an attempt was made there").recording
     }
 
     pub(super) fn attempt(
         &mut self,
-        place: usize,
+        slot: usize,
         input: &Input<'_>,
         tracing: Tracing,
         sink: Sink<'_>,
     ) -> Result<Attempt, RunError> {
         let is_traced = !matches!(tracing, Tracing::Off);
         let request = Request::Run(input.subject(), tracing, self.limits);
-        let answer = self.ask(place, &request, sink)?;
-        let process = self.processes[place].as_mut().expect("it was just asked");
+        let answer = self.ask(slot, &request, sink)?;
+        let process = self.processes[slot].as_mut().expect("it was just asked");
         let (mut run, left_residue, cpu_micros) = match answer {
             Ok(Reply::Finished { outcome, left_residue, cpu_micros }) => {
                 (finished(outcome), left_residue, cpu_micros)
             }
-            Ok(Reply::Died(death)) => {
-                let failure = death::explained(&death, &process.recording, &self.build.symbols);
-                (cut_short(failure, &process.recording), false, death.cpu_micros)
+            Ok(Reply::Died(crash)) => {
+                let failure = crash::explained(&crash, &process.recording, &self.build.symbols);
+                (cut_short(failure, &process.recording), false, crash.cpu_micros)
             }
             Err(failure) => (cut_short(*failure, &process.recording), false, 0),
             Ok(_) => return Err(misunderstood("it did not answer with an outcome")),
         };
         run.cpu = process.charge(cpu_micros);
         run.slowest = if is_traced { Duration::ZERO } else { run.cpu };
-        if !process.spent {
+        if !process.retired {
             run.peak_memory = process.peak_memory();
         }
-        process.spent |= place == FRESH || run.peak_memory > RESIDENT_BYTES_MAX;
-        if process.spent {
+        process.retired |= slot == FRESH || run.peak_memory > RESIDENT_BYTES_MAX;
+        if process.retired {
             process.end();
         }
-        Ok(Attempt { run, place, left_residue })
+        Ok(Attempt { run, slot, left_residue })
     }
 
-    /// Asks something that is not a run, so that a death is an error and not a result.
-    fn inquire(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
+    /// Asks something that is not a run, so that a crash is an error and not a result.
+    fn query(&mut self, request: &Request<'_>) -> Result<Reply<'static>, RunError> {
         let failure = match self.ask(0, request, &mut |_| Ok(()))? {
-            Ok(Reply::Died(death)) => {
-                death::explained(&death, self.recording(0), &self.build.symbols)
+            Ok(Reply::Died(crash)) => {
+                crash::explained(&crash, self.recording(0), &self.build.symbols)
             }
             Ok(reply) => return Ok(reply),
             Err(failure) => *failure,
@@ -227,16 +227,16 @@ impl Runner {
     /// is to blame only if two fresh processes in a row end in the same way at the same handler.
     pub(super) fn ask(
         &mut self,
-        place: usize,
+        slot: usize,
         request: &Request<'_>,
         sink: Sink<'_>,
     ) -> Result<Result<Reply<'static>, Box<Failure>>, RunError> {
         let (mut delivered, mut suspicion, mut problem) = (0u64, None, None);
         for _ in 0..ATTEMPTS_MAX {
-            let is_fresh = self.needs_process(place);
+            let is_fresh = self.needs_process(slot);
             if is_fresh {
-                match self.start(place) {
-                    Ok(process) => self.processes[place] = Some(process),
+                match self.start(slot) {
+                    Ok(process) => self.processes[slot] = Some(process),
                     Err(error @ RunError::Ended(_)) => return Err(error),
                     Err(error) => {
                         problem = Some(error);
@@ -244,7 +244,7 @@ impl Runner {
                     }
                 }
             }
-            let process = self.processes[place].as_mut().expect("it was just started");
+            let process = self.processes[slot].as_mut().expect("it was just started");
             let mut seen = 0;
             let mut only_new_lines = |line: &[u8]| {
                 seen += 1;
@@ -255,7 +255,7 @@ impl Runner {
                 Some(reply) => return Ok(Ok(reply)),
                 None => delivered = delivered.max(seen),
             }
-            let failure = death::unexplained(&process.end(), &process.recording);
+            let failure = crash::unexplained(&process.end(), &process.recording);
             if suspicion.as_ref() == Some(&failure) {
                 return Ok(Err(Box::new(failure)));
             }

@@ -2,7 +2,7 @@
 
 use super::process::{Process, misunderstood};
 use super::runner::FRESH;
-use super::{RunError, Runner, death};
+use super::{RunError, Runner, crash};
 use reprise_plan::protocol::{Reply, Request};
 use reprise_plan::{Failure, FailureKind, GuidedRun, SearchStep, Seed, Shares};
 use std::borrow::Cow;
@@ -57,7 +57,7 @@ impl Runner {
         profile: Option<&str>,
         shares: Shares,
     ) -> Result<SearchProcess, RunError> {
-        // A place of its own gives it surroundings unlike those of any second run.
+        // A place of its own gives it environment unlike those of any second run.
         let process = self.start(FRESH + 1)?;
         Ok(SearchProcess {
             process,
@@ -85,9 +85,9 @@ impl Runner {
         })?;
         let (end, cpu_micros) = match reply {
             Some(Reply::Searched { run, cpu_micros }) => (StepEnd::Finished(run), Some(cpu_micros)),
-            Some(Reply::Died(death)) => {
-                let failure = death::explained(&death, &process.recording, &self.build.symbols);
-                (StepEnd::Died(Box::new(failure)), Some(death.cpu_micros))
+            Some(Reply::Died(crash)) => {
+                let failure = crash::explained(&crash, &process.recording, &self.build.symbols);
+                (StepEnd::Died(Box::new(failure)), Some(crash.cpu_micros))
             }
             None => (StepEnd::Vanished, None),
             // The error is about the request as a whole, and not about a field of a plan.
@@ -98,7 +98,7 @@ impl Runner {
         *steps += 1;
         if steps.is_multiple_of(STEPS_PER_MEMORY_CHECK) {
             let peak = process.peak_memory();
-            process.spent |= peak > *first_peak_memory.get_or_insert(peak) + GROWTH_BYTES_MAX;
+            process.retired |= peak > *first_peak_memory.get_or_insert(peak) + GROWTH_BYTES_MAX;
         }
         let cpu = cpu_micros.map_or(Duration::ZERO, |micros| process.charge(micros));
         Ok(StepResult { plan, end, cpu })
@@ -107,8 +107,8 @@ impl Runner {
 
 impl SearchProcess {
     /// Whether it has ended or grown too large, and must be replaced.
-    pub fn is_spent(&self) -> bool {
-        self.process.spent
+    pub fn is_retired(&self) -> bool {
+        self.process.retired
     }
 }
 
@@ -120,7 +120,7 @@ pub fn unrepeated_in_search(seen: Option<&Failure>) -> Failure {
                    A hunt with --blind compares every run, and may be able to say where."
         .into();
     let mut failure =
-        death::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, None);
+        crash::failure(FailureKind::Nondeterminism, "mismatch", symptom, summary, None);
     failure.evidence.extend(seen.map(|it| format!("Within the search: {}", it.summary)));
     failure
 }

@@ -1,9 +1,9 @@
 //! Finding the first event at which one plan's runs differ on two machines.
 //!
 //! A whole trace is too large to send, so the machines take turns. Each compares its own run with
-//! the other's [`Clue`], and answers with a closer one. A run of a million events takes four turns.
+//! the other's [`BisectStep`], and answers with a closer one. A run of a million events takes four turns.
 
-use super::sides::show_both;
+use super::diff::show_both;
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::{HandlerInfo, Plan, TraceEvent, TraceHash, TraceOptions};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ const HASHES_MAX: usize = 1_024;
 /// What one machine tells the other about its run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Clue {
+pub enum BisectStep {
     /// The runs agree before event `from`. After each `step` events from there, this machine's
     /// run had the next of these hashes.
     #[expect(missing_docs, reason = "the variant describes them")]
@@ -31,11 +31,11 @@ impl Runner {
     /// Takes this machine's turn, given the other's latest clue if there is one yet. Also returns
     /// the run, by whose hash the caller can tell that this machine still takes its side. There is
     /// no clue if no event differs.
-    pub fn next_clue(
+    pub fn next_bisect_step(
         &mut self,
         plan: &Plan,
-        theirs: Option<&Clue>,
-    ) -> Result<(Option<Clue>, Run), RunError> {
+        theirs: Option<&BisectStep>,
+    ) -> Result<(Option<BisectStep>, Run), RunError> {
         let mut ours = Vec::new();
         let everything = TraceOptions::default();
         let run = self.trace(&Input::Plan(plan), &everything, |event| ours.push(event.hash))?;
@@ -43,29 +43,31 @@ impl Runner {
             let step = length.div_ceil(HASHES_MAX).max(1);
             let stretch = ours.get(from..ours.len().min(from.saturating_add(length)))?;
             let hashes = stretch.chunks_exact(step).filter_map(|chunk| chunk.last().copied());
-            Some(Clue::Hashes { from, step, hashes: hashes.collect() })
+            Some(BisectStep::Hashes { from, step, hashes: hashes.collect() })
         };
-        let clue = match theirs {
+        let bisect_step = match theirs {
             None => hashes_from(0, ours.len()),
-            Some(&Clue::Hashes { from, step, ref hashes }) => {
+            Some(&BisectStep::Hashes { from, step, ref hashes }) => {
                 let step = step.clamp(1, ours.len().max(1));
                 let at_same_events = ours.iter().skip(from).skip(step - 1).step_by(step);
                 let agreed = at_same_events.zip(hashes).take_while(|(a, b)| a == b).count();
                 let from = from.saturating_add(agreed * step);
                 match step {
-                    1 => self.event(plan, from as u64)?.map(|event| Clue::Event(Box::new(event))),
+                    1 => self
+                        .event(plan, from as u64)?
+                        .map(|event| BisectStep::Event(Box::new(event))),
                     _ => hashes_from(from, step),
                 }
             }
-            Some(Clue::Event(theirs)) => self.event(plan, theirs.number)?.map(|ours| {
+            Some(BisectStep::Event(theirs)) => self.event(plan, theirs.number)?.map(|ours| {
                 let evidence = show_both(&ours, theirs);
                 let TraceEvent { number, at, actor, kind, label, cause, .. } = ours;
                 let handler = HandlerInfo { number, at, actor, kind, label, cause };
-                Clue::Found { handler, evidence }
+                BisectStep::Found { handler, evidence }
             }),
-            Some(Clue::Found { .. }) => theirs.cloned(),
+            Some(BisectStep::Found { .. }) => theirs.cloned(),
         };
-        Ok((clue, run))
+        Ok((bisect_step, run))
     }
 
     fn event(&mut self, plan: &Plan, number: u64) -> Result<Option<TraceEvent>, RunError> {

@@ -1,18 +1,18 @@
 //! Passes that remove whole faults.
 
-use super::likeness::Rigour;
 use super::random::change_luck;
+use super::same_bug::Strictness;
 use super::search::{Luck, Search, retry};
 use crate::triage::TriageError;
-use crate::triage::vary::{Draws, reroll, vary};
+use crate::triage::vary::{KeyedRng, reroll, vary};
 use reprise_plan::{Fault, Plan, Span, Target};
 use std::ops::Range;
 
 /// What may be spent, in whole runs, on finding a version of the plan that passes without any one
 /// fault, and how many versions may be tried.
-const RESETTLE_RUNS: u64 = 40;
-const RESETTLE_VERSIONS: u64 = 1_024;
-const RESETTLE_BATCH: u64 = 8;
+const PERTURB_RUNS: u64 = 40;
+const PERTURB_VERSIONS: u64 = 1_024;
+const PERTURB_BATCH: u64 = 8;
 /// How long a trigger is left to wait for the hit that set it off.
 const TRIGGER_LEAD: Span = Span::secs(1);
 
@@ -26,7 +26,7 @@ fn without(plan: &mut Plan, faults: Range<usize>) {
 
 /// Drops the faults that made no difference, and puts the rest in the order in which they struck.
 pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let ended = search.incident().run.simulated;
+    let ended = search.failed_run().run.simulated;
     let keep = |keep_harmless: bool| {
         let struck = |(index, fault): (usize, &Fault)| match search.effect(index) {
             Some(effect) if effect.count == 0 && !keep_harmless => None,
@@ -121,12 +121,12 @@ pub(super) fn remove_singly(search: &mut Search<'_>) -> Result<(), TriageError> 
 /// run passes without each of them; it might instead show another failure.
 pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError> {
     let (original, spent) = (search.plan().clone(), search.spent());
-    let mut numbers = (0..RESETTLE_VERSIONS).step_by(RESETTLE_BATCH as usize);
+    let mut numbers = (0..PERTURB_VERSIONS).step_by(PERTURB_BATCH as usize);
     loop {
         let lesser: Vec<_> = (0..count(search.plan()))
             .map(|fault| search.edited(|plan| without(plan, fault..fault + 1)))
             .collect();
-        if search.keep_first(lesser.clone(), Rigour::Lenient)?.is_some() {
+        if search.keep_first(lesser.clone(), Strictness::Lenient)?.is_some() {
             continue;
         }
         if !lesser.iter().any(|plan| search.fails_otherwise(plan)) {
@@ -135,13 +135,13 @@ pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError>
         let base = if count(search.plan()) < count(&original) { search.plan() } else { &original };
         let base = base.clone();
         loop {
-            let Some(first) = numbers.next().filter(|_| search.spent() < spent + RESETTLE_RUNS)
+            let Some(first) = numbers.next().filter(|_| search.spent() < spent + PERTURB_RUNS)
             else {
-                search.keep_first(vec![base], Rigour::Lenient)?;
+                search.keep_first(vec![base], Strictness::Lenient)?;
                 return Ok(false);
             };
-            let versions = (first..first + RESETTLE_BATCH).map(|it| resettled(search, &base, it));
-            if search.keep_first(versions.collect(), Rigour::Strict)?.is_some() {
+            let versions = (first..first + PERTURB_BATCH).map(|it| perturbed(search, &base, it));
+            if search.keep_first(versions.collect(), Strictness::Strict)?.is_some() {
                 break;
             }
         }
@@ -150,17 +150,17 @@ pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError>
 
 /// A version of a plan in which the other failure may stay out of the way. The mildest have other
 /// luck only from some fault on.
-fn resettled(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
-    let draws = &mut Draws::new(plan.luck, number);
-    match draws.below(4) {
+fn perturbed(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
+    let rng = &mut KeyedRng::new(plan.luck, number);
+    match rng.below(4) {
         0 => reroll(plan, number),
         1 => vary(plan, search.catalog(), number),
         2 => retry(plan, number),
         _ => {
-            let fault = &plan.faults[draws.below(count(plan) as u64) as usize];
-            let at = fault.at + fault.lasts * draws.below(2);
+            let fault = &plan.faults[rng.below(count(plan) as u64) as usize];
+            let at = fault.at + fault.lasts * rng.below(2);
             let mut plan = plan.clone();
-            change_luck(&mut plan, at, draws);
+            change_luck(&mut plan, at, rng);
             plan
         }
     }

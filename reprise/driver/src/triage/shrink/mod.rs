@@ -6,10 +6,10 @@
 //! read and easy to upset, and therefore comes last.
 
 mod faults;
-mod likeness;
 mod load;
 mod random;
 mod runaway;
+mod same_bug;
 mod search;
 mod time;
 mod weaken;
@@ -31,7 +31,7 @@ const EARLY_SEARCH_RUNS: u64 = 30;
 /// faults, the more it has.
 const SEARCH_RUNS_PER_FAULT: u64 = 12;
 const SEARCH_RUNS_MAX: u64 = 100;
-/// How often the later search starts again from a sturdier plan, without any success between.
+/// How often the later search starts again from a more robust plan, without any success between.
 const RESTARTS_MAX: usize = 2;
 
 /// What [`shrink`] made of a plan.
@@ -49,7 +49,7 @@ pub struct Shrunk {
     /// The CPU time of all the runs.
     pub cpu: Duration,
     /// The plan before it was thinned, which is likelier to fail under other luck.
-    pub(crate) sturdy: Plan,
+    pub(crate) unthinned: Plan,
     /// The original plan, without only its idle faults and all that came after the failure.
     pub(crate) trimmed: Plan,
 }
@@ -57,7 +57,7 @@ pub struct Shrunk {
 /// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
 pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
     let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
-    let (mut trimmed, mut sturdy, mut was_cut_short) = (None, None, false);
+    let (mut trimmed, mut unthinned, mut was_cut_short) = (None, None, false);
     let finished = (|| {
         trim(&mut search)?;
         trimmed = Some(search.plan().clone());
@@ -65,7 +65,7 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         find_faults(&mut search)?;
         // The random search never exhausts a plan with many faults. It only gives up.
         was_cut_short = search.is_out_of_budget() || search.plan().faults.len() > MANY_FAULTS;
-        sturdy = Some(search.plan().clone());
+        unthinned = Some(search.plan().clone());
         thin(&mut search)
     })();
     let finished = search.prove().and(finished).and_then(|()| faults::make_minimal(&mut search));
@@ -75,23 +75,23 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
     };
     Ok(Shrunk {
         plan: search.plan().clone(),
-        failure: search.incident().failure.clone(),
+        failure: search.failed_run().failure.clone(),
         minimal,
         runs: search.runs,
         cpu: search.cpu,
         trimmed: trimmed.unwrap_or_else(|| search.plan().clone()),
-        sturdy: sturdy.unwrap_or_else(|| search.plan().clone()),
+        unthinned: unthinned.unwrap_or_else(|| search.plan().clone()),
     })
 }
 
 fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
-    time::end_at_the_harm(search)?;
+    time::end_when_damaged(search)?;
     faults::drop_idle(search)
 }
 
 fn make_cheap(search: &mut Search<'_>) -> Result<(), TriageError> {
-    search.take_bearings();
+    search.fix_key_probes();
     time::skip_to_the_end(search)?;
     time::end_early(search)?;
     load::drop_late(search)?;
@@ -109,7 +109,7 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
     load::drop_early(search)?;
     time::close_gaps(search)?;
-    remove_stubborn_faults(search)?;
+    remove_faults_at_random(search)?;
     loop {
         let before = search.plan().faults.len();
         faults::remove(search)?;
@@ -125,14 +125,14 @@ fn find_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
 }
 
 /// Removes faults that seem necessary only because the run depends on their side effects.
-fn remove_stubborn_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
+fn remove_faults_at_random(search: &mut Search<'_>) -> Result<(), TriageError> {
     let mut restarts = 0;
     while search.plan().faults.len() > FEW_FAULTS {
         let before = search.plan().faults.len();
         let allowance = SEARCH_RUNS_MAX.min(SEARCH_RUNS_PER_FAULT * (before - FEW_FAULTS) as u64);
         if !random::fewer_faults(search, allowance)? {
             restarts += 1;
-            if restarts > RESTARTS_MAX || !random::sturdier(search, allowance / 2)? {
+            if restarts > RESTARTS_MAX || !random::more_robust(search, allowance / 2)? {
                 break;
             }
         }
@@ -149,7 +149,7 @@ fn remove_stubborn_faults(search: &mut Search<'_>) -> Result<(), TriageError> {
 
 fn thin(search: &mut Search<'_>) -> Result<(), TriageError> {
     time::end_early(search)?;
-    time::end_at_the_harm(search)?;
+    time::end_when_damaged(search)?;
     weaken::narrow_faults(search)?;
     load::thin(search)
 }

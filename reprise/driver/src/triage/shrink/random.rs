@@ -7,7 +7,7 @@
 use super::faults::{Aim, as_it_struck};
 use super::search::{Luck, Search, retry};
 use super::time::ending;
-use crate::triage::vary::{Draws, add_bursts, renumber, vary};
+use crate::triage::vary::{KeyedRng, add_bursts, renumber, vary};
 use crate::triage::{TriageError, timeline};
 use reprise_plan::{Burst, Fault, LuckChange, NodeId, Plan, Seed, Span, Window};
 
@@ -23,7 +23,7 @@ const AFTERMATH: Span = Span::secs(2);
 const MARGIN_MAX: Span = Span::secs(16);
 const BATCH: u64 = 8;
 /// In case candidates cost nothing, or the build refuses them all.
-const TURNS_MAX: u64 = 1_024;
+const ROUNDS_MAX: u64 = 1_024;
 
 /// Makes one numbered candidate from the best plan, if the draw gives one.
 type Generator = fn(&Search<'_>, u64) -> Option<Plan>;
@@ -35,12 +35,12 @@ const GENERATORS: [Generator; 4] = [suffix, without_middle, without_some, near_m
 pub(super) fn fewer_faults(search: &mut Search<'_>, whole_runs: u64) -> Result<bool, TriageError> {
     let (start, first) = (search.spent(), search.runs as u64 * BATCH);
     let mut work = [0; GENERATORS.len()];
-    for turn in 0..TURNS_MAX {
+    for round in 0..ROUNDS_MAX {
         if search.spent() >= start + whole_runs || search.is_out_of_budget() {
             break;
         }
         let next = (0..work.len()).min_by_key(|&index| work[index]).expect("there are generators");
-        let numbers = (0..BATCH).map(|number| first + turn * BATCH + number);
+        let numbers = (0..BATCH).map(|number| first + round * BATCH + number);
         let candidates = numbers.filter_map(|number| GENERATORS[next](search, number));
         let candidates = candidates.filter(|it| it.faults.len() < search.plan().faults.len());
         let before = search.work();
@@ -54,13 +54,13 @@ pub(super) fn fewer_faults(search: &mut Search<'_>, whole_runs: u64) -> Result<b
 
 /// Looks for a variation that fails under other luck. It is likelier than the best plan to go on
 /// failing without one of its faults. Says whether it found one.
-pub(super) fn sturdier(search: &mut Search<'_>, whole_runs: u64) -> Result<bool, TriageError> {
+pub(super) fn more_robust(search: &mut Search<'_>, whole_runs: u64) -> Result<bool, TriageError> {
     let (start, first) = (search.spent(), search.runs as u64 * BATCH);
-    for turn in 0..TURNS_MAX {
+    for round in 0..ROUNDS_MAX {
         if search.spent() >= start + whole_runs || search.is_out_of_budget() {
             break;
         }
-        let numbers = (0..BATCH).map(|number| first + turn * BATCH + number);
+        let numbers = (0..BATCH).map(|number| first + round * BATCH + number);
         let candidates = numbers.map(|number| varied(search, search.plan(), number)).collect();
         if search.try_each(Luck::Same, candidates)?.is_some() {
             return Ok(true);
@@ -75,18 +75,18 @@ pub(super) fn sturdier(search: &mut Search<'_>, whole_runs: u64) -> Result<bool,
 /// their luck. The last ones only bring it to light, as by making the corrupt node answer a read.
 fn without_middle(search: &Search<'_>, number: u64) -> Option<Plan> {
     let (best, times) = (search.plan(), fault_times(search));
-    let draws = &mut Draws::new(best.luck, number);
-    let last_kept = draws.below(times.len().checked_sub(1)? as u64) as usize;
+    let rng = &mut KeyedRng::new(best.luck, number);
+    let last_kept = rng.below(times.len().checked_sub(1)? as u64) as usize;
     let removable = (times.len() - last_kept - 1) as u64;
-    let resumed = times.len() - draws.below(removable.min(FAULTS_MAX / 2)) as usize;
+    let resumed = times.len() - rng.below(removable.min(FAULTS_MAX / 2)) as usize;
     let (first_gone, last_gone) = (*times.get(last_kept + 1)?, times[resumed - 1]);
     // The harm may come long after the fault that leads to it.
-    let quiet = Span::micros(draws.below((first_gone - times[last_kept]).as_micros()));
+    let quiet = Span::micros(rng.below((first_gone - times[last_kept]).as_micros()));
     let from = first_gone.min(times[last_kept] + MARGIN_MAX + quiet);
     let resumes_at = times.get(resumed).copied().unwrap_or(search.onset());
-    let until = resumes_at.saturating_sub(draws.span(MARGIN_MAX)).max(from);
+    let until = resumes_at.saturating_sub(rng.span(MARGIN_MAX)).max(from);
 
-    let aims = random_aims(best, draws);
+    let aims = random_aims(best, rng);
     let kept = |index: usize| match struck(search, index)? {
         at if at < first_gone => Some(best.faults[index].clone()),
         at if at > last_gone => Some(as_it_struck(search, index, aims[index])),
@@ -98,38 +98,38 @@ fn without_middle(search: &Search<'_>, number: u64) -> Option<Plan> {
     };
     let mut plan = search.edited(|it| it.faults = (0..it.faults.len()).filter_map(kept).collect());
     timeline::cut_keeping_start(&mut plan, Window { from, until });
-    plan.calm_at += draws.span(MARGIN_MAX);
-    if draws.one_in(3) {
-        shuffle_nodes(search, &mut plan, from, draws);
+    plan.calm_at += rng.span(MARGIN_MAX);
+    if rng.one_in(3) {
+        shuffle_nodes(search, &mut plan, from, rng);
     }
-    change_luck(&mut plan, from, draws);
+    change_luck(&mut plan, from, rng);
     Some(plan)
 }
 
 /// The best plan without a few faults from anywhere, and with some circumstance drawn anew.
 fn without_some(search: &Search<'_>, number: u64) -> Option<Plan> {
     let best = search.plan();
-    let draws = &mut Draws::new(best.luck, !number);
+    let rng = &mut KeyedRng::new(best.luck, !number);
     let mut faults: Vec<(usize, Fault)> = best.faults.iter().cloned().enumerate().collect();
-    if draws.one_in(2) {
-        let aims = random_aims(best, draws);
+    if rng.one_in(2) {
+        let aims = random_aims(best, rng);
         faults.iter_mut().for_each(|(at, fault)| *fault = as_it_struck(search, *at, aims[*at]));
     }
     let mut first_gone = best.calm_at;
     while !faults.is_empty() {
-        let (index, fault) = faults.remove(draws.below(faults.len() as u64) as usize);
+        let (index, fault) = faults.remove(rng.below(faults.len() as u64) as usize);
         first_gone = first_gone.min(struck(search, index).unwrap_or(fault.at));
-        if !draws.one_in(3) {
+        if !rng.one_in(3) {
             break;
         }
     }
     let mut plan = search.edited(|it| it.faults = faults.into_iter().map(|it| it.1).collect());
-    if draws.one_in(4) {
-        shuffle_nodes(search, &mut plan, first_gone, draws);
+    if rng.one_in(4) {
+        shuffle_nodes(search, &mut plan, first_gone, rng);
     }
-    match draws.below(4) {
-        0 => plan = retry(&plan, draws.below(BATCH * BATCH)),
-        1 => change_luck(&mut plan, first_gone, draws),
+    match rng.below(4) {
+        0 => plan = retry(&plan, rng.below(BATCH * BATCH)),
+        1 => change_luck(&mut plan, first_gone, rng),
         _ => plan = varied(search, &plan, number),
     }
     Some(plan)
@@ -140,16 +140,16 @@ fn without_some(search: &Search<'_>, number: u64) -> Option<Plan> {
 /// One bug often has several symptoms, and small plans may seldom give the one that must be kept.
 /// Which symptom shows depends on details, such as what was in flight when a fault struck.
 fn near_miss(search: &Search<'_>, number: u64) -> Option<Plan> {
-    let draws = &mut Draws::new(search.plan().luck, number.rotate_left(32));
-    let choice = draws.below(search.near_misses().len() as u64) as usize;
+    let rng = &mut KeyedRng::new(search.plan().luck, number.rotate_left(32));
+    let choice = rng.below(search.near_misses().len() as u64) as usize;
     // A near miss may have been a trial run with its calm cut short.
     let calm_for = search.plan().calm_for;
     let mut plan = Plan { calm_for, ..search.near_misses().nth(choice)?.clone() };
-    let fault = plan.faults.get(draws.below(plan.faults.len() as u64) as usize)?;
-    let shortly_before = fault.at.saturating_sub(draws.span(Span::millis(100)));
-    change_luck(&mut plan, shortly_before, draws);
-    if draws.one_in(4) {
-        add_bursts(&mut plan, draws);
+    let fault = plan.faults.get(rng.below(plan.faults.len() as u64) as usize)?;
+    let shortly_before = fault.at.saturating_sub(rng.span(Span::millis(100)));
+    change_luck(&mut plan, shortly_before, rng);
+    if rng.one_in(4) {
+        add_bursts(&mut plan, rng);
     }
     Some(plan)
 }
@@ -157,31 +157,31 @@ fn near_miss(search: &Search<'_>, number: u64) -> Option<Plan> {
 /// The last few faults on their own, in a run that starts just before them.
 fn suffix(search: &Search<'_>, number: u64) -> Option<Plan> {
     let (best, onset) = (search.plan(), search.onset());
-    let draws = &mut Draws::new(best.luck, number);
+    let rng = &mut KeyedRng::new(best.luck, number);
     let times = fault_times(search);
-    let back = 1 + draws.below(FAULTS_MAX.min(times.len() as u64)) as usize;
-    let from = times.get(times.len().checked_sub(back)?)?.saturating_sub(draws.span(Span::secs(8)));
+    let back = 1 + rng.below(FAULTS_MAX.min(times.len() as u64)) as usize;
+    let from = times.get(times.len().checked_sub(back)?)?.saturating_sub(rng.span(Span::secs(8)));
     if onset.saturating_sub(from) > SHORT.max(onset.saturating_sub(best.starts_at) / 3) {
         return None;
     }
 
-    let aims = random_aims(best, draws);
+    let aims = random_aims(best, rng);
     let mut plan = ending(search, from, |index| aims[index]);
     // The best plan may have had to run on long after its failure.
     timeline::calm_from(&mut plan, best.calm_at.min(onset + AFTERMATH));
-    shuffle_nodes(search, &mut plan, Span::ZERO, draws);
-    if draws.one_in(2) {
+    shuffle_nodes(search, &mut plan, Span::ZERO, rng);
+    if rng.one_in(2) {
         let at = from.saturating_sub(WARM_UP_LASTS).max(plan.starts_at);
-        let rate = 1 + draws.below(WARM_UP_RATE_MAX) as u32;
+        let rate = 1 + rng.below(WARM_UP_RATE_MAX) as u32;
         plan.workload.bursts.push(Burst { at, lasts: WARM_UP_LASTS, rate });
     }
-    if draws.one_in(2) {
-        add_bursts(&mut plan, draws);
+    if rng.one_in(2) {
+        add_bursts(&mut plan, rng);
     }
-    if draws.one_in(2) {
+    if rng.one_in(2) {
         plan = varied(search, &plan, number);
         // Load in the calm is the dearest part of a short run.
-        if best.workload.only_during.is_some() && search.incident().at() < best.calm_at {
+        if best.workload.only_during.is_some() && search.failed_run().at() < best.calm_at {
             let calm = Window { from: plan.calm_at, until: plan.calm_at + plan.calm_for };
             timeline::drop_load(&mut plan, calm);
         }
@@ -212,24 +212,24 @@ fn fault_times(search: &Search<'_>) -> Vec<Span> {
 }
 
 /// A way of naming its nodes for each fault: the same for all, or each its own.
-fn random_aims(plan: &Plan, draws: &mut Draws) -> Vec<Aim> {
+fn random_aims(plan: &Plan, rng: &mut KeyedRng) -> Vec<Aim> {
     let aims = [Aim::Role, Aim::RoleAndTime, Aim::Node];
-    let (usual, mixed) = (draws.below(3), draws.one_in(2));
-    plan.faults.iter().map(|_| aims[if mixed { draws.below(3) } else { usual } as usize]).collect()
+    let (usual, mixed) = (rng.below(3), rng.one_in(2));
+    plan.faults.iter().map(|_| aims[if mixed { rng.below(3) } else { usual } as usize]).collect()
 }
 
 /// Renumbers the nodes of the faults that start at `from` or later.
-fn shuffle_nodes(search: &Search<'_>, plan: &mut Plan, from: Span, draws: &mut Draws) {
+fn shuffle_nodes(search: &Search<'_>, plan: &mut Plan, from: Span, rng: &mut KeyedRng) {
     let mut nodes: Vec<_> = (0..search.catalog().nodes).map(NodeId).collect();
-    nodes.sort_by_cached_key(|_| draws.roll());
+    nodes.sort_by_cached_key(|_| rng.roll());
     for fault in plan.faults.iter_mut().filter(|fault| fault.at >= from) {
         renumber(fault, &|node| nodes[node.index()]);
     }
 }
 
 /// Gives the run other luck from `at` on.
-pub(super) fn change_luck(plan: &mut Plan, at: Span, draws: &mut Draws) {
+pub(super) fn change_luck(plan: &mut Plan, at: Span, rng: &mut KeyedRng) {
     let at = at.max(plan.starts_at);
     plan.luck_changes.retain(|change| change.at < at);
-    plan.luck_changes.push(LuckChange { at, luck: Seed(draws.roll()) });
+    plan.luck_changes.push(LuckChange { at, luck: Seed(rng.roll()) });
 }

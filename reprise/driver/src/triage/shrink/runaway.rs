@@ -3,17 +3,17 @@
 //! They are shrunk under much tighter limits. Going over those proves nothing, so the result is the
 //! smallest plan on the way that also goes over the real ones.
 
-use crate::triage::Class;
+use crate::triage::FailureType;
 use reprise_plan::FailureKind;
 
-pub(crate) fn is_runaway(class: &Class) -> bool {
-    class.kind == FailureKind::Hang || is_growth(class)
+pub(crate) fn is_runaway(failure_type: &FailureType) -> bool {
+    failure_type.kind == FailureKind::Hang || is_growth(failure_type)
 }
 
 /// Work that grows without bound meets one limit or the other first, and at no particular place.
-pub(super) fn is_growth(class: &Class) -> bool {
+pub(super) fn is_growth(failure_type: &FailureType) -> bool {
     matches!(
-        (class.kind, class.property.as_str()),
+        (failure_type.kind, failure_type.property.as_str()),
         (FailureKind::Hang, "event_storm") | (FailureKind::Crash, "memory")
     )
 }

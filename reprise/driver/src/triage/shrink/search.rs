@@ -1,9 +1,9 @@
 //! The best plan so far, and the ways of trying for a better one.
 
-use super::likeness::{Likeness, Rigour};
 use super::runaway::is_runaway;
+use super::same_bug::{SameBugTest, Strictness};
 use crate::runner::Run;
-use crate::triage::incident::Incident;
+use crate::triage::failed_run::FailedRun;
 use crate::triage::parallel::{Limits, run_until};
 use crate::triage::vary::reroll;
 use crate::triage::{Oracle, TriageError};
@@ -38,7 +38,7 @@ pub(super) struct Search<'a> {
     oracle: &'a dyn Oracle,
     plan: Plan,
     run: Run,
-    likeness: Likeness,
+    same_bug: SameBugTest,
     limits: Limits,
     /// The earlier best plans and their runs, while limits are tight. Only the first is proven.
     unproven: Vec<(Plan, Run)>,
@@ -56,8 +56,8 @@ pub(super) struct Search<'a> {
 impl<'a> Search<'a> {
     pub fn start(oracle: &'a dyn Oracle, plan: &Plan) -> Result<Search<'a>, TriageError> {
         let run = oracle.run(plan)?;
-        let incident = Incident::of(&run).ok_or(TriageError::Passes)?;
-        if incident.failure.kind == FailureKind::Nondeterminism {
+        let failed_run = FailedRun::of(&run).ok_or(TriageError::Passes)?;
+        if failed_run.failure.kind == FailureKind::Nondeterminism {
             return Err(TriageError::Nondeterministic);
         }
         let length = (plan.calm_at + plan.calm_for).as_micros();
@@ -65,8 +65,12 @@ impl<'a> Search<'a> {
         Ok(Search {
             oracle,
             plan: plan.clone(),
-            likeness: Likeness::by_class(plan, incident),
-            limits: if is_runaway(&incident.class()) { Limits::Tight } else { Limits::Real },
+            same_bug: SameBugTest::by_failure_type(plan, failed_run),
+            limits: if is_runaway(&failed_run.failure_type()) {
+                Limits::Tight
+            } else {
+                Limits::Real
+            },
             unproven: Vec::new(),
             rejected: HashMap::new(),
             near_misses: Vec::new(),
@@ -86,18 +90,18 @@ impl<'a> Search<'a> {
         self.oracle.catalog()
     }
 
-    pub fn incident(&self) -> Incident<'_> {
-        Incident::of(&self.run).expect("only failing runs are kept")
+    pub fn failed_run(&self) -> FailedRun<'_> {
+        FailedRun::of(&self.run).expect("only failing runs are kept")
     }
 
     /// The latest time at which the best plan can have done its harm.
     pub fn onset(&self) -> Span {
-        self.incident().onset(&self.plan)
+        self.failed_run().onset(&self.plan)
     }
 
     /// What one of the best plan's faults did, if the run lived to say.
     pub fn effect(&self, fault: usize) -> Option<&FaultEffect> {
-        self.incident().effects().get(fault)
+        self.failed_run().effects().get(fault)
     }
 
     /// The work done so far, in whole runs.
@@ -119,9 +123,9 @@ impl<'a> Search<'a> {
         self.spent() >= BUDGET_RUNS
     }
 
-    /// From now on, holds failures to the landmarks of the present one.
-    pub fn take_bearings(&mut self) {
-        self.likeness.take_bearings();
+    /// From now on, holds failures to the key probes of the present one.
+    pub fn fix_key_probes(&mut self) {
+        self.same_bug.fix_key_probes();
     }
 
     /// A copy of the best plan, edited.
@@ -165,15 +169,16 @@ impl<'a> Search<'a> {
         });
         let (indexes, plans): (Vec<_>, Vec<_>) = attempts.into_iter().unzip();
         let Some(calm_for) = plans.first().and_then(|plan| self.enough_calm(plan)) else {
-            return Ok(self.keep_first(plans, Rigour::Strict)?.map(|attempt| indexes[attempt]));
+            return Ok(self.keep_first(plans, Strictness::Strict)?.map(|attempt| indexes[attempt]));
         };
         // Most candidates pass, and most of a short run is its calm. So they are screened with
         // the calm cut short. That proves nothing, and only a whole run is ever kept.
-        let brief: Vec<_> = plans.iter().map(|plan| Plan { calm_for, ..plan.clone() }).collect();
+        let shortened: Vec<_> =
+            plans.iter().map(|plan| Plan { calm_for, ..plan.clone() }).collect();
         let mut start = 0;
-        while let Some((found, _)) = self.first_alike(&brief[start..], Rigour::Strict)? {
+        while let Some((found, _)) = self.first_alike(&shortened[start..], Strictness::Strict)? {
             start += found + 1;
-            if self.keep_first(vec![plans[start - 1].clone()], Rigour::Strict)?.is_some() {
+            if self.keep_first(vec![plans[start - 1].clone()], Strictness::Strict)?.is_some() {
                 return Ok(Some(indexes[start - 1]));
             }
         }
@@ -194,16 +199,16 @@ impl<'a> Search<'a> {
     pub fn keep_first(
         &mut self,
         mut plans: Vec<Plan>,
-        rigour: Rigour,
+        strictness: Strictness,
     ) -> Result<Option<usize>, TriageError> {
-        let Some((index, run)) = self.first_alike(&plans, rigour)? else { return Ok(None) };
+        let Some((index, run)) = self.first_alike(&plans, strictness)? else { return Ok(None) };
         let former =
             (replace(&mut self.plan, plans.swap_remove(index)), replace(&mut self.run, run));
         if self.limits == Limits::Tight {
             self.unproven.push(former);
         }
-        let incident = Incident::of(&self.run).expect("it was accepted as a failure");
-        self.likeness.follow(&self.plan, incident);
+        let failed_run = FailedRun::of(&self.run).expect("it was accepted as a failure");
+        self.same_bug.follow(&self.plan, failed_run);
         Ok(Some(index))
     }
 
@@ -217,7 +222,9 @@ impl<'a> Search<'a> {
         self.run = run;
         self.rejected.clear();
         for back in (0..).map(|power| 1 << power).take_while(|&back| back <= plans.len()) {
-            if self.keep_first(vec![plans[plans.len() - back].clone()], Rigour::Lenient)?.is_some()
+            if self
+                .keep_first(vec![plans[plans.len() - back].clone()], Strictness::Lenient)?
+                .is_some()
             {
                 break;
             }
@@ -228,11 +235,11 @@ impl<'a> Search<'a> {
     fn first_alike(
         &mut self,
         plans: &[Plan],
-        rigour: Rigour,
+        strictness: Strictness,
     ) -> Result<Option<(usize, Run)>, TriageError> {
-        let likeness = self.likeness.clone();
+        let same_bug = self.same_bug.clone();
         let alike = |index: usize, run: &Run| {
-            Incident::of(run).is_some_and(|it| likeness.accepts(&plans[index], it, rigour))
+            FailedRun::of(run).is_some_and(|it| same_bug.accepts(&plans[index], it, strictness))
         };
         let batch = run_until(self.oracle, plans, self.limits, alike)?;
         self.cpu += batch.cpu;
@@ -244,7 +251,7 @@ impl<'a> Search<'a> {
                 return Ok(Some((index, run)));
             }
             self.rejected.insert(fingerprint(&plans[index]), run.failure.is_some());
-            if run.failure.is_some_and(|it| it.property == self.incident().failure.property) {
+            if run.failure.is_some_and(|it| it.property == self.failed_run().failure.property) {
                 self.near_misses.push((run.events, plans[index].clone()));
                 let faults = self.plan.faults.len();
                 self.near_misses.retain(|(_, plan)| plan.faults.len() < faults);

@@ -15,7 +15,7 @@ const PRECISION: Span = Span::secs(1);
 /// Stops faults and load just after the failure, or else a little later: the calm also ends
 /// whatever faults were still at work.
 pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let (at, noticed) = (search.incident().at(), search.incident().run.simulated);
+    let (at, noticed) = (search.failed_run().at(), search.failed_run().run.simulated);
     let ends = [at + Span::millis(20), noticed + Span::secs(2), noticed + Span::secs(20)];
     let earlier = ends.into_iter().filter(|&end| end + PRECISION < search.plan().calm_at);
     let candidates =
@@ -24,9 +24,9 @@ pub(super) fn end_early(search: &mut Search<'_>) -> Result<(), TriageError> {
 }
 
 /// If the failure shows only in the calm, looks for the much earlier moment of lasting harm.
-pub(super) fn end_at_the_harm(search: &mut Search<'_>) -> Result<(), TriageError> {
+pub(super) fn end_when_damaged(search: &mut Search<'_>) -> Result<(), TriageError> {
     let mut too_early = search.plan().starts_at;
-    while search.incident().at() >= search.plan().calm_at
+    while search.failed_run().at() >= search.plan().calm_at
         && search.plan().calm_at > too_early + PRECISION
     {
         let middle = round_up((too_early + search.plan().calm_at) / 2);
@@ -75,8 +75,8 @@ pub(super) fn start_at_zero(search: &mut Search<'_>) -> Result<(), TriageError> 
 
 /// Shortens the stretches in which no fault starts or ends, the longest first.
 pub(super) fn close_gaps(search: &mut Search<'_>) -> Result<(), TriageError> {
-    let mut stubborn = 0;
-    while let Some(&gap) = gaps(search).get(stubborn) {
+    let mut uncuttable = 0;
+    while let Some(&gap) = gaps(search).get(uncuttable) {
         let cut_to = |length: Span| {
             let gone = Window { from: gap.from + length / 2, until: gap.until - length / 2 };
             search.edited(|plan| timeline::cut(plan, gone))
@@ -94,7 +94,7 @@ pub(super) fn close_gaps(search: &mut Search<'_>) -> Result<(), TriageError> {
         if search.try_each(Luck::Retry, lengths.map(cut_to).collect())?.is_none()
             && search.try_each(Luck::Same, halved)?.is_none()
         {
-            stubborn += 1;
+            uncuttable += 1;
         }
     }
     Ok(())

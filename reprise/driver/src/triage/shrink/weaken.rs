@@ -52,7 +52,7 @@ pub(super) fn narrow_faults(search: &mut Search<'_>) -> Result<(), TriageError> 
 }
 
 /// A fault of the best plan, with what is known of its effect.
-struct Struck<'a> {
+struct FiredFault<'a> {
     fault: &'a Fault,
     at: Option<Span>,
     nodes: Vec<NodeId>,
@@ -61,7 +61,7 @@ struct Struck<'a> {
     search: &'a Search<'a>,
 }
 
-impl Struck<'_> {
+impl FiredFault<'_> {
     fn with(&self, edit: impl FnOnce(&mut Fault)) -> Fault {
         let mut fault = self.fault.clone();
         edit(&mut fault);
@@ -83,7 +83,7 @@ impl Struck<'_> {
 fn try_versions(
     search: &mut Search<'_>,
     index: usize,
-    versions: fn(&Struck<'_>) -> Vec<Fault>,
+    versions: fn(&FiredFault<'_>) -> Vec<Fault>,
 ) -> Result<bool, TriageError> {
     let (fault, effect) = (&search.plan().faults[index], search.effect(index));
     let named = match &fault.target {
@@ -91,7 +91,7 @@ fn try_versions(
         Target::All => (0..search.catalog().nodes).map(NodeId).collect(),
         _ => Vec::new(),
     };
-    let struck = Struck {
+    let struck = FiredFault {
         fault,
         at: effect.and_then(|effect| effect.struck),
         nodes: effect.map_or(named, |effect| effect.nodes.clone()),
@@ -104,7 +104,7 @@ fn try_versions(
     Ok(search.try_each(Luck::Same, candidates)?.is_some())
 }
 
-fn plainer_actions(struck: &Struck<'_>) -> Vec<Fault> {
+fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
     let partition = Action::Partition { from: None, one_way: false, clients: false };
     let actions = match &struck.fault.action {
         Action::Crash | Action::ClockOffset { .. } | Action::ClockDrift { .. } => vec![],
@@ -132,14 +132,14 @@ fn plainer_actions(struck: &Struck<'_>) -> Vec<Fault> {
 
 /// A trigger that matters explains the fault's timing and outlasts edits, so it goes only if the
 /// fault works just as well a little later.
-fn plainer_triggers(struck: &Struck<'_>) -> Vec<Fault> {
+fn plainer_triggers(struck: &FiredFault<'_>) -> Vec<Fault> {
     let Some(trigger) = &struck.fault.on else { return Vec::new() };
     let later = struck.at.map(|at| struck.untriggered(at + Span::millis(50)));
     let bare = reprise_plan::Trigger { after_calls: 0, delay: Span::ZERO, ..trigger.clone() };
     later.into_iter().chain([struck.with(|fault| fault.on = Some(bare))]).collect()
 }
 
-fn fewer_targets(struck: &Struck<'_>) -> Vec<Fault> {
+fn fewer_targets(struck: &FiredFault<'_>) -> Vec<Fault> {
     let aimed_at = |nodes| struck.with(|fault| fault.target = Target::Nodes(nodes));
     smaller_sets(&struck.nodes).into_iter().map(aimed_at).collect()
 }
@@ -154,7 +154,7 @@ fn smaller_sets(nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
         .collect()
 }
 
-fn fewer_links(struck: &Struck<'_>) -> Vec<Fault> {
+fn fewer_links(struck: &FiredFault<'_>) -> Vec<Fault> {
     let mut versions = Vec::new();
     if let Action::Partition { from, one_way, clients } = struck.fault.action.clone() {
         let weaker = [(one_way, false), (true, clients)];
@@ -178,7 +178,7 @@ fn fewer_links(struck: &Struck<'_>) -> Vec<Fault> {
 }
 
 /// The last message or firing alone, the first alone, and then halves and three quarters.
-fn narrower_windows(struck: &Struck<'_>) -> Vec<Fault> {
+fn narrower_windows(struck: &FiredFault<'_>) -> Vec<Fault> {
     let start = struck.at.unwrap_or(struck.fault.at);
     let end = start + struck.fault.lasts;
     let (first, last) = struck.between.unwrap_or((start, end.saturating_sub(TICK).max(start)));
@@ -203,7 +203,7 @@ fn narrower_windows(struck: &Struck<'_>) -> Vec<Fault> {
     windows.into_iter().map(during).filter(|fault| fault.lasts < struck.fault.lasts).collect()
 }
 
-fn single_kinds(struck: &Struck<'_>) -> Vec<Fault> {
+fn single_kinds(struck: &FiredFault<'_>) -> Vec<Fault> {
     if struck.fault.action.pick().is_none_or(|pick| pick.kind.is_some()) {
         return Vec::new();
     }
@@ -214,7 +214,7 @@ fn single_kinds(struck: &Struck<'_>) -> Vec<Fault> {
 }
 
 /// A narrow window that always strikes is plainer than one that happens to, and survives edits.
-fn certain(struck: &Struck<'_>) -> Vec<Fault> {
+fn certain(struck: &FiredFault<'_>) -> Vec<Fault> {
     let version = struck.with(|fault| match &mut fault.action {
         Action::Buggify { per_million, .. } => *per_million = Chance::CERTAIN,
         action => action.pick_mut().into_iter().for_each(|pick| pick.per_million = Chance::CERTAIN),

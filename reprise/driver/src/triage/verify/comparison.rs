@@ -6,9 +6,9 @@
 
 use super::{Counterexample, Difference, OtherBug, Source, Tally, Verdict, Verification};
 use crate::runner::Run;
-use crate::triage::incident::probes;
+use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::{Class, Oracle, TriageError, Wording};
+use crate::triage::{FailureType, Oracle, TriageError, Wording};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,8 +44,8 @@ impl Observed {
         self.same_property && self.similarity >= SIMILARITY_MIN
     }
 
-    fn class(&self) -> Option<Class> {
-        self.run.failure.as_ref().map(Class::of)
+    fn failure_type(&self) -> Option<FailureType> {
+        self.run.failure.as_ref().map(FailureType::of)
     }
 }
 
@@ -187,23 +187,23 @@ impl<'a> Comparison<'a> {
             Remainder::OtherBug(difference) => Some(difference),
             _ => None,
         };
-        let old_counts = count_classes(self.old_failures());
-        let new_counts = count_classes(self.new_failures().map(|(_, new)| new));
+        let old_counts = count_failure_types(self.old_failures());
+        let new_counts = count_failure_types(self.new_failures().map(|(_, new)| new));
         let (mut against, mut doubtful, mut others) = (None, None, BTreeMap::new());
         for (plan, new) in self.new_failures() {
-            let class = new.class().expect("it failed");
-            let verdict = match (old_counts.get(&class), new.same_property, &remainder) {
+            let failure_type = new.failure_type().expect("it failed");
+            let verdict = match (old_counts.get(&failure_type), new.same_property, &remainder) {
                 // The simulator could not finish this run, so it says nothing of the fix.
-                _ if class.kind == FailureKind::Unsupported => &mut doubtful,
+                _ if failure_type.kind == FailureKind::Unsupported => &mut doubtful,
                 // A bad fix may have done no more than change the symptom.
                 (None, ..) | (_, true, Remainder::SameBug) => &mut against,
                 (_, true, Remainder::Doubtful) => &mut doubtful,
                 // Either the bug now ends in this way, or it used to hide another.
-                (Some(&old), false, _) if new_counts[&class] > 2 * old + 3 => &mut doubtful,
+                (Some(&old), false, _) if new_counts[&failure_type] > 2 * old + 3 => &mut doubtful,
                 _ => {
                     let difference = difference.filter(|_| new.same_property).cloned();
                     let first = || OtherBug { runs: 0, plan: plan.clone(), difference };
-                    others.entry(class).or_insert_with(first).runs += 1;
+                    others.entry(failure_type).or_insert_with(first).runs += 1;
                     continue;
                 }
             };
@@ -217,7 +217,8 @@ impl<'a> Comparison<'a> {
             old.fails_like_original() && difference.is_none_or(|it| !old.missing.contains(it))
         };
         let before = self.before.map(|_| self.tally(|trial| &trial.before, is_catch));
-        let is_counted = |new: &Observed| new.class().is_some_and(|it| !others.contains_key(&it));
+        let is_counted =
+            |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
         let is_proven = before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
         Verification {
             verdict: match (&against, &doubtful) {
@@ -283,10 +284,12 @@ impl<'a> Comparison<'a> {
     }
 }
 
-fn count_classes<'a>(failures: impl Iterator<Item = &'a Observed>) -> BTreeMap<Class, usize> {
+fn count_failure_types<'a>(
+    failures: impl Iterator<Item = &'a Observed>,
+) -> BTreeMap<FailureType, usize> {
     let mut counts = BTreeMap::new();
-    for class in failures.filter_map(Observed::class) {
-        *counts.entry(class).or_default() += 1;
+    for failure_type in failures.filter_map(Observed::failure_type) {
+        *counts.entry(failure_type).or_default() += 1;
     }
     counts
 }

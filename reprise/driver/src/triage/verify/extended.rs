@@ -5,13 +5,13 @@
 //! any bug, so each failure is compared with the old build's before it is held against the fix.
 
 use super::comparison::{Comparison, Observed, Trial};
-use super::population::with_bearable_load;
+use super::population::with_capped_load;
 use super::{Counterexample, Difference, OtherBug, Source, Verdict, Verification};
 use crate::runner::Run;
-use crate::triage::incident::probes;
+use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::{Draws, vary};
-use crate::triage::{Class, TriageError, shrink, timeline};
+use crate::triage::vary::{KeyedRng, vary};
+use crate::triage::{FailureType, TriageError, shrink, timeline};
 use reprise_plan::{Action, Catalog, Fault, NodeId, Plan, Span, Target};
 use std::collections::BTreeSet;
 
@@ -56,7 +56,7 @@ impl<'a> ExtendedSearch<'a> {
         let parents = trials.iter().filter(|trial| trial.is_catch()).cycle();
         let stretched =
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
-                with_bearable_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
+                with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
         let stretched = self.try_plans(Source::Stretched, stretched, &mut progress)?;
         self.seen.stretched = stretched;
@@ -173,26 +173,31 @@ impl<'a> ExtendedSearch<'a> {
     }
 
     fn add_other(&mut self, plan: Plan, new: &Observed, difference: Option<Difference>) {
-        let class = Class::of(new.run.failure.as_ref().expect("only failures are judged"));
-        self.seen.others.entry(class).or_insert(OtherBug { runs: 0, plan, difference }).runs += 1;
+        let failure_type =
+            FailureType::of(new.run.failure.as_ref().expect("only failures are judged"));
+        self.seen
+            .others
+            .entry(failure_type)
+            .or_insert(OtherBug { runs: 0, plan, difference })
+            .runs += 1;
     }
 }
 
 /// A variation whose faults last up to 16 times as long, or in which a node is paused meanwhile.
 fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     let mut varied = vary(plan, catalog, NUMBERS_FROM + number);
-    let draws = &mut Draws::new(varied.luck, number);
-    let (longer, delayed) = [(true, false), (false, true), (true, true)][draws.below(3) as usize];
+    let rng = &mut KeyedRng::new(varied.luck, number);
+    let (longer, delayed) = [(true, false), (false, true), (true, true)][rng.below(3) as usize];
     for index in 0..varied.faults.len() {
-        if longer && !draws.one_in(4) {
-            prolong(&mut varied, index, draws);
+        if longer && !rng.one_in(4) {
+            prolong(&mut varied, index, rng);
         }
     }
     if delayed && !varied.faults.is_empty() {
-        let beside = varied.faults[draws.below(varied.faults.len() as u64) as usize].clone();
-        let at = beside.at + Span::micros(draws.below(beside.lasts.as_micros()));
-        let lasts = Span::millis(100) + draws.span(Span::secs(8)).max(draws.span(Span::secs(8)));
-        let target = Target::Nodes(vec![NodeId(draws.below(catalog.nodes.into()) as u8)]);
+        let beside = varied.faults[rng.below(varied.faults.len() as u64) as usize].clone();
+        let at = beside.at + Span::micros(rng.below(beside.lasts.as_micros()));
+        let lasts = Span::millis(100) + rng.span(Span::secs(8)).max(rng.span(Span::secs(8)));
+        let target = Target::Nodes(vec![NodeId(rng.below(catalog.nodes.into()) as u8)]);
         varied.calm_at = varied.calm_at.max(at + lasts);
         varied.faults.push(Fault {
             at,
@@ -208,11 +213,11 @@ fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     varied
 }
 
-fn prolong(plan: &mut Plan, index: usize, draws: &mut Draws) {
+fn prolong(plan: &mut Plan, index: usize, rng: &mut KeyedRng) {
     let fault = &mut plan.faults[index];
-    let more = (fault.lasts * (1 + draws.below(15))).min(STRETCH_MAX);
+    let more = (fault.lasts * (1 + rng.below(15))).min(STRETCH_MAX);
     if let Action::Reorder { by, .. } = &mut fault.action {
-        *by = *by * (1 + draws.below(8));
+        *by = *by * (1 + rng.below(8));
     }
     // A longer fault leaves a longer backlog.
     plan.calm_for += more;

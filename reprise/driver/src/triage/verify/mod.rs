@@ -13,7 +13,7 @@ mod comparison;
 mod extended;
 mod population;
 
-use crate::triage::{Class, Oracle, TriageError};
+use crate::triage::{FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison};
 use extended::ExtendedSearch;
 use population::Population;
@@ -26,7 +26,7 @@ const ROUND: usize = 64;
 /// The least number of variations that a fix must pass.
 const VARIATIONS_MIN: usize = 4 * ROUND;
 /// Failures of the old build after which more variations would add little.
-const CATCHES_AMPLE: usize = 2 * CATCHES_NEEDED;
+const CATCHES_ENOUGH: usize = 2 * CATCHES_NEEDED;
 /// No round begins after so many simulated events, which take a few core-minutes. Unlike CPU time,
 /// they are the same on every machine. Three times as many are allowed if that may give a verdict.
 const EVENTS_MAX: u64 = 150_000_000;
@@ -47,7 +47,7 @@ pub struct Verification {
     /// How many whole seeds it ran after those.
     pub seeds: usize,
     /// The new build's failures that are due to other bugs.
-    pub others: BTreeMap<Class, OtherBug>,
+    pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
     pub cpu: Duration,
 }
@@ -142,7 +142,7 @@ pub fn verify(
         let catches = seen.before.as_ref().map_or(0, |before| before.failed);
         let is_plain = match seen.verdict {
             Verdict::NotFixed => tried >= ROUND,
-            Verdict::Fixed => tried >= VARIATIONS_MIN && catches >= CATCHES_AMPLE,
+            Verdict::Fixed => tried >= VARIATIONS_MIN && catches >= CATCHES_ENOUGH,
             Verdict::Inconclusive => false,
         };
         let is_within_reach = (CATCHES_NEEDED / 4..CATCHES_NEEDED).contains(&catches);

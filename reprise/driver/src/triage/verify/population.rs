@@ -5,7 +5,7 @@
 
 use super::comparison::{Comparison, Observed, Trial};
 use crate::triage::timeline;
-use crate::triage::vary::{Draws, vary};
+use crate::triage::vary::{KeyedRng, vary};
 use reprise_plan::{Catalog, Plan, Span, Target, Window};
 use std::ops::Range;
 
@@ -21,7 +21,7 @@ const CALM_LOAD: Span = Span::secs(3);
 const TOURNAMENT: usize = 4;
 const NEAR_MISSES_MAX: usize = 32;
 /// With this many failing parents, near misses are no longer needed.
-const FAILING_AMPLE: usize = 8;
+const FAILING_ENOUGH: usize = 8;
 
 /// A plan from which variations may be derived.
 struct Parent {
@@ -40,7 +40,7 @@ impl Parent {
     }
 
     /// An estimate of how many failures like the original its variations give for each event.
-    fn promise(&self) -> f64 {
+    fn expected_yield(&self) -> f64 {
         let failing = f64::from(self.failing_children) + self.similarity / 2.0;
         failing / f64::from(self.children + 4) / (self.events + EVENTS_MIN) as f64
     }
@@ -90,33 +90,35 @@ impl Population {
     pub fn next_round(&mut self, catalog: &Catalog, numbers: Range<usize>) -> Vec<Plan> {
         let mut round = Vec::new();
         for number in numbers.map(|number| number as u64) {
-            let draws = &mut Draws::new(self.parents[0].plan.luck, number);
-            let parent = self.choose_parent(draws);
+            let rng = &mut KeyedRng::new(self.parents[0].plan.luck, number);
+            let parent = self.choose_parent(rng);
             self.parents[parent].children += 1;
             let varied = vary(&self.parents[parent].plan, catalog, number);
-            let mut varied = with_bearable_load(varied, &self.parents[0].plan);
-            if self.shows_early && !draws.one_in(8) {
+            let mut varied = with_capped_load(varied, &self.parents[0].plan);
+            if self.shows_early && !rng.one_in(8) {
                 let (from, until) = (varied.calm_at + CALM_LOAD, varied.calm_at + varied.calm_for);
                 timeline::drop_load(&mut varied, Window { from, until: until.max(from) });
             }
-            round.push(jittered(varied.clone(), draws));
+            round.push(jittered(varied.clone(), rng));
             self.pending.push((varied, parent));
         }
         round
     }
 
-    fn choose_parent(&self, draws: &mut Draws) -> usize {
-        let pool = match draws.below(8) {
+    fn choose_parent(&self, rng: &mut KeyedRng) -> usize {
+        let pool = match rng.below(8) {
             0 | 1 => &self.roots,
             2 if !self.failing_after.is_empty() => &self.failing_after,
-            3 | 4 if self.failing.len() < FAILING_AMPLE => &self.near_misses,
+            3 | 4 if self.failing.len() < FAILING_ENOUGH => &self.near_misses,
             _ if self.failing.is_empty() => &self.near_misses,
             _ => &self.failing,
         };
         let pool = if pool.is_empty() { &self.roots } else { pool };
-        let entrants = (0..TOURNAMENT).map(|_| pool[draws.below(pool.len() as u64) as usize]);
-        let promise = |&parent: &usize| self.parents[parent].promise();
-        entrants.max_by(|a, b| promise(a).total_cmp(&promise(b))).expect("there are entrants")
+        let entrants = (0..TOURNAMENT).map(|_| pool[rng.below(pool.len() as u64) as usize]);
+        let expected_yield = |&parent: &usize| self.parents[parent].expected_yield();
+        entrants
+            .max_by(|a, b| expected_yield(a).total_cmp(&expected_yield(b)))
+            .expect("there are entrants")
     }
 
     pub fn learn(&mut self, trials: &[Trial]) {
@@ -136,8 +138,8 @@ impl Population {
             if is_failing { &mut self.failing } else { &mut self.near_misses }.push(place);
         }
         // A near miss that has had many passing children makes way for others.
-        let promise = |&parent: &usize| self.parents[parent].promise();
-        self.near_misses.sort_by(|a, b| promise(b).total_cmp(&promise(a)));
+        let expected_yield = |&parent: &usize| self.parents[parent].expected_yield();
+        self.near_misses.sort_by(|a, b| expected_yield(b).total_cmp(&expected_yield(a)));
         self.near_misses.truncate(NEAR_MISSES_MAX);
     }
 }
@@ -158,17 +160,17 @@ fn aimed_by_role(original: &Trial) -> Plan {
 /// Moves the faults against the system's timers, and perhaps runs the plan up to a tenth faster or
 /// slower. Children do not inherit this, so no line of variations can come to rely on the old
 /// build's exact timing, which any edit may change.
-fn jittered(mut plan: Plan, draws: &mut Draws) -> Plan {
-    if draws.one_in(2) {
-        timeline::scale(&mut plan, 900 + draws.below(201));
+fn jittered(mut plan: Plan, rng: &mut KeyedRng) -> Plan {
+    if rng.one_in(2) {
+        timeline::scale(&mut plan, 900 + rng.below(201));
     }
-    let delay = Span::micros(draws.below(Span::secs(1).as_micros()));
+    let delay = Span::micros(rng.below(Span::secs(1).as_micros()));
     timeline::insert(&mut plan, Span::ZERO, delay);
     plan
 }
 
 /// Limits a variation's background load to a few times the original's.
-pub(super) fn with_bearable_load(mut varied: Plan, original: &Plan) -> Plan {
+pub(super) fn with_capped_load(mut varied: Plan, original: &Plan) -> Plan {
     let rate = &mut varied.workload.rate;
     *rate = original.workload.rate.saturating_mul(RATE_FACTOR_MAX).min(*rate);
     varied

@@ -2,18 +2,18 @@
 
 use super::{Answer, Shared};
 use crate::api::CorpusPart;
-use crate::coordinator::app::Lane;
+use crate::coordinator::api_error::ApiError;
+use crate::coordinator::app::Queue;
 use crate::coordinator::auth::User;
 use crate::coordinator::body::{Message, Named};
-use crate::coordinator::refusal::Refusal;
 use axum::Json;
 use axum::extract::State;
 use std::sync::Arc;
 
 pub(super) async fn upload(State(app): Shared, _: User, message: Message) -> Answer<()> {
     let (part, corpora): (CorpusPart, _) = (message.parse()?, Arc::clone(&app.corpora));
-    part.check().map_err(Refusal::malformed)?;
-    app.ask(Lane::Bulk, move |_| corpora.upload(part)).await.map(Json)
+    part.check().map_err(ApiError::malformed)?;
+    app.ask(Queue::Bulk, move |_| corpora.upload(part)).await.map(Json)
 }
 
 pub(super) async fn download(
@@ -22,6 +22,6 @@ pub(super) async fn download(
     Named(name): Named<String>,
 ) -> Answer<CorpusPart> {
     let (part, corpora) = (CorpusPart::new(name), Arc::clone(&app.corpora));
-    part.check().map_err(Refusal::malformed)?;
-    app.ask(Lane::Bulk, move |_| corpora.download(&part.name)).await.map(Json)
+    part.check().map_err(ApiError::malformed)?;
+    app.ask(Queue::Bulk, move |_| corpora.download(&part.name)).await.map(Json)
 }

@@ -8,12 +8,12 @@ mod pages;
 mod sign_in;
 mod tokens;
 
-use crate::api::Orders;
+use crate::api::ExchangeReply;
+use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::App;
 use crate::coordinator::auth::{User, Worker};
 use crate::coordinator::body::Message;
 use crate::coordinator::metrics;
-use crate::coordinator::refusal::Refusal;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
@@ -23,7 +23,7 @@ use axum::{Json, Router};
 use std::sync::Arc;
 
 type Shared = State<Arc<App>>;
-type Answer<T> = Result<Json<T>, Refusal>;
+type Answer<T> = Result<Json<T>, ApiError>;
 
 pub(crate) fn router(app: Arc<App>) -> Router {
     Router::new()
@@ -52,17 +52,24 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .with_state(app)
 }
 
-fn no_such_request(status: StatusCode) -> Refusal {
-    Refusal(status, "there is no such request; this coordinator speaks version 1, under /v1".into())
+fn no_such_request(status: StatusCode) -> ApiError {
+    ApiError(
+        status,
+        "there is no such request; this coordinator speaks version 1, under /v1".into(),
+    )
 }
 
-async fn exchange(State(app): Shared, Worker(token): Worker, message: Message) -> Answer<Orders> {
-    let (mut orders, offered) = app.turns.exchange(token.id, message).await?;
-    orders.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
+async fn exchange(
+    State(app): Shared,
+    Worker(token): Worker,
+    message: Message,
+) -> Answer<ExchangeReply> {
+    let (mut reply, offered) = app.batcher.exchange(token.id, message).await?;
+    reply.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
     offered.into_iter().for_each(|part| app.corpora.take(part));
-    Ok(Json(orders))
+    Ok(Json(reply))
 }
 
-async fn overview(State(app): Shared, _: User) -> Result<Response, Refusal> {
+async fn overview(State(app): Shared, _: User) -> Result<Response, ApiError> {
     Ok(Json(&*app.overview().await?).into_response())
 }

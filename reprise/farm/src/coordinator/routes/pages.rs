@@ -3,9 +3,9 @@
 use super::Shared;
 use super::sign_in::{Reader, sign_in, sign_out};
 use crate::api::{FarmId, FindingView};
-use crate::coordinator::app::{App, Lane};
+use crate::coordinator::api_error::ApiError;
+use crate::coordinator::app::{App, Queue};
 use crate::coordinator::body::Named;
-use crate::coordinator::refusal::Refusal;
 use crate::dashboard;
 use crate::database::Error;
 use axum::Router;
@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use std::sync::Arc;
 
-type Page = Result<Response, Excuse>;
+type Page = Result<Response, ErrorPage>;
 
 pub(super) fn router() -> Router<Arc<App>> {
     let file = |kind, text| get(async move || ([(header::CONTENT_TYPE, kind)], text));
@@ -36,14 +36,14 @@ async fn overview(State(app): Shared, Reader(reader): Reader) -> Page {
 async fn campaign(
     State(app): Shared,
     Reader(reader): Reader,
-    name: Result<Named<FarmId>, Refusal>,
+    name: Result<Named<FarmId>, ApiError>,
 ) -> Page {
     let Named(id) = name?;
-    let results = app.ask(Lane::Read, move |record| record.results(id)).await?;
+    let results = app.ask(Queue::Read, move |db| db.results(id)).await?;
     Ok(page(StatusCode::OK, dashboard::campaign(&reader, &results)))
 }
 
-type FindingName = Result<Named<(FarmId, String)>, Refusal>;
+type FindingName = Result<Named<(FarmId, String)>, ApiError>;
 
 async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) -> Page {
     Ok(page(StatusCode::OK, dashboard::finding(&reader, &find(&app, name).await?)))
@@ -51,18 +51,17 @@ async fn finding(State(app): Shared, Reader(reader): Reader, name: FindingName) 
 
 async fn diagram(State(app): Shared, _: Reader, name: FindingName) -> Page {
     let FindingView { campaign, finding, .. } = find(&app, name).await?;
-    let drawn = app.ask(Lane::Read, move |record| {
-        record.diagram(campaign, &finding.id)?.ok_or(Error::Unknown("diagram of it yet".into()))
+    let drawn = app.ask(Queue::Read, move |db| {
+        db.diagram(campaign, &finding.id)?.ok_or(Error::Unknown("diagram of it yet".into()))
     });
     Ok(html(StatusCode::OK, dashboard::DIAGRAM_POLICY, drawn.await?))
 }
 
-async fn find(app: &App, name: FindingName) -> Result<FindingView, Refusal> {
+async fn find(app: &App, name: FindingName) -> Result<FindingView, ApiError> {
     let Named((campaign, id)) = name?;
-    app.ask(Lane::Read, move |record| {
+    app.ask(Queue::Read, move |db| {
         let Ok(id) = id.parse();
-        let found =
-            record.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
+        let found = db.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
         found.ok_or_else(|| Error::Unknown(format!("finding {id} in {campaign}")))
     })
     .await
@@ -83,18 +82,18 @@ fn html(status: StatusCode, policy: &'static str, text: String) -> Response {
     (status, headers, text).into_response()
 }
 
-/// A refusal, as a page.
-pub(super) struct Excuse(Refusal);
+/// An error response, as a page.
+pub(super) struct ErrorPage(ApiError);
 
-impl From<Refusal> for Excuse {
-    fn from(refusal: Refusal) -> Excuse {
-        Excuse(refusal)
+impl From<ApiError> for ErrorPage {
+    fn from(api_error: ApiError) -> ErrorPage {
+        ErrorPage(api_error)
     }
 }
 
-impl IntoResponse for Excuse {
+impl IntoResponse for ErrorPage {
     fn into_response(self) -> Response {
-        let Refusal(status, why) = self.0;
+        let ApiError(status, why) = self.0;
         page(status, dashboard::problem(&why, status == StatusCode::SERVICE_UNAVAILABLE))
     }
 }

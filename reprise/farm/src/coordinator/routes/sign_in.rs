@@ -4,11 +4,11 @@
 //! cookie to every port of a host, so it must not be the token itself.
 
 use super::Shared;
-use super::pages::{Excuse, page};
+use super::pages::{ErrorPage, page};
 use crate::api::Role;
+use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::App;
 use crate::coordinator::body::receive;
-use crate::coordinator::refusal::Refusal;
 use crate::dashboard;
 use crate::database::Tokens;
 use axum::body::{Body, Bytes};
@@ -37,7 +37,7 @@ impl FromRequestParts<Arc<App>> for Reader {
             return Err(page(StatusCode::UNAUTHORIZED, dashboard::sign_in(None)));
         };
         let token = app.authorise(cookie.value(), &ROLES).await;
-        token.map(|token| Reader(token.name)).map_err(turn_away)
+        token.map(|token| Reader(token.name)).map_err(reject)
     }
 }
 
@@ -53,10 +53,10 @@ pub(super) async fn sign_in(
         form.extend_from_slice(&chunk);
         Ok(())
     };
-    receive(body, FORM_BYTES_MAX, keep).await.map_err(turn_away)?;
+    receive(body, FORM_BYTES_MAX, keep).await.map_err(reject)?;
     let token = form_urlencoded::parse(&form).find(|(field, _)| field == "token");
     let fingerprint = Tokens::fingerprint(token.unwrap_or_default().1.trim());
-    app.authorise(&fingerprint, &ROLES).await.map_err(turn_away)?;
+    app.authorise(&fingerprint, &ROLES).await.map_err(reject)?;
     // The browser knows whether it used TLS, even if a proxy ended that.
     let secure = headers.get(ORIGIN).is_some_and(|origin| origin.as_bytes().starts_with(b"https:"));
     let cookie = cookie(fingerprint).secure(secure).max_age(cookie::time::Duration::days(30));
@@ -71,12 +71,12 @@ fn cookie(value: String) -> CookieBuilder<'static> {
     Cookie::build((NAME, value)).path("/").http_only(true).same_site(SameSite::Lax)
 }
 
-fn turn_away(refusal: Refusal) -> Response {
-    let complaint = match refusal.0 {
+fn reject(api_error: ApiError) -> Response {
+    let message = match api_error.0 {
         StatusCode::UNAUTHORIZED => "That token is unknown here, or has been revoked.",
         StatusCode::FORBIDDEN => "That is a worker's token. The dashboard needs a user's.",
         StatusCode::PAYLOAD_TOO_LARGE => "That is too long to be a token.",
-        _ => return Excuse::from(refusal).into_response(),
+        _ => return ErrorPage::from(api_error).into_response(),
     };
-    page(refusal.0, dashboard::sign_in(Some(complaint)))
+    page(api_error.0, dashboard::sign_in(Some(message)))
 }

@@ -2,10 +2,10 @@
 
 use super::{Answer, Shared};
 use crate::api::{NewToken, TokenInfo};
-use crate::coordinator::app::Lane;
+use crate::coordinator::app::Queue;
 use crate::coordinator::auth::Admin;
 use crate::coordinator::body::{Message, Named};
-use crate::database::Record;
+use crate::database::Database;
 use axum::Json;
 use axum::extract::State;
 
@@ -15,13 +15,13 @@ pub(super) async fn create(
     message: Message,
 ) -> Answer<TokenInfo> {
     let token: NewToken = message.parse()?;
-    let made = app.ask(Lane::Write, move |record| record.create_token(&token)).await?;
+    let made = app.ask(Queue::Write, move |db| db.create_token(&token)).await?;
     tracing::info!(by = admin.name, token = made.id, name = made.name, role = %made.role, "token made");
     Ok(Json(made))
 }
 
 pub(super) async fn list(State(app): Shared, _: Admin) -> Answer<Vec<TokenInfo>> {
-    app.ask(Lane::Read, Record::tokens).await.map(Json)
+    app.ask(Queue::Read, Database::tokens).await.map(Json)
 }
 
 pub(super) async fn revoke(
@@ -29,7 +29,7 @@ pub(super) async fn revoke(
     Admin(admin): Admin,
     Named(id): Named<u32>,
 ) -> Answer<()> {
-    app.ask(Lane::Write, move |record| record.revoke_token(id)).await?;
+    app.ask(Queue::Write, move |db| db.revoke_token(id)).await?;
     tracing::info!(by = admin.name, token = id, "token revoked");
     Ok(Json(()))
 }

@@ -1,20 +1,20 @@
 //! Turns failures into findings, chooses what to shrink, and finishes campaigns.
 //!
-//! The sorting is done between turns, so a flood never holds up a report. What a grouper keeps in
-//! memory is only a copy of the record, and any other can take over by reading that again.
+//! The sorting is done between transactions, so a flood never holds up a report. What a grouper keeps in
+//! memory is only a copy of the database, and any other can take over by reading that again.
 
+mod campaign;
 mod publish;
-mod sorter;
 
 pub(crate) use publish::from_gaps;
 
 use crate::api::FarmId;
 use crate::database::sql::{Json, values};
-use crate::database::state::{Chore, Claim, Progress};
-use crate::database::turn::Turn;
-use crate::database::{Error, Record, read};
+use crate::database::state::{Claim, JobKind, Progress};
+use crate::database::transaction::Transaction;
+use crate::database::{Database, Error, read};
+use campaign::CampaignGrouper;
 use reprise_plan::Seed;
-use sorter::Sorter;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -22,25 +22,25 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 /// more for every few failures, or two groupers could take a flood from each other for ever.
 const CLAIM_LIFE: i64 = 6_000;
 const FAILURES_A_MILLISECOND: u64 = 20;
-/// When floods have more failures than this between them, they take turns in memory.
+/// When floods have more failures than this between them, they run one at a time in memory.
 const HELD_MAX: u64 = 400_000;
 /// A campaign with fewer failures than this never waits for room.
-const FLOOD_MIN: u64 = 2_000;
+const LARGE_CAMPAIGN_FAILURES: u64 = 2_000;
 /// The failures that one step reads, so that loading a flood takes a third of a core at most.
-const ALLOWANCE: u64 = 16_000;
+const FAILURES_PER_STEP: u64 = 16_000;
 /// Keeps refreshing findings to 3% of a core.
-const REST: u32 = 33;
+const IDLE_FACTOR: u32 = 33;
 
 /// One coordinator's part in grouping.
 pub struct Grouper {
-    record: Record,
+    db: Database,
     id: u64,
-    sorters: BTreeMap<FarmId, Sorter>,
+    groupers: BTreeMap<FarmId, CampaignGrouper>,
     /// The floods for which there is no room, the longest waiting first.
     waiting: Vec<FarmId>,
 }
 
-/// A campaign as a turn saw it. That turn has committed, so no failover can take any of it back.
+/// A campaign as a transaction saw it. That transaction has committed, so no failover can take any of it back.
 struct Snapshot {
     id: FarmId,
     progress: Progress,
@@ -54,26 +54,26 @@ struct Snapshot {
 
 impl Grouper {
     /// A grouper that has claimed nothing yet.
-    pub fn new(record: Record) -> Grouper {
-        Grouper { record, id: fastrand::u64(..), sorters: BTreeMap::new(), waiting: Vec::new() }
+    pub fn new(db: Database) -> Grouper {
+        Grouper { db, id: fastrand::u64(..), groupers: BTreeMap::new(), waiting: Vec::new() }
     }
 
     /// Does what there is to do. Call it a few times a second.
     pub fn step(&mut self) -> Result<(), Error> {
         let mut snapshots = if self.has_work()? { self.claim()? } else { Vec::new() };
-        let mut sorters = std::mem::take(&mut self.sorters);
-        sorters.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
-        self.admit(&mut snapshots, &mut sorters);
-        let (rest, mut result) = (REST * snapshots.len() as u32, Ok(()));
-        let mut allowance = ALLOWANCE;
+        let mut groupers = std::mem::take(&mut self.groupers);
+        groupers.retain(|&id, _| snapshots.iter().any(|it| it.id == id && it.is_kept));
+        self.admit(&mut snapshots, &mut groupers);
+        let (rest, mut result) = (IDLE_FACTOR * snapshots.len() as u32, Ok(()));
+        let mut allowance = FAILURES_PER_STEP;
         for snapshot in snapshots {
-            let sorter = sorters.remove(&snapshot.id);
+            let grouper = groupers.remove(&snapshot.id);
             // What a build says is hostile, and must not stop other campaigns from being grouped.
-            let attend = || self.attend(sorter, &snapshot, rest, &mut allowance);
-            let attended = catch_unwind(AssertUnwindSafe(attend));
+            let process = || self.process(grouper, &snapshot, rest, &mut allowance);
+            let processed = catch_unwind(AssertUnwindSafe(process));
             let panicked = |_| Err(Error::Inconsistent(format!("cannot group {}", snapshot.id)));
-            match attended.unwrap_or_else(panicked) {
-                Ok(sorter) => drop(self.sorters.insert(snapshot.id, sorter)),
+            match processed.unwrap_or_else(panicked) {
+                Ok(grouper) => drop(self.groupers.insert(snapshot.id, grouper)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 Err(error) => result = Err(error),
             }
@@ -83,42 +83,47 @@ impl Grouper {
 
     /// Keeps the campaigns that there is room for: first those that are in memory and not done
     /// there, then those that have waited longest.
-    fn admit(&mut self, snapshots: &mut Vec<Snapshot>, sorters: &mut BTreeMap<FarmId, Sorter>) {
+    fn admit(
+        &mut self,
+        snapshots: &mut Vec<Snapshot>,
+        groupers: &mut BTreeMap<FarmId, CampaignGrouper>,
+    ) {
         let waiting = std::mem::take(&mut self.waiting);
-        snapshots.sort_by_key(|it| match sorters.get(&it.id) {
-            Some(sorter) if !sorter.can_yield() => (0, None),
+        snapshots.sort_by_key(|it| match groupers.get(&it.id) {
+            Some(grouper) if !grouper.can_yield() => (0, None),
             None => (1, waiting.iter().position(|&id| id == it.id).or(Some(usize::MAX))),
             Some(_) => (2, None),
         });
         let mut held = 0;
         snapshots.retain(|it| {
-            let failures = Some(it.progress.seeds_failed).filter(|&count| count >= FLOOD_MIN);
+            let failures =
+                Some(it.progress.seeds_failed).filter(|&count| count >= LARGE_CAMPAIGN_FAILURES);
             let has_room = failures.is_none_or(|count| held == 0 || held + count <= HELD_MAX);
             // Counted either way, so that smaller floods cannot keep a large one out for ever.
             held += failures.unwrap_or(0);
             if !has_room {
-                sorters.remove(&it.id);
+                groupers.remove(&it.id);
                 self.waiting.push(it.id);
             }
             has_room
         });
     }
 
-    fn attend(
+    fn process(
         &self,
-        sorter: Option<Sorter>,
+        grouper: Option<CampaignGrouper>,
         snapshot: &Snapshot,
         rest: u32,
         allowance: &mut u64,
-    ) -> Result<Sorter, Error> {
-        let mut sorter = sorter.map_or_else(|| Sorter::new(&self.record, snapshot), Ok)?;
-        if sorter.catch_up(&self.record, snapshot, allowance)? {
-            let conclusion = sorter.conclude(snapshot, rest)?;
+    ) -> Result<CampaignGrouper, Error> {
+        let mut grouper = grouper.map_or_else(|| CampaignGrouper::new(&self.db, snapshot), Ok)?;
+        if grouper.catch_up(&self.db, snapshot, allowance)? {
+            let conclusion = grouper.conclude(snapshot, rest)?;
             if !conclusion.is_empty() {
-                self.record.turn(|turn| publish::publish(turn, self.id, snapshot, conclusion))?;
+                self.db.transaction(|tx| publish::publish(tx, self.id, snapshot, conclusion))?;
             }
         }
-        Ok(sorter)
+        Ok(grouper)
     }
 
     fn wants(&self, progress: &Progress, now: i64) -> bool {
@@ -127,9 +132,9 @@ impl Grouper {
             && progress.claim.is_none_or(|claim| claim.grouper == self.id || claim.until < now)
     }
 
-    /// Looks without taking a turn, since mostly there is none.
+    /// Looks without taking the write lock, since mostly there is none.
     fn has_work(&self) -> Result<bool, Error> {
-        self.record.database.read(|sql| {
+        self.db.pool.read(|sql| {
             let (_, now) = read::farm(sql)?;
             let open = sql.rows("SELECT state FROM progress WHERE open = 1", values![])?;
             Ok(open.iter().any(|Json(progress)| self.wants(progress, now)))
@@ -137,38 +142,38 @@ impl Grouper {
     }
 
     fn claim(&self) -> Result<Vec<Snapshot>, Error> {
-        self.record.turn(|turn| {
-            let wanted = turn.campaigns.iter().filter(|(_, it)| self.wants(it, turn.now));
+        self.db.transaction(|tx| {
+            let wanted = tx.campaigns.iter().filter(|(_, it)| self.wants(it, tx.now));
             let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
-            let failures: u64 = wanted.iter().map(|id| turn.campaigns[id].seeds_failed).sum();
+            let failures: u64 = wanted.iter().map(|id| tx.campaigns[id].seeds_failed).sum();
             let life = CLAIM_LIFE + (failures.min(2 * HELD_MAX) / FAILURES_A_MILLISECOND) as i64;
-            Ok(wanted.into_iter().map(|id| self.claim_one(turn, id, life)).collect())
+            Ok(wanted.into_iter().map(|id| self.claim_one(tx, id, life)).collect())
         })
     }
 
-    fn claim_one(&self, turn: &mut Turn<'_>, id: FarmId, life: i64) -> Snapshot {
-        let progress = turn.campaigns.row(id);
+    fn claim_one(&self, tx: &mut Transaction<'_>, id: FarmId, life: i64) -> Snapshot {
+        let progress = tx.campaigns.row(id);
         let kept = progress.claim.filter(|claim| claim.grouper == self.id);
-        if kept.is_none_or(|claim| claim.until - turn.now < life * 3 / 4) {
-            progress.claim = Some(Claim { grouper: self.id, until: turn.now + life });
+        if kept.is_none_or(|claim| claim.until - tx.now < life * 3 / 4) {
+            progress.claim = Some(Claim { grouper: self.id, until: tx.now + life });
         }
-        let chores = turn.jobs.values().filter(|job| job.campaign == id).map(|job| &job.chore);
+        let kinds = tx.jobs.values().filter(|job| job.campaign == id).map(|job| &job.kind);
         let shrinking =
-            chores.filter_map(|it| if let Chore::Shrink(seed) = it { Some(*seed) } else { None });
+            kinds.filter_map(|it| if let JobKind::Shrink(seed) = it { Some(*seed) } else { None });
         Snapshot {
             id,
             progress: progress.clone(),
             shrinking: shrinking.collect(),
-            is_quiet: is_quiet(turn, id),
-            cores: turn.cores(),
+            is_quiet: is_quiet(tx, id),
+            cores: tx.cores(),
             is_kept: kept.is_some(),
         }
     }
 }
 
-fn is_quiet(turn: &Turn<'_>, id: FarmId) -> bool {
-    let progress = &turn.campaigns[&id];
-    let (mut jobs, mut job_leases) = (turn.jobs.values().filter(|job| job.campaign == id), 0);
+fn is_quiet(tx: &Transaction<'_>, id: FarmId) -> bool {
+    let progress = &tx.campaigns[&id];
+    let (mut jobs, mut job_leases) = (tx.jobs.values().filter(|job| job.campaign == id), 0);
     let none_awaited = jobs.all(|job| {
         job_leases += usize::from(job.leased);
         !job.is_awaited()

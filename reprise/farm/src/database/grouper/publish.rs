@@ -1,11 +1,11 @@
 //! Writes what a grouper has concluded.
 
 use super::{Snapshot, is_quiet};
-use crate::api::{FarmId, Priority, Standing};
+use crate::api::{FarmId, FindingSummary, Priority};
 use crate::database::sql::{Json, Packed, values};
-use crate::database::state::Chore;
-use crate::database::turn::Turn;
-use crate::database::{Error, upkeep};
+use crate::database::state::JobKind;
+use crate::database::transaction::Transaction;
+use crate::database::{Error, compaction};
 use reprise_campaign::Finding;
 use reprise_plan::{Plan, Seed};
 
@@ -27,34 +27,34 @@ impl Conclusion {
 }
 
 pub(super) fn publish(
-    turn: &mut Turn<'_>,
+    tx: &mut Transaction<'_>,
     grouper: u64,
     snapshot: &Snapshot,
     conclusion: Conclusion,
 ) -> Result<(), Error> {
     let id = snapshot.id;
-    let Some(progress) = turn.campaigns.get(&id) else { return Ok(()) };
+    let Some(progress) = tx.campaigns.get(&id) else { return Ok(()) };
     if progress.finished.is_some() || progress.claim.is_none_or(|claim| claim.grouper != grouper) {
         return Ok(());
     }
-    let is_final = conclusion.is_final && is_quiet(turn, id);
+    let is_final = conclusion.is_final && is_quiet(tx, id);
     let wants_jobs = !progress.is_abandoned() && progress.priority != Priority::Canary;
     for (seed, plan) in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
-        turn.add_job(id, Chore::Shrink(seed), None, &plan);
+        tx.add_job(id, JobKind::Shrink(seed), None, &plan);
     }
     let Some(findings) = conclusion.findings else { return Ok(()) };
-    replace_findings(turn, id, &findings);
+    replace_findings(tx, id, &findings);
     for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && (it.shrunk || is_final)) {
-        let drawn = &mut turn.campaigns.row(id).drawn;
+        let drawn = &mut tx.campaigns.row(id).drawn;
         if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
-            turn.add_job(id, Chore::Diagram(finding.example_seed), None, finding);
+            tx.add_job(id, JobKind::Diagram(finding.example_seed), None, finding);
         }
     }
     if is_final {
-        drop_unwanted_diagrams(turn, id, &findings);
-        upkeep::compact(turn.sql, id, turn.farm.serial)?;
-        let progress = turn.campaigns.row(id);
-        (progress.finished, progress.claim) = (Some(turn.now), None);
+        drop_unwanted_diagrams(tx, id, &findings);
+        compaction::compact(tx.sql, id, tx.farm.serial)?;
+        let progress = tx.campaigns.row(id);
+        (progress.finished, progress.claim) = (Some(tx.now), None);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
         tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
     }
@@ -62,35 +62,35 @@ pub(super) fn publish(
 }
 
 /// Those of examples that smaller ones have replaced.
-fn drop_unwanted_diagrams(turn: &mut Turn<'_>, id: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+fn drop_unwanted_diagrams(tx: &mut Transaction<'_>, id: FarmId, findings: &[(Finding, Vec<Seed>)]) {
     let is_wanted = |seed: Seed| findings.iter().any(|(it, _)| it.example_seed == seed);
-    turn.jobs.retain(|_, job| {
-        let is_unwanted = matches!(job.chore, Chore::Diagram(seed) if !is_wanted(seed));
+    tx.jobs.retain(|_, job| {
+        let is_unwanted = matches!(job.kind, JobKind::Diagram(seed) if !is_wanted(seed));
         job.campaign != id || job.leased || !is_unwanted
     });
-    turn.sql.change(
+    tx.sql.change(
         "DELETE FROM diagrams WHERE campaign = $1
          AND seed NOT IN (SELECT seed FROM findings WHERE campaign = $1)",
         values![id],
     );
 }
 
-fn replace_findings(turn: &mut Turn<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {
-    let progress = turn.campaigns.row(campaign);
+fn replace_findings(tx: &mut Transaction<'_>, campaign: FarmId, findings: &[(Finding, Vec<Seed>)]) {
+    let progress = tx.campaigns.row(campaign);
     progress.findings = findings.len();
     progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
-    turn.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
+    tx.sql.change("DELETE FROM findings WHERE campaign = $1", values![campaign]);
     for (place, (finding, seeds)) in findings.iter().enumerate() {
-        let standing = Standing::of(finding, finding.label, campaign);
-        turn.sql.change(
+        let summary = FindingSummary::of(finding, finding.label, campaign);
+        tx.sql.change(
             "INSERT INTO findings VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
             values![
                 campaign,
                 &*finding.id.0,
                 place,
                 &*progress.system,
-                Json(standing),
-                Json(&finding.class),
+                Json(summary),
+                Json(&finding.failure_type),
                 finding.example_seed,
                 Json(finding),
                 Packed(to_gaps(seeds)),

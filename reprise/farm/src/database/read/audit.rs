@@ -5,7 +5,7 @@ use super::{accounted, failing, progress, tally};
 use crate::api::{Audit, Ending, FarmId};
 use crate::database::sql::values;
 use crate::database::state::Progress;
-use crate::database::{Error, Record};
+use crate::database::{Database, Error};
 use rangemap::RangeSet;
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
@@ -13,10 +13,10 @@ use std::ops::Range;
 
 const PROBLEMS_MAX: usize = 100;
 
-impl Record {
+impl Database {
     /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued.
     pub fn audit(&self, id: FarmId) -> Result<Audit, Error> {
-        let (progress, (checked, leased), failing, totals, guided) = self.database.read(|sql| {
+        let (progress, (checked, leased), failing, totals, guided) = self.pool.read(|sql| {
             let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
             let (guided, totals) = (BTreeSet::<Seed>::from_iter(guided), tally(sql, id)?.totals);
             Ok((progress(sql, id)?, accounted(sql, id)?, failing(sql, id)?, totals, guided))

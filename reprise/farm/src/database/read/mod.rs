@@ -1,4 +1,4 @@
-//! Answers to questions. Each is read from one moment of the record, without taking a turn.
+//! Answers to questions. Each is read from one moment of the database, without taking the write lock.
 
 mod audit;
 mod overview;
@@ -17,7 +17,7 @@ use std::ops::Range;
 const PAGE: u64 = 50_000;
 /// A build that keeps inventing stats must not make a tally grow for ever.
 const NAMES_MAX: usize = 4096;
-const SPREADS_MAX: usize = 200_000;
+const HISTOGRAMS_MAX: usize = 200_000;
 
 /// The farm, and its time.
 pub(crate) fn farm(sql: &mut Sql) -> Result<(Farm, i64), Error> {
@@ -59,9 +59,9 @@ pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally,
         *counts = std::mem::take(counts).into_iter().take(NAMES_MAX).collect();
     }
     let mut size = 0;
-    sum.spreads.retain(|_, spread: &mut BTreeMap<_, _>| {
-        size += spread.len() + 1;
-        size <= SPREADS_MAX
+    sum.histograms.retain(|_, histogram: &mut BTreeMap<_, _>| {
+        size += histogram.len() + 1;
+        size <= HISTOGRAMS_MAX
     });
     Ok(sum)
 }

@@ -1,24 +1,24 @@
 //! The whole farm at a glance.
 
 use super::farm;
-use crate::api::{Interval, Overview, Standing, Status, WorkerView};
+use crate::api::{FindingSummary, Interval, Overview, Status, WorkerView};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Progress, millis, span};
-use crate::database::{Error, Record};
+use crate::database::{Database, Error};
 use reprise_campaign::Label;
 use std::collections::HashMap;
 
 const HOUR: i64 = 3_600_000;
 
-impl Record {
+impl Database {
     /// Every unfinished campaign and the last hundred to finish, the newest first. No canaries.
     pub fn campaigns(&self) -> Result<Vec<Status>, Error> {
-        self.database.read(|sql| farm(sql).and_then(|(_, now)| campaigns(sql, now)))
+        self.pool.read(|sql| farm(sql).and_then(|(_, now)| campaigns(sql, now)))
     }
 
     /// How the farm stands.
     pub fn overview(&self) -> Result<Overview, Error> {
-        self.database.read(|sql| {
+        self.pool.read(|sql| {
             let (farm, now) = farm(sql)?;
             let (jobs_waiting, build_bytes) = sql.one(
                 "SELECT (SELECT count(*) FROM jobs WHERE state LIKE '%\"leased\":false%'),
@@ -55,8 +55,8 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
 }
 
-fn findings(sql: &mut Sql) -> Result<Vec<Standing>, Error> {
-    let query = "SELECT standing, coalesce(
+fn findings(sql: &mut Sql) -> Result<Vec<FindingSummary>, Error> {
+    let query = "SELECT summary, coalesce(
                      (SELECT still_fails FROM rechecks WHERE finding = seen.id AND seen_in = seen.campaign
                       AND seen_in NOT IN (SELECT campaign FROM progress WHERE open = 1)
                       ORDER BY rechecks.campaign DESC LIMIT 1), 1)
@@ -64,10 +64,10 @@ fn findings(sql: &mut Sql) -> Result<Vec<Standing>, Error> {
                        GROUP BY system, id) AS latest
                  JOIN findings AS seen ON seen.campaign = latest.campaign AND seen.id = latest.id
                  ORDER BY seen.campaign DESC, place LIMIT 200";
-    let standing = |(Json(standing), still_fails): (Json<Standing>, bool)| {
-        if still_fails { standing } else { Standing { label: Label::Gone, ..standing } }
+    let summary = |(Json(summary), still_fails): (Json<FindingSummary>, bool)| {
+        if still_fails { summary } else { FindingSummary { label: Label::Gone, ..summary } }
     };
-    Ok(sql.rows(query, values![])?.into_iter().map(standing).collect())
+    Ok(sql.rows(query, values![])?.into_iter().map(summary).collect())
 }
 
 fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {

@@ -3,7 +3,7 @@
 use super::{accounted, failing, progress, status, tally};
 use crate::api::{Confirmation, FarmId, FindingView, Results, Status};
 use crate::database::sql::{Json, Packed, Sql, values};
-use crate::database::{Error, Record};
+use crate::database::{Database, Error};
 use rangemap::RangeSet;
 use reprise_campaign::{Finding, Import, Label, Recheck, SeedRange, Tally};
 use reprise_driver::triage::FindingId;
@@ -13,22 +13,22 @@ use std::collections::BTreeMap;
 /// A copy of a campaign holds this many plans of failing short runs, besides its findings' examples.
 const PLANS_EXPORTED: u64 = 2_000;
 
-impl Record {
+impl Database {
     /// How a campaign stands.
     pub fn status(&self, id: FarmId) -> Result<Status, Error> {
-        self.database.ask(|sql| status(sql, id))
+        self.pool.ask(|sql| status(sql, id))
     }
 
     /// Every seed of a campaign that has failed so far, in order.
     pub fn failing_seeds(&self, id: FarmId) -> Result<Vec<Seed>, Error> {
-        self.database.read(|sql| progress(sql, id).and_then(|_| failing(sql, id)))
+        self.pool.read(|sql| progress(sql, id).and_then(|_| failing(sql, id)))
     }
 
     /// What a campaign has found so far.
     pub fn results(&self, id: FarmId) -> Result<Results, Error> {
-        self.database.read(|sql| {
+        self.pool.read(|sql| {
             let (status, catalog, tally) = outline(sql, id)?;
-            let query = "SELECT example FROM classes WHERE campaign = $1 ORDER BY number";
+            let query = "SELECT example FROM failure_types WHERE campaign = $1 ORDER BY number";
             let examples = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
             let query = "SELECT finding FROM findings WHERE campaign = $1 ORDER BY place";
             let mut findings = Vec::new();
@@ -54,7 +54,7 @@ impl Record {
 
     /// A campaign, as a state directory takes it. Until it finishes, its findings may lag a little.
     pub fn export(&self, id: FarmId) -> Result<Import, Error> {
-        self.database.read(|sql| {
+        self.pool.read(|sql| {
             let (status, catalog, tally) = outline(sql, id)?;
             let query = "SELECT finding, members FROM findings WHERE campaign = $1 ORDER BY place";
             let mut findings = Vec::new();
@@ -76,7 +76,7 @@ impl Record {
     pub fn diagram(&self, id: FarmId, finding: &FindingId) -> Result<Option<String>, Error> {
         let query = "SELECT page FROM findings JOIN diagrams USING (campaign, seed)
                      WHERE campaign = $1 AND id = $2";
-        let page = self.database.read(|sql| sql.maybe(query, values![id, &*finding.0]))?;
+        let page = self.pool.read(|sql| sql.maybe(query, values![id, &*finding.0]))?;
         Ok(page.map(|Packed(page)| page))
     }
 }
@@ -102,7 +102,7 @@ fn outline(sql: &mut Sql, id: FarmId) -> Result<(Status, Catalog, Tally), Error>
     let status = status(sql, id)?;
     let Json(catalog) = sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![id])?;
     let mut tally = tally(sql, id)?;
-    // Pieces count the time on their own cores, which overlap.
+    // Updates count the time on their own cores, which overlap.
     tally.totals.elapsed = status.elapsed;
     Ok((status, catalog, tally))
 }

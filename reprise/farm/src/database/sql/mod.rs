@@ -65,7 +65,7 @@ struct Dialect {
     vacuum: &'static str,
 }
 
-pub(crate) struct Database {
+pub(crate) struct Pool {
     backend: Box<dyn Backend>,
     idle: Mutex<Vec<Box<dyn Connection>>>,
     /// Writers take turns in any case. This keeps all but one of a process's from polling for theirs.
@@ -80,14 +80,14 @@ pub(crate) struct Sql {
     awaited: Vec<(usize, later::Slot)>,
 }
 
-impl Database {
-    pub fn new(location: &str) -> Result<Database, Error> {
+impl Pool {
+    pub fn new(location: &str) -> Result<Pool, Error> {
         let backend: Box<dyn Backend> = match location.split_once("://") {
             Some(("postgres" | "postgresql", _)) => Box::new(postgres::Postgres::new(location)?),
             Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
             None => Box::new(sqlite::Sqlite::new(location)?),
         };
-        Ok(Database { backend, idle: Mutex::default(), writing: Mutex::default() })
+        Ok(Pool { backend, idle: Mutex::default(), writing: Mutex::default() })
     }
 
     /// Makes the tables unless they are there, and tells `then` whether it did.

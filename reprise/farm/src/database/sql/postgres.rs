@@ -25,7 +25,7 @@ use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 /// The longest wait for a connection, or for one statement.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A coordinator that freezes or loses power in its turn holds up the others for three seconds.
 /// Tables grow a thousandfold within a minute of a flood, so no plan may count on one being small.
@@ -190,8 +190,8 @@ impl Drop for Open {
 async fn in_time<T>(
     call: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T, Error> {
-    let silent = |_| Error::Unavailable(format!("no answer in {PATIENCE:?}"));
-    Ok(tokio::time::timeout(PATIENCE, call).await.map_err(silent)??)
+    let silent = |_| Error::Unavailable(format!("no answer in {TIMEOUT:?}"));
+    Ok(tokio::time::timeout(TIMEOUT, call).await.map_err(silent)??)
 }
 
 fn column(row: &tokio_postgres::Row, index: usize) -> Result<Value, Error> {
@@ -233,7 +233,7 @@ fn describe(error: &tokio_postgres::Error) -> String {
 
 impl From<tokio_postgres::Error> for Error {
     fn from(error: tokio_postgres::Error) -> Error {
-        // These classes are bad data and broken constraints.
+        // These failure types are bad data and broken constraints.
         match error.code().map(|state| &state.code()[..2]) {
             Some("22" | "23") => Error::Inconsistent(describe(&error)),
             _ => Error::Unavailable(describe(&error)),

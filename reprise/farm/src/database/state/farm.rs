@@ -4,15 +4,15 @@ use crate::api::{Canary, FarmId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Coordinators take a turn each second, so a gap this long was an outage.
+/// Coordinators write each second, so a gap this long was an outage.
 const OUTAGE: i64 = 4_000;
 /// How far behind a user may fall and still catch up. It lets refunds count.
 const CREDIT_MAX: i64 = 2_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Farm {
-    /// The time of the latest turn.
-    pub beat: i64,
+    /// The time of the latest transaction.
+    pub last_write: i64,
     /// What is added to the database's clock, which another host's may have set back.
     pub offset: i64,
     /// When the last outage ended. Nobody's silence before that is held against them.
@@ -22,7 +22,7 @@ pub struct Farm {
     /// The latest number given to a lease, job or tally.
     pub serial: u64,
     pub campaigns: u32,
-    pub census: Census,
+    pub worker_counts: WorkerCounts,
     /// Normal time, and background time.
     pub shares: [Shares; 2],
     /// The latest campaign to get a result, whose build can therefore run.
@@ -36,7 +36,7 @@ pub struct Farm {
 
 /// The workers that are alive.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Census {
+pub struct WorkerCounts {
     pub workers: u64,
     pub machines: u64,
     pub cores: u64,
@@ -53,16 +53,16 @@ pub struct Shares {
 impl Farm {
     /// The farm's time, given the database's. It never goes back.
     pub fn time(&self, clock: i64) -> i64 {
-        (clock + self.offset).max(self.beat)
+        (clock + self.offset).max(self.last_write)
     }
 
-    /// Notes that a turn begins, and gives its time.
+    /// Notes that a transaction begins, and gives its time.
     pub fn tick(&mut self, clock: i64) -> i64 {
         let now = self.time(clock);
-        if now - self.beat > OUTAGE {
+        if now - self.last_write > OUTAGE {
             self.resumed = now;
         }
-        (self.beat, self.offset) = (now, now - clock);
+        (self.last_write, self.offset) = (now, now - clock);
         now
     }
 

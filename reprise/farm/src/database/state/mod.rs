@@ -1,14 +1,14 @@
-//! What turns read and write, as plain data. Times and spans are milliseconds.
+//! What transactions read and write, as plain data. Times and spans are milliseconds.
 
-mod alphabet;
+mod dictionary;
 mod farm;
 mod progress;
 mod work;
 
-pub(crate) use alphabet::Alphabet;
-pub(crate) use farm::{Census, Farm};
+pub(crate) use dictionary::FeatureDictionary;
+pub(crate) use farm::{Farm, WorkerCounts};
 pub(crate) use progress::{Claim, Progress};
-pub(crate) use work::{Chore, Job, Lease, Mismatch, Origin, Side, Work, Worker};
+pub(crate) use work::{Job, JobKind, Lease, Mismatch, Origin, Side, Work, Worker};
 
 use std::time::Duration;
 

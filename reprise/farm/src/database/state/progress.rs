@@ -1,6 +1,6 @@
 //! How far a campaign has got, and what it may still hand out.
 
-use super::{Alphabet, price, span};
+use super::{FeatureDictionary, price, span};
 use crate::api::{Ending, FarmId, Priority, Status};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, Mode, SeedRange};
@@ -20,9 +20,9 @@ const IGNORED_FAILURES_MAX: u64 = 10_000_000;
 const GUESS: Duration = Duration::from_secs(1);
 const LEASE_SEEDS_MAX: u64 = 10_000;
 /// How long a worker that could not run a build is spared from it.
-const COMPLAINT_LIFE: i64 = 60_000;
+const SKIP_AFTER_ERROR: i64 = 60_000;
 /// The same for one that gave a lease back, so that it is not the first to be offered that again.
-const REFUSAL_LIFE: i64 = 4_000;
+const SKIP_AFTER_DECLINING: i64 = 4_000;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
@@ -58,10 +58,10 @@ pub struct Progress {
     /// Its place among its owner's campaigns: the one that has used least is served next.
     pub used: i64,
 
-    /// A digest of each class of failure, by its number.
-    pub classes: Vec<i64>,
-    pub alphabet: Alphabet,
-    pub examinations: u64,
+    /// A digest of each failure type, by its number.
+    pub failure_types: Vec<i64>,
+    pub dictionary: FeatureDictionary,
+    pub analyses: u64,
     pub rechecks: u64,
     pub shrinking: usize,
     pub findings: usize,
@@ -69,13 +69,13 @@ pub struct Progress {
     /// The example seeds whose diagrams have been asked for.
     pub drawn: BTreeSet<Seed>,
     /// The count of checked seeds at which another pass is to be repeated.
-    pub next_witness: u64,
+    pub next_spot_check: u64,
     pub claim: Option<Claim>,
 
     /// When each worker last gave back a lease untouched.
-    pub refusals: BTreeMap<i64, i64>,
+    pub declined: BTreeMap<i64, i64>,
     /// When each worker last failed to run the build.
-    pub complaints: BTreeMap<i64, i64>,
+    pub worker_errors: BTreeMap<i64, i64>,
     /// The time and the words of the first complaint since the last result.
     pub trouble: Option<(i64, String)>,
 }
@@ -119,18 +119,18 @@ impl Progress {
             seeds_cpu: Duration::ZERO,
             seeds_held: Duration::ZERO,
             used: 0,
-            classes: Vec::new(),
-            alphabet: Alphabet::default(),
-            examinations: 0,
+            failure_types: Vec::new(),
+            dictionary: FeatureDictionary::default(),
+            analyses: 0,
             rechecks: 0,
             shrinking: 0,
             findings: 0,
             findings_shrunk: 0,
             drawn: BTreeSet::new(),
-            next_witness: 0,
+            next_spot_check: 0,
             claim: None,
-            refusals: BTreeMap::new(),
-            complaints: BTreeMap::new(),
+            declined: BTreeMap::new(),
+            worker_errors: BTreeMap::new(),
             trouble: None,
         }
     }
@@ -150,15 +150,15 @@ impl Progress {
         self.seeds_checked + self.seeds_leased == 0
     }
 
-    pub fn spares(&self, worker: i64, now: i64) -> bool {
-        self.complaints.get(&worker).is_some_and(|&at| now - at < COMPLAINT_LIFE)
-            || self.refusals.get(&worker).is_some_and(|&at| now - at < REFUSAL_LIFE)
+    pub fn skips(&self, worker: i64, now: i64) -> bool {
+        self.worker_errors.get(&worker).is_some_and(|&at| now - at < SKIP_AFTER_ERROR)
+            || self.declined.get(&worker).is_some_and(|&at| now - at < SKIP_AFTER_DECLINING)
     }
 
     /// Ends the search if the goal is reached.
     pub fn settle(&mut self, now: i64) {
-        self.complaints.retain(|_, at| now - *at < COMPLAINT_LIFE);
-        self.refusals.retain(|_, at| now - *at < REFUSAL_LIFE);
+        self.worker_errors.retain(|_, at| now - *at < SKIP_AFTER_ERROR);
+        self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
         let reported = self.seeds_failed - self.seeds_ignored;
         let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
@@ -166,7 +166,7 @@ impl Progress {
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
         } else if reported >= FAILURES_MAX || self.seeds_ignored >= IGNORED_FAILURES_MAX {
-            Some(Ending::Flooded)
+            Some(Ending::TooManyFailures)
         } else {
             at_limit.then_some(Ending::Limit)
         };
@@ -240,7 +240,7 @@ impl Progress {
             seeds_failed: self.seeds_failed,
             findings: self.findings,
             findings_shrunk: self.findings_shrunk,
-            classes: self.classes.len(),
+            failure_types: self.failure_types.len(),
             cpu: self.cpu,
             elapsed,
             leases: self.leases,
@@ -259,5 +259,5 @@ fn ignored_failures_do_not_count_towards_the_limit_on_failures() {
 
     progress.seeds_failed += 1;
     progress.settle(0);
-    assert_eq!(progress.ending, Some(Ending::Flooded));
+    assert_eq!(progress.ending, Some(Ending::TooManyFailures));
 }

@@ -1,14 +1,14 @@
 //! Workers, and what they are given to do.
 
-use super::Census;
-use crate::api::{FarmId, Witness};
-use reprise_driver::runner::Clue;
+use super::WorkerCounts;
+use crate::api::{FarmId, SpotCheck};
+use reprise_driver::runner::BisectStep;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed, TraceHash};
 use serde::{Deserialize, Serialize};
 
 /// How long a job waits for another machine before it takes any.
-const CHOOSY_FOR: i64 = 30_000;
+const PLACEMENT_TIMEOUT: i64 = 30_000;
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Worker {
@@ -28,9 +28,9 @@ pub struct Lease {
     pub campaign: FarmId,
     pub granted: i64,
     pub renewed: i64,
-    /// How many of its pieces are on record.
-    pub pieces: u32,
-    /// The time that its owner has been charged for, beyond what those pieces took.
+    /// How many of its updates are on record.
+    pub updates: u32,
+    /// The time that its owner has been charged for, beyond what those updates took.
     pub prepaid: i64,
     pub work: Work,
 }
@@ -51,24 +51,24 @@ pub enum Work {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     pub campaign: FarmId,
-    pub chore: Chore,
+    pub kind: JobKind,
     /// When it began to wait.
     pub since: i64,
     pub leased: bool,
     /// Where it had better not run: where its subject came from, or where it failed.
     pub avoid: Option<Origin>,
     /// Adds up the attempts that came to nothing.
-    pub setbacks: u32,
+    pub penalty: u32,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Chore {
+pub enum JobKind {
     Shrink(Seed),
     /// Repeat a shrunk plan, which failed with this trace on this machine.
-    Confirm(Witness, String),
+    Confirm(SpotCheck, String),
     /// Repeat a seed, which passed with this trace on this machine.
-    Compare(Witness, String),
+    Compare(SpotCheck, String),
     /// Take one machine's turn in finding where its run differs from another machine's.
     Locate(Box<Mismatch>),
     /// Run the plan that this campaign had for this finding.
@@ -85,8 +85,8 @@ pub struct Mismatch {
     /// The machine whose turn it is comes first.
     pub sides: [Side; 2],
     /// The latest answer of either machine.
-    pub clue: Option<Clue>,
-    pub turns: u32,
+    pub bisect_step: Option<BisectStep>,
+    pub rounds: u32,
 }
 
 /// How a seed ran on one machine.
@@ -113,27 +113,27 @@ impl Worker {
 impl Job {
     /// Whether it may hold a core for minutes.
     pub fn is_long(&self) -> bool {
-        matches!(self.chore, Chore::Shrink(_))
+        matches!(self.kind, JobKind::Shrink(_))
     }
 
     /// Whether its campaign's results may depend on it.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self.chore, Chore::Diagram(_))
+        !matches!(self.kind, JobKind::Diagram(_))
     }
 
     pub fn has_waited(&self, now: i64) -> bool {
-        now - self.since >= CHOOSY_FOR
+        now - self.since >= PLACEMENT_TIMEOUT
     }
 
     /// Whether a worker is on the machine that it needs, or as far from what it avoids as this
     /// farm allows.
-    pub fn suits(&self, worker: &Worker, census: Census) -> bool {
-        if let Chore::Locate(mismatch) = &self.chore {
+    pub fn suits(&self, worker: &Worker, worker_counts: WorkerCounts) -> bool {
+        if let JobKind::Locate(mismatch) = &self.kind {
             return mismatch.sides[0].machine == worker.machine;
         }
-        self.avoid.as_ref().is_none_or(|avoid| match census {
-            Census { machines: 2.., .. } => avoid.machine != worker.machine,
-            Census { workers: 2.., .. } => avoid.worker != worker.id,
+        self.avoid.as_ref().is_none_or(|avoid| match worker_counts {
+            WorkerCounts { machines: 2.., .. } => avoid.machine != worker.machine,
+            WorkerCounts { workers: 2.., .. } => avoid.worker != worker.id,
             _ => true,
         })
     }

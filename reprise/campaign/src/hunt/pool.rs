@@ -1,0 +1,246 @@
+//! The threads that make runs, and the ledger in which they leave their results.
+
+use super::cores::Cores;
+use super::search::Search;
+use crate::guided::{Searcher, Shared};
+use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
+use reprise_driver::runner::{Build, Input, Run, Runner};
+use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
+use reprise_plan::{Catalog, Plan, Seed};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+/// What a hunt's threads share. None of them ever waits for the database.
+pub(super) struct ThreadPool {
+    pub campaign: Campaign,
+    pub build: Build,
+    cores: Cores,
+    pool_state: Mutex<PoolState>,
+    stop: AtomicBool,
+    /// The thread to wake when one of the thread pool has finished.
+    recorder: Thread,
+}
+
+pub(super) struct PoolState {
+    pub search: Search,
+    /// Other builds' findings that are still to be run on this one.
+    pub to_recheck: Vec<RecheckTask>,
+    /// What is not yet recorded.
+    pub batch: Batch,
+    pub searchers: usize,
+    pub shrinkers: usize,
+    pub error: Option<Error>,
+}
+
+impl PoolState {
+    pub fn add(&mut self, results: Batch) {
+        self.search.add(&results);
+        self.batch.append(results);
+    }
+
+    /// Counts CPU time that belongs to no seed's check.
+    pub fn charge(&mut self, cpu: Duration) {
+        self.search.totals.cpu += cpu;
+        self.batch.tally.totals.cpu += cpu;
+    }
+
+    fn charge_shrinking(&mut self, cpu: Duration) {
+        self.charge(cpu);
+        self.search.totals.shrink_cpu += cpu;
+        self.batch.tally.totals.shrink_cpu += cpu;
+    }
+}
+
+impl ThreadPool {
+    /// Starts searching on one core for each of `shared`.
+    pub fn start(
+        campaign: Campaign,
+        build: Build,
+        search: Search,
+        to_recheck: Vec<RecheckTask>,
+        shared: Vec<Arc<Mutex<Shared>>>,
+    ) -> Arc<ThreadPool> {
+        let (batch, jobs) = (Batch::default(), shared.len());
+        let pool_state =
+            PoolState { search, to_recheck, batch, searchers: jobs, shrinkers: 0, error: None };
+        let pool = Arc::new(ThreadPool {
+            campaign,
+            build,
+            cores: Cores::new(jobs),
+            pool_state: Mutex::new(pool_state),
+            stop: AtomicBool::new(false),
+            recorder: thread::current(),
+        });
+        for shared in shared {
+            pool.spawn(|pool| {
+                let searched = pool.search(shared);
+                let mut pool_state = pool.pool_state();
+                pool_state.searchers -= 1;
+                pool_state.error = pool_state.error.take().or(searched.err());
+            });
+        }
+        pool
+    }
+
+    /// Starts shrinking a failing seed's plan, with up to `jobs` runs at once.
+    pub fn shrink(self: &Arc<ThreadPool>, seed: Seed, plan: Plan, jobs: usize) {
+        self.pool_state().shrinkers += 1;
+        self.spawn(move |pool| {
+            let analysis = match pool.analyse(seed, &plan, jobs) {
+                Ok(analysis) => Some(analysis),
+                // A resumed hunt starts on it again.
+                Err(TriageError::Stopped) => None,
+                Err(error) => Some(Analysis::given_up(seed, error)),
+            };
+            let mut pool_state = pool.pool_state();
+            pool_state.shrinkers -= 1;
+            pool_state.batch.analyses.extend(analysis);
+        });
+    }
+
+    /// Starts no further run.
+    pub fn stop(&self) {
+        self.stop.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn pool_state(&self) -> MutexGuard<'_, PoolState> {
+        self.pool_state.lock().expect("no thread panics while it holds the lock")
+    }
+
+    /// The thread is not joined, so that a hung run cannot hold up Ctrl-C.
+    fn spawn(self: &Arc<ThreadPool>, work: impl FnOnce(&ThreadPool) + Send + 'static) {
+        let pool = Arc::clone(self);
+        thread::spawn(move || {
+            work(&pool);
+            pool.recorder.unpark();
+        });
+    }
+
+    fn search(&self, shared: Arc<Mutex<Shared>>) -> Result<(), Error> {
+        let Campaign { goal, catalog, .. } = &self.campaign;
+        let (mut runner, mut searcher) = (Runner::new(&self.build), None);
+        loop {
+            let mut core = self.cores.take_to_search();
+            if self.is_stopped() {
+                return Ok(());
+            }
+            let earlier = self.pool_state().to_recheck.pop();
+            if let Some(task) = earlier {
+                self.recheck(&mut runner, &task)?;
+                continue;
+            }
+            let Some(seed) = self.pool_state().search.next() else { return Ok(()) };
+            let is_first_seed = searcher.is_none();
+            let searcher = searcher
+                .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
+            if is_first_seed && goal.first && goal.mode == Mode::Mixed {
+                drop(core);
+                searcher.advance_credit();
+                self.make_short_runs(&mut runner, searcher, seed)?;
+                core = self.cores.take_to_search();
+                if self.is_stopped() || self.pool_state().search.has_found {
+                    self.pool_state().search.finish_seed();
+                    return Ok(());
+                }
+            }
+            let mut results = Batch::default();
+            if goal.mode != Mode::Guided {
+                let run =
+                    goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
+                results.add(catalog, seed, run);
+                self.pool_state().search.finish_seed();
+            }
+            searcher.add_credit(results.tally.totals.cpu);
+            self.pool_state().add(results);
+            drop(core);
+            self.make_short_runs(&mut runner, searcher, seed)?;
+        }
+    }
+
+    /// Makes the short runs that follow a seed. Each is recorded as it ends, so a hunt that stops
+    /// in the middle loses none.
+    fn make_short_runs(
+        &self,
+        runner: &mut Runner,
+        searcher: &mut Searcher,
+        seed: Seed,
+    ) -> Result<(), Error> {
+        while searcher.has_credit() {
+            let _core = self.cores.take_to_search();
+            if self.is_stopped() || self.pool_state().search.at_limit() {
+                return Ok(());
+            }
+            let mut results = searcher.step(runner).map_err(|error| Error::Seed(seed, error))?;
+            if self.campaign.goal.mode == Mode::Guided && !searcher.has_credit() {
+                results.add_guided_seed(seed);
+            }
+            self.pool_state().add(results);
+        }
+        Ok(())
+    }
+
+    fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
+        let recheck = task.run(runner, &self.campaign.goal.profile, |cpu| {
+            let mut pool_state = self.pool_state();
+            pool_state.charge(cpu);
+            pool_state.search.recheck_cpu += cpu;
+            !self.is_stopped()
+        })?;
+        // A resumed hunt starts again on one that was cut short.
+        self.pool_state().batch.rechecks.extend(Some(recheck).filter(|_| !self.is_stopped()));
+        Ok(())
+    }
+
+    /// Shrinks a seed, and then sees whether the result replays.
+    fn analyse(&self, seed: Seed, plan: &Plan, jobs: usize) -> Result<Analysis, TriageError> {
+        let mut runner = Runner::new(&self.build);
+        let oracle = SharingOracle { pool: self, runs: BuildOracle::new(&self.build, jobs)? };
+        let mut shrunk = analyse(&oracle, plan)?;
+        let run = oracle.on_a_core(|| Ok(runner.check(&Input::Plan(&shrunk.plan))?))?;
+        runner.record(&mut shrunk.plan, &run);
+        Ok(Analysis::shrunk(seed, shrunk, &run))
+    }
+}
+
+/// Makes a shrinker's runs on the hunt's cores and at its expense.
+struct SharingOracle<'a> {
+    pool: &'a ThreadPool,
+    runs: BuildOracle,
+}
+
+impl SharingOracle<'_> {
+    fn on_a_core(
+        &self,
+        run: impl FnOnce() -> Result<Run, TriageError>,
+    ) -> Result<Run, TriageError> {
+        let _core = self.pool.cores.take_to_shrink();
+        if self.pool.is_stopped() {
+            return Err(TriageError::Stopped);
+        }
+        run().inspect(|run| self.pool.pool_state().charge_shrinking(run.cpu))
+    }
+}
+
+impl Oracle for SharingOracle<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.runs.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_core(|| self.runs.run(plan))
+    }
+
+    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.on_a_core(|| self.runs.run_with_tight_limits(plan))
+    }
+
+    fn jobs(&self) -> usize {
+        self.runs.jobs()
+    }
+}

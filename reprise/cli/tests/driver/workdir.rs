@@ -1,0 +1,171 @@
+//! An empty directory in which to run `reprise`, with no cargo on the path and no source near.
+
+use serde_json::Value;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+pub const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
+
+/// The executable of the correct testbed.
+pub static CLEAN: LazyLock<String> = LazyLock::new(|| compile(&[]));
+/// That of the testbed in which a follower always believes a late copy.
+pub static BUGGY: LazyLock<String> =
+    LazyLock::new(|| compile(&["--patch", "tests/patches/late-copy.patch"]));
+
+/// That of the raft example, acknowledging entries before it has synced them.
+pub static RAFT_REPLIES_EARLY: LazyLock<String> = LazyLock::new(|| {
+    let patch = "../../examples/raft/zoo/reply-before-sync.patch";
+    let mut command = Command::new(REPRISE);
+    command.args(["build", "--package", "raft-example", "--json", "--patch", patch, "--state"]);
+    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
+    text(&Reply(command.arg(state).output().unwrap()).json(0)["path"]).into()
+});
+
+fn compile(patch: &[&str]) -> String {
+    let state = Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver");
+    text(&in_workspace(&state, "build", patch).json(0)["path"]).into()
+}
+
+/// Runs a command that compiles the testbed, and so needs cargo and the source.
+pub fn in_workspace(state: &Path, name: &str, arguments: &[&str]) -> Reply {
+    let mut command = Command::new(REPRISE);
+    command.args([name, "--package", "reprise-testbed", "--json"]).args(arguments);
+    Reply(command.arg("--state").arg(state).output().unwrap())
+}
+
+pub struct Workdir(tempfile::TempDir);
+
+impl Workdir {
+    pub fn new() -> Workdir {
+        Workdir(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        std::fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        std::fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    /// Writes a profile that turns these switches of the testbed on.
+    pub fn profile(&self, name: &str, switches: &[&str]) {
+        let settings: String = switches.iter().map(|switch| format!("{switch} = 1\n")).collect();
+        self.write(name, &format!("[settings]\n{settings}"));
+    }
+
+    /// `reprise` with these words, among which `CLEAN` and `BUGGY` stand for those builds.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(REPRISE);
+        command.args(words.split_whitespace().map(|word| match word {
+            "CLEAN" => &*CLEAN,
+            "BUGGY" => &*BUGGY,
+            word => word,
+        }));
+        command.current_dir(self.0.path()).env_clear().env("PATH", self.0.path());
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn start(&self, words: &str) -> Running {
+        Running::start(&mut self.command(words))
+    }
+
+    pub fn run(&self, words: &str) -> Reply {
+        self.start(words).finish()
+    }
+
+    /// Runs a command that must exit with `status`, and gives its JSON.
+    #[track_caller]
+    pub fn json(&self, status: i32, words: &str) -> Value {
+        self.run(&format!("{words} --json")).json(status)
+    }
+
+    /// How many processes are running builds from this work directory's state directory.
+    pub fn build_processes(&self) -> usize {
+        let workdir = self.0.path().canonicalize().unwrap();
+        let processes = std::fs::read_dir("/proc").unwrap().flatten();
+        let programs = processes.filter_map(|process| process.path().join("exe").read_link().ok());
+        programs.filter(|program| program.starts_with(&workdir)).count()
+    }
+}
+
+/// A driver that is killed if its test ends first.
+pub struct Running(pub Option<Child>);
+
+impl Running {
+    pub fn start(command: &mut Command) -> Running {
+        Running(Some(command.spawn().unwrap()))
+    }
+
+    pub fn signal(&self, signal: nix::sys::signal::Signal) {
+        let pid = self.0.as_ref().unwrap().id().cast_signed();
+        nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid), signal).unwrap();
+    }
+
+    pub fn finish(mut self) -> Reply {
+        Reply(self.0.take().unwrap().wait_with_output().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some(mut child) = self.0.take() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
+
+pub struct Reply(Output);
+
+impl Reply {
+    /// Standard output, given the exit status that there must have been.
+    #[track_caller]
+    pub fn text(&self, status: i32) -> String {
+        let text = String::from_utf8_lossy(&self.0.stdout);
+        assert_eq!(self.0.status.code(), Some(status), "{text}\n{}", self.errors());
+        text.into()
+    }
+
+    #[track_caller]
+    pub fn json(&self, status: i32) -> Value {
+        let json: Value = serde_json::from_str(self.text(status).lines().last().unwrap()).unwrap();
+        assert!(json.is_object());
+        json
+    }
+
+    pub fn errors(&self) -> String {
+        String::from_utf8_lossy(&self.0.stderr).into()
+    }
+}
+
+#[track_caller]
+pub fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+#[track_caller]
+pub fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+#[track_caller]
+pub fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+/// The limit is only there so that a broken driver fails the test instead of hanging it.
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(120), "it never happened");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -1,0 +1,243 @@
+//! Turning a process's final message into a failure.
+
+use super::recording::Recording;
+use crate::runner::build::{Frame, Symbols, is_of_tester};
+use reprise_plan::protocol::{Cause, Death, Leak, RAISED_AT};
+use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
+use std::collections::BTreeMap;
+
+/// The property of a run that allocated too much.
+pub const MEMORY: &str = "memory";
+/// The property of a run that used up its CPU time.
+pub const SPIN: &str = "spin";
+
+/// What the paths of other crates' sources start with, in a build.
+const DEPENDENCIES: &str = "/deps/";
+const BACKTRACE_LINES_MAX: usize = 16;
+const SYMPTOM_CHARS_MAX: usize = 100;
+
+pub fn explained(crash: &Death<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
+    let Death { cause, detail, .. } = crash;
+    let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
+    let handler = recording.last();
+    let frames = backtrace(symbols.frames(&crash.frames));
+    let site = match cause {
+        Cause::StackOverflow => commonest(&frames),
+        _ => innermost(&frames),
+    };
+    // A symptom leaves out the line, so that it outlasts edits.
+    let place = site.map_or(name(&handler), |site| format!("{} ({})", site.function, site.file));
+    // The compiler merges calls that panic, and a backtrace then has no line for them.
+    let own = Some(raised_at).filter(|place| !place.starts_with('/'));
+    let source = own.map(String::from).or(site.map(Frame::place));
+    let line = source.map_or(String::new(), |source| format!(" at {source}"));
+    let during = during(&handler);
+
+    let (kind, property) = classify(*cause);
+    let (symptom, summary) = match cause {
+        Cause::Panic => {
+            let first_line = detail.lines().next().unwrap_or_default();
+            let message = without_values(first_line);
+            match place_in_dependency(raised_at, &frames) {
+                Some(inner) => (
+                    format!("{message} at {inner}, called from {place}"),
+                    format!("A panic at {inner}, from a call{line}, {during}: {first_line}"),
+                ),
+                None => (
+                    format!("{message} in {place}"),
+                    format!("A panic{line}, {during}: {first_line}"),
+                ),
+            }
+        }
+        Cause::Segfault | Cause::Signal | Cause::Exit => (
+            format!("{detail} in {place}"),
+            format!("The process was ended by {detail}{line}, {during}."),
+        ),
+        Cause::StackOverflow | Cause::Memory | Cause::Output | Cause::Blocked => {
+            (format!("{detail} in {place}"), format!("The run {detail}{line}, {during}."))
+        }
+        // Where in its loop the handler was interrupted is a matter of chance.
+        Cause::Spin => (
+            format!("{} {detail}", name(&handler)),
+            format!("The run used up its CPU time {during}, and was stopped{line}."),
+        ),
+        Cause::Standstill | Cause::Storm => {
+            let busiest = recording.busiest().unwrap_or_default();
+            let summary = format!("Stopped because {detail}. The commonest was the {busiest}.");
+            (format!("{busiest} runs without end"), summary)
+        }
+        Cause::Leak(leak) => {
+            let what = describe(*leak).1;
+            (format!("{detail} in {place}"), format!("The code{line} {what} ({detail}), {during}."))
+        }
+    };
+
+    let mut evidence: Vec<String> = detail.lines().skip(1).map(String::from).collect();
+    if !matches!(cause, Cause::Standstill | Cause::Storm) {
+        evidence.extend(listed(&frames));
+    }
+    let output = String::from_utf8_lossy(&crash.output);
+    let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
+    evidence.extend_from_slice(&printed[printed.len().saturating_sub(5)..]);
+    Failure { evidence, ..failure(kind, property, symptom, summary, handler) }
+}
+
+/// The file and line of a panic, if a dependency raised it. One call into a dependency can reach
+/// many bugs, and its lines do not move when the workspace is edited.
+fn place_in_dependency(raised_at: &str, frames: &[Frame]) -> Option<String> {
+    // The standard library may raise a panic in its own name, on its caller's behalf.
+    let is_standard = raised_at.starts_with('/') && !raised_at.starts_with(DEPENDENCIES);
+    let place = if is_standard { frames.first()?.place() } else { raised_at.into() };
+    place.strip_prefix(DEPENDENCIES).map(String::from)
+}
+
+/// For a process that ends without a word, in the same place each time.
+pub fn unexplained(status: &str, recording: &Recording) -> Failure {
+    let handler = recording.last();
+    let symptom = format!("{status} in {}", name(&handler));
+    let summary = format!("The process ended with {status}, {}.", during(&handler));
+    failure(FailureKind::Crash, "exit", symptom, summary, handler)
+}
+
+/// A failure that is placed at `handler`.
+pub fn failure(
+    kind: FailureKind,
+    property: &str,
+    symptom: String,
+    summary: String,
+    handler: Option<HandlerInfo>,
+) -> Failure {
+    let nodes = match handler {
+        Some(HandlerInfo { actor: Actor::Node(node), .. }) => vec![node],
+        _ => Vec::new(),
+    };
+    let events = handler.iter().map(|handler| handler.number).collect();
+    let (property, at) = (property.into(), handler.as_ref().map(|handler| handler.at));
+    Failure { kind, property, symptom, summary, evidence: Vec::new(), nodes, events, at, handler }
+}
+
+fn classify(cause: Cause) -> (FailureKind, &'static str) {
+    match cause {
+        Cause::Panic => (FailureKind::Crash, "panic"),
+        Cause::Segfault => (FailureKind::Crash, "segfault"),
+        Cause::Signal => (FailureKind::Crash, "signal"),
+        Cause::StackOverflow => (FailureKind::Crash, "stack_overflow"),
+        Cause::Exit => (FailureKind::Crash, "exit"),
+        Cause::Memory => (FailureKind::Crash, MEMORY),
+        Cause::Output => (FailureKind::Crash, "output"),
+        Cause::Spin => (FailureKind::Hang, SPIN),
+        Cause::Blocked => (FailureKind::Hang, "blocked"),
+        Cause::Standstill => (FailureKind::Hang, "standstill"),
+        Cause::Storm => (FailureKind::Hang, "event_storm"),
+        Cause::Leak(leak) => (FailureKind::Nondeterminism, describe(leak).0),
+    }
+}
+
+/// A leak's property, and what the code did.
+fn describe(leak: Leak) -> (&'static str, &'static str) {
+    match leak {
+        Leak::Clock => ("clock", "read a real clock"),
+        Leak::Entropy => ("entropy", "drew real randomness, as a new HashMap or HashSet does"),
+        Leak::Thread => ("thread", "started a real thread"),
+        Leak::File => ("file", "used a real file"),
+        Leak::Socket => ("socket", "used the real network"),
+        Leak::Environment => ("environment", "consulted the machine's environment"),
+        Leak::Process => ("process", "depended on a real process"),
+        Leak::Sleep => ("sleep", "waited in real time"),
+        Leak::FloatingPoint => ("floating_point", "used mathematics that varies by processor"),
+        Leak::SystemCall => ("system_call", "called the operating system"),
+    }
+}
+
+fn name(handler: &Option<HandlerInfo>) -> String {
+    handler.as_ref().map_or("the setup".into(), HandlerInfo::name)
+}
+
+fn during(handler: &Option<HandlerInfo>) -> String {
+    handler.as_ref().map_or("before the first event".into(), |handler| format!("in {handler}"))
+}
+
+/// Leaves out the standard library, and the build's own frames at both ends.
+pub fn backtrace(mut frames: Vec<Frame>) -> Vec<Frame> {
+    let hidden = ["/rustc/", "/rust/deps/", "library/"];
+    frames.retain(|Frame { file, .. }| {
+        let is_server = is_of_tester(file) && file.contains("/src/build/");
+        !is_server && !hidden.iter().any(|prefix| file.starts_with(prefix))
+    });
+    frames
+}
+
+/// The innermost call, preferring the workspace's own to a dependency's.
+pub fn innermost(frames: &[Frame]) -> Option<&Frame> {
+    frames.iter().find(|frame| is_in_workspace(frame)).or(frames.first())
+}
+
+/// A backtrace as lines of evidence.
+pub fn listed(frames: &[Frame]) -> impl Iterator<Item = String> {
+    frames.iter().take(BACKTRACE_LINES_MAX).map(|frame| format!("in {frame}"))
+}
+
+pub fn is_in_workspace(frame: &Frame) -> bool {
+    !frame.file.starts_with('/')
+}
+
+/// The function that recurses, since the innermost one is a matter of chance.
+fn commonest(frames: &[Frame]) -> Option<&Frame> {
+    let mut counts = BTreeMap::new();
+    for frame in frames {
+        counts.entry((&frame.file, &frame.function)).or_insert((0, frame)).0 += 1;
+    }
+    let most = counts.values().map(|&(count, _)| count).max()?;
+    // The backtrace may end anywhere in a cycle of functions, so near ties go by name.
+    let leaders = counts.into_values().filter(|&(count, _)| count * 2 > most);
+    leaders.map(|(_, frame)| frame).min_by_key(|frame| !is_in_workspace(frame))
+}
+
+/// Blanks out numbers, addresses, quoted text and lists, which differ from seed to seed.
+fn without_values(message: &str) -> String {
+    let mut general = String::new();
+    let mut rest = message;
+    while let Some(first) = rest.chars().next() {
+        let through = |end: char| rest[1..].find(end).map_or(rest.len(), |place| place + 2);
+        let word = rest.find(|letter: char| !letter.is_alphanumeric()).unwrap_or(rest.len());
+        let is_number = rest[..word].contains(|letter: char| letter.is_ascii_digit())
+            || word >= 8 && rest[..word].bytes().all(|letter| letter.is_ascii_hexdigit());
+        let (length, blank) = match first {
+            '"' => (through('"'), true),
+            '[' => (rest.rfind(']').map_or(rest.len(), |place| place + 1), true),
+            _ => (word.max(first.len_utf8()), is_number),
+        };
+        if blank {
+            // A sign, a fraction or a run of numbers comes to one blank.
+            let before = general.trim_end_matches(['-', '.', ',', ' ']);
+            let kept = before.strip_suffix('#').unwrap_or(general.trim_end_matches('-'));
+            general.truncate(kept.len());
+        }
+        general.push_str(if blank { "#" } else { &rest[..length] });
+        rest = &rest[length..];
+    }
+    general.chars().take(SYMPTOM_CHARS_MAX).collect()
+}
+
+#[test]
+fn panics_that_differ_only_in_particulars_look_alike() {
+    for (message, general) in [
+        ("the len is 3 but the index is 17", "the len is # but the index is #"),
+        ("n3 lost 0x7ffe1c at -1.5ms", "# lost # at #"),
+        (r#"no key "apple" in [[1, 2], [3]], é"#, "no key # in #, é"),
+        ("bad checksum deadbeefcafe for {1, 2, 3}", "bad checksum # for {#}"),
+    ] {
+        assert_eq!(without_values(message), general);
+    }
+}
+
+#[test]
+fn a_panic_in_a_dependency_is_placed_at_the_dependencys_line() {
+    let frame = |file: &str| [Frame { function: "step".into(), file: file.into(), line: 7 }];
+    let (own, other) = (frame("src/node.rs"), frame("/deps/raft/src/log.rs"));
+    let place = |raised_at, frames| place_in_dependency(raised_at, frames).unwrap_or_default();
+    assert_eq!(place("/deps/raft/src/log.rs:292", &other), "raft/src/log.rs:292");
+    assert_eq!(place("/rustc/library/core/src/slice.rs:9", &other), "raft/src/log.rs:7");
+    assert_eq!(place("/rustc/library/core/src/slice.rs:9", &own), "");
+    assert_eq!(place("src/node.rs:7", &other), "");
+}

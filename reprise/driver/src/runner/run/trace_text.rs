@@ -1,0 +1,56 @@
+//! Comparing the words of two traces.
+//!
+//! Formatting log lines and descriptions on every run would cost too much, so the hash does not
+//! cover them. A leak there changes no verdict, but a replay would not be byte for byte the same.
+
+use super::RunError;
+use super::check::Check;
+use super::diff::show_both;
+use super::mismatch::mismatch;
+use super::process::misunderstood;
+use super::runner::FRESH;
+use reprise_plan::protocol::Tracing;
+use reprise_plan::{Failure, HandlerInfo, TraceEvent, TraceOptions};
+use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+
+impl Check<'_> {
+    /// Traces the run in a fresh process and in a used one, and compares the two line by line.
+    pub fn compare_trace_text(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
+        match self.compare_through_a_file(used) {
+            // It is only a sample, which a full temporary directory should not end a hunt for.
+            Err(RunError::Trace(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    fn compare_through_a_file(&mut self, used: usize) -> Result<Option<Failure>, RunError> {
+        let everything = || Tracing::Send(TraceOptions::default());
+        // A trace can run to a hundred megabytes.
+        let mut spool = BufWriter::new(tempfile::tempfile().map_err(RunError::Trace)?);
+        self.attempt(FRESH, everything(), &mut |line| {
+            spool.write_all(line).map_err(RunError::Trace)
+        })?;
+        spool.rewind().map_err(RunError::Trace)?;
+
+        let mut spool = BufReader::new(spool.get_ref());
+        let (mut expected, mut difference) = (Vec::new(), None);
+        self.attempt(used, everything(), &mut |line| {
+            expected.clear();
+            spool.read_until(b'\n', &mut expected).map_err(RunError::Trace)?;
+            if difference.is_none() && !expected.is_empty() && expected != line {
+                let parse =
+                    |line| serde_json::from_slice::<TraceEvent>(line).map_err(misunderstood);
+                difference = Some([parse(&expected)?, parse(line)?]);
+            }
+            Ok(())
+        })?;
+
+        Ok(difference.map(|[one, other]| {
+            let TraceEvent { number, at, actor, kind, label, cause, .. } = one.clone();
+            let handler = HandlerInfo { number, at, actor, kind, label, cause };
+            let summary = format!("Two traces of one plan first differed in {handler}.");
+            let failure = mismatch("the words of the trace".into(), summary, Some(handler));
+            Failure { evidence: show_both(&one, &other), ..failure }
+        }))
+    }
+}

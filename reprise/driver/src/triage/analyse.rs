@@ -1,0 +1,62 @@
+//! Shrinking a failure for a finding.
+
+use crate::triage::shrink::is_runaway;
+use crate::triage::{FailureType, Oracle, TriageError, Variations, shrink};
+use reprise_plan::{Failure, Plan};
+use serde::{Deserialize, Serialize};
+
+/// A failure that has been shrunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShrunkFailure {
+    /// The shrunk plan.
+    pub plan: Plan,
+    /// How it fails.
+    pub failure: Failure,
+    /// How a later build is tested for the same bug.
+    #[serde(default)]
+    pub variations: Variations,
+    /// The number of faults before shrinking.
+    pub faults_before: usize,
+    /// Whether shrinking went on until nothing more could be removed.
+    pub minimal: bool,
+}
+
+/// Shrinks a failing plan, and finds variations of it that fail too. If the oracle is stopped
+/// midway, the result is what is known so far.
+pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, TriageError> {
+    let plan = &reporting_its_failure(oracle, plan)?;
+    let shrunk = shrink(oracle, plan)?;
+    let failure_type = FailureType::of(&shrunk.failure);
+    // A run that exhausts its memory or CPU time is too slow to be varied.
+    let variations = match is_runaway(&failure_type) {
+        true => Variations::default(),
+        // The longer plan is the likelier to fail under other luck, but also to meet another bug.
+        false => {
+            match Variations::find(oracle, &[&shrunk.unthinned, &shrunk.trimmed], &failure_type) {
+                Err(TriageError::Stopped) => Variations::default(),
+                found => found?,
+            }
+        }
+    };
+    Ok(ShrunkFailure {
+        variations,
+        faults_before: plan.faults.len(),
+        minimal: shrunk.minimal,
+        plan: shrunk.plan,
+        failure: shrunk.failure,
+    })
+}
+
+/// The plan, changed to report its failure if that is one which it ignores.
+fn reporting_its_failure(oracle: &dyn Oracle, plan: &Plan) -> Result<Plan, TriageError> {
+    let mut plan = plan.clone();
+    if !plan.report.ignore.is_empty() {
+        let run = oracle.run(&plan)?;
+        if let Some(ignored) =
+            run.outcome.and_then(|it| it.ignored).filter(|_| run.failure.is_none())
+        {
+            plan.report.stop_ignoring(&ignored.property, &ignored.symptom);
+        }
+    }
+    Ok(plan)
+}

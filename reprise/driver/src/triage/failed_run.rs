@@ -1,0 +1,104 @@
+//! What a failing run says about the circumstances of its failure.
+
+use crate::runner::Run;
+use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+
+/// What went wrong, free of keys, node numbers, times and addresses.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FailureType {
+    /// Violation, crash, hang or nondeterminism.
+    pub kind: FailureKind,
+    /// The broken property, or the way of dying.
+    pub property: String,
+    /// The way in which it broke, or the source of the crash.
+    pub symptom: String,
+}
+
+impl FailureType {
+    /// The failure type of a failure.
+    pub fn of(failure: &Failure) -> FailureType {
+        FailureType {
+            kind: failure.kind,
+            property: failure.property.clone(),
+            symptom: failure.symptom.clone(),
+        }
+    }
+}
+
+impl fmt::Display for FailureType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.property, self.symptom)
+    }
+}
+
+/// The names of the probes that a run hit.
+pub(crate) fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
+    let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
+    let probes = catalog.probes.iter().zip(hits);
+    probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
+}
+
+/// A failing run.
+#[derive(Clone, Copy)]
+pub(crate) struct FailedRun<'a> {
+    pub run: &'a Run,
+    pub failure: &'a Failure,
+}
+
+/// A probe's last hit in a failing run.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ProbeHit {
+    /// The probe's place in the catalog.
+    pub probe: usize,
+    /// How often the run hit it.
+    pub hits: u32,
+    /// When it last did.
+    pub last: Span,
+}
+
+impl<'a> FailedRun<'a> {
+    /// `None` for a pass.
+    pub fn of(run: &'a Run) -> Option<FailedRun<'a>> {
+        Some(FailedRun { run, failure: run.failure.as_ref()? })
+    }
+
+    pub fn failure_type(&self) -> FailureType {
+        FailureType::of(self.failure)
+    }
+
+    /// When the failure became visible.
+    pub fn at(&self) -> Span {
+        self.failure.at.unwrap_or(self.run.simulated)
+    }
+
+    /// The latest time at which the harm can have been done.
+    pub fn onset(&self, plan: &Plan) -> Span {
+        self.at().min(plan.calm_at)
+    }
+
+    /// What each fault did. Empty if the run died without saying.
+    pub fn effects(&self) -> &'a [FaultEffect] {
+        self.run.outcome.as_ref().map_or(&[], |outcome| &outcome.faults)
+    }
+
+    /// Every probe that was hit. Empty if the run died without saying.
+    pub fn probe_hits(&self) -> impl Iterator<Item = ProbeHit> + 'a {
+        self.run.outcome.iter().flat_map(|outcome| {
+            let probes = outcome.probe_hits.iter().zip(&outcome.probe_last_hit).enumerate();
+            probes.filter_map(|(probe, (&hits, &last))| Some(ProbeHit { probe, hits, last: last? }))
+        })
+    }
+}
+
+impl ProbeHit {
+    /// Roughly the chance, in thousandths, that a probe hit this often would by mere coincidence
+    /// have been hit this close to `moment`. It needs no knowledge of the system's time scales.
+    pub fn coincidence(&self, moment: Span) -> u64 {
+        let distance = self.last.as_micros().abs_diff(moment.as_micros());
+        let length = self.last.max(moment).as_micros().max(1);
+        (distance.saturating_mul(1_000).saturating_mul(self.hits.into()) / length).min(1_000)
+    }
+}

@@ -1,0 +1,150 @@
+//! Whether a smaller plan's failure is still the same bug.
+//!
+//! Two bugs can have one symptom, and a shrinker makes hundreds of runs, each a chance for the
+//! commoner bug to show. So a failure also has to pass most of the same *key probes*: probes that
+//! came closer to the first failure than coincidence explains, weighted by how rare they were in
+//! that run. Some will be irrelevant. They are forgiven when the failure is seen at the same instant
+//! on the same nodes without them, unless new ones took their place, which is how another bug looks.
+//!
+//! Two signs of another bug are sharper than that: a summary in other words, and a new probe whose
+//! only hit is at the very instant of the failure.
+
+use super::runaway::is_growth;
+use crate::triage::FailureType;
+use crate::triage::failed_run::{FailedRun, ProbeHit};
+use crate::triage::wording::Wording;
+use reprise_plan::{NodeId, Plan, Seed, Span};
+use std::collections::BTreeSet;
+
+/// A probe is a key probe if the chance of coincidence, in thousandths, is below this.
+const KEY_PROBE_COINCIDENCE: u64 = 100;
+/// Failures this close in time, under the same luck, are one and the same.
+const SAME_INSTANT: Span = Span::millis(100);
+/// Added to the distance within which a key probe must lie.
+const SLACK: Span = Span::secs(3);
+/// The weight of a probe that was hit once.
+const WEIGHT_MAX: u32 = 1_000;
+
+/// How much of the evidence must agree, in percent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Strictness {
+    /// Most of it.
+    Strict = 55,
+    /// Some of it. For the few runs that decide whether a plan is minimal.
+    Lenient = 34,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct SameBugTest {
+    key_probes: Vec<KeyProbe>,
+    /// The probes that the first failing run hit at any time.
+    initial_probes: Vec<usize>,
+    /// The probes that accepted failures hit at their very instant.
+    at_the_instant: BTreeSet<usize>,
+    /// The last failure that was accepted.
+    latest: FailureContext,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct KeyProbe {
+    probe: usize,
+    within: Span,
+    weight: u32,
+}
+
+#[derive(Clone, Debug)]
+struct FailureContext {
+    failure_type: FailureType,
+    luck: Seed,
+    at: Span,
+    onset: Span,
+    nodes: Vec<NodeId>,
+    probe_hits: Vec<ProbeHit>,
+    wording: Wording,
+}
+
+impl FailureContext {
+    fn of(plan: &Plan, failed_run: FailedRun<'_>) -> FailureContext {
+        FailureContext {
+            failure_type: failed_run.failure_type(),
+            luck: plan.luck,
+            at: failed_run.at(),
+            onset: failed_run.onset(plan),
+            nodes: failed_run.failure.nodes.clone(),
+            probe_hits: failed_run.probe_hits().collect(),
+            wording: Wording::of(failed_run.failure),
+        }
+    }
+
+    fn key_probes(&self) -> impl Iterator<Item = KeyProbe> {
+        let close = |it: &&ProbeHit| it.coincidence(self.onset) < KEY_PROBE_COINCIDENCE;
+        self.probe_hits.iter().filter(close).map(|hit| KeyProbe {
+            probe: hit.probe,
+            within: self.onset.saturating_sub(hit.last) * 4 + SLACK,
+            weight: WEIGHT_MAX / hit.hits.clamp(1, WEIGHT_MAX),
+        })
+    }
+
+    fn passes(&self, key_probe: &KeyProbe) -> bool {
+        let near = |it: &ProbeHit| self.onset <= it.last + key_probe.within;
+        self.probe_hits.iter().any(|it| it.probe == key_probe.probe && near(it))
+    }
+
+    /// The probes whose only hit came at the instant of the failure.
+    fn probes_at_the_instant(&self) -> impl Iterator<Item = usize> {
+        self.probe_hits.iter().filter(|it| it.last == self.at && it.hits == 1).map(|it| it.probe)
+    }
+
+    fn coincides_with(&self, other: &FailureContext) -> bool {
+        let apart = self.at.max(other.at) - self.at.min(other.at);
+        self.luck == other.luck && self.nodes == other.nodes && apart <= SAME_INSTANT
+    }
+}
+
+impl SameBugTest {
+    /// Accepts any failure of the same failure type that shows no sharp sign of another bug.
+    pub fn by_failure_type(plan: &Plan, failed_run: FailedRun<'_>) -> SameBugTest {
+        let initial_probes = failed_run.probe_hits().map(|hit| hit.probe).collect();
+        let latest = FailureContext::of(plan, failed_run);
+        let at_the_instant = latest.probes_at_the_instant().collect();
+        SameBugTest { key_probes: Vec::new(), initial_probes, at_the_instant, latest }
+    }
+
+    /// From now on, holds failures to the key probes of the latest.
+    pub fn fix_key_probes(&mut self) {
+        self.key_probes = self.latest.key_probes().collect();
+    }
+
+    pub fn accepts(&self, plan: &Plan, failed_run: FailedRun<'_>, strictness: Strictness) -> bool {
+        let context = FailureContext::of(plan, failed_run);
+        let is_new = |probe| !self.at_the_instant.contains(&probe);
+        if context.wording.differs_from(&self.latest.wording)
+            || !context.coincides_with(&self.latest) && context.probes_at_the_instant().any(is_new)
+        {
+            return false;
+        }
+        let (mut kept, mut lost) = (0, 0);
+        for key_probe in &self.key_probes {
+            *if context.passes(key_probe) { &mut kept } else { &mut lost } += key_probe.weight;
+        }
+        // In a short run every probe is rare, so newcomers count only as far as they replace.
+        let is_novel = |key_probe: &KeyProbe| !self.initial_probes.contains(&key_probe.probe);
+        let gained: u32 = context.key_probes().filter(is_novel).map(|it| it.weight).sum();
+        let replaced = gained.min(lost);
+        let is_same_instant = replaced == 0 && context.coincides_with(&self.latest);
+        let against = if is_same_instant { 0 } else { lost + replaced };
+        let failure_types = [&context.failure_type, &self.latest.failure_type];
+        (failure_types[0] == failure_types[1] || failure_types.into_iter().all(is_growth))
+            && 100 * kept >= strictness as u32 * (kept + against)
+    }
+
+    /// Follows the failure to an accepted plan.
+    pub fn follow(&mut self, plan: &Plan, failed_run: FailedRun<'_>) {
+        let context = FailureContext::of(plan, failed_run);
+        if context.coincides_with(&self.latest) {
+            self.key_probes.retain(|it| context.passes(it) || !self.latest.passes(it));
+        }
+        self.at_the_instant.extend(context.probes_at_the_instant());
+        self.latest = context;
+    }
+}

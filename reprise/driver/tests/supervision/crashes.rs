@@ -1,0 +1,169 @@
+//! Each way of dying is a result for that seed alone.
+
+use super::*;
+use reprise_driver::runner::FailureKind::{self, Crash, Hang};
+use reprise_plan::Actor;
+use rustix::process::{Pid, Signal, kill_process};
+use std::time::Duration;
+
+/// Checks all that is promised of any crash, and returns the failure.
+fn dies(build: &Build, mishap: &str, kind: FailureKind, property: &str) -> Failure {
+    let mut runner = runner(build);
+    let neighbours = |runner: &mut Runner| [1, 2, 3].map(|seed| check_seed(runner, seed).outcome);
+    let before = neighbours(&mut runner);
+
+    let plan = plan_with(&mut runner, 7, mishap);
+    let run = runner.check(&Input::Plan(&plan)).unwrap();
+    let failure = run.failure.expect("a death is never a pass");
+    assert_eq!((failure.kind, failure.property.as_str()), (kind, property), "{failure:#?}");
+    assert!(run.replayed && run.outcome.is_none());
+    assert_eq!(neighbours(&mut runner), before);
+
+    // The trace replays up to the start of the fatal handler.
+    let (mut count, mut hash) = (0, None);
+    let note = |event: TraceEvent| (count, hash) = (count + 1, Some(event.hash));
+    let traced = runner.trace(&Input::Plan(&plan), &TraceOptions::default(), note).unwrap();
+    assert_eq!((count, hash), (run.events, Some(run.trace_hash)));
+    assert_eq!(failure.handler.as_ref().unwrap().number, count);
+    assert_eq!(traced.failure.unwrap().symptom, failure.symptom);
+    failure
+}
+
+/// As [`dies`], for a crash that happens inside the mishap's own function.
+fn dies_on_the_spot(mishap: &str, kind: FailureKind, property: &str) -> Failure {
+    let failure = dies(&TESTBED, mishap, kind, property);
+    assert_points_into(&failure, mishap);
+    let handler = failure.handler.as_ref().unwrap();
+    assert!(matches!(handler.actor, Actor::Node(_)) && handler.label == "Copy", "{handler}");
+    failure
+}
+
+#[test]
+fn a_panic_is_a_crash_whose_symptom_hides_numbers_and_addresses() {
+    let failure = dies_on_the_spot("die_by_panic", Crash, "panic");
+    assert!(failure.symptom.starts_with("ticket # at # is unlucky"), "{}", failure.symptom);
+    assert!(failure.summary.contains(" at 0x"), "{}", failure.summary);
+}
+
+#[test]
+fn a_segfault_is_a_crash() {
+    let failure = dies(&UNSAFE, "die_by_segfault", Crash, "segfault");
+    assert!(failure.symptom.contains("die_by_segfault"), "{failure:#?}");
+}
+
+#[test]
+fn a_crash_that_leaves_no_message_still_names_its_handler() {
+    let mut runner = runner(&UNSAFE);
+    let plan = plan_with(&mut runner, 7, "die_silently");
+    let failure = runner.check(&Input::Plan(&plan)).unwrap().failure.unwrap();
+    assert_eq!((failure.kind, failure.handler.unwrap().label.as_str()), (Crash, "Copy"));
+}
+
+#[test]
+fn an_abort_is_a_crash() {
+    dies_on_the_spot("die_by_abort", Crash, "signal");
+}
+
+#[test]
+fn a_stack_overflow_is_a_crash() {
+    dies_on_the_spot("die_by_stack_overflow", Crash, "stack_overflow");
+}
+
+#[test]
+fn an_early_exit_is_a_crash_even_with_status_zero() {
+    let failure = dies_on_the_spot("die_by_exit", Crash, "exit");
+    assert_eq!(failure.evidence.last().unwrap(), "printed: all is well");
+}
+
+#[test]
+fn too_much_output_is_a_crash() {
+    dies_on_the_spot("die_by_output", Crash, "output");
+}
+
+#[test]
+fn allocating_without_end_is_a_crash() {
+    dies_on_the_spot("die_by_memory", Crash, "memory");
+}
+
+#[test]
+fn allocating_without_end_from_the_c_library_is_a_crash() {
+    let limits = Limits { memory_bytes: 16 << 20, handler_cpu_ms: 60_000, ..Limits::default() };
+    let mut runner = Runner::new(&UNSAFE).with_limits(limits);
+    let plan = plan_with(&mut runner, 7, "die_by_c_memory");
+    let failure = runner.run(&Input::Plan(&plan)).unwrap().failure.unwrap();
+    assert_eq!((failure.kind, failure.property.as_str()), (Crash, "memory"));
+}
+
+#[test]
+fn spinning_in_a_handler_is_a_hang() {
+    let failure = dies(&TESTBED, "die_by_spin", Hang, "spin");
+    assert!(failure.symptom.starts_with("node handler of message Copy"), "{failure:#?}");
+}
+
+#[test]
+fn blocking_for_ever_is_a_hang() {
+    dies_on_the_spot("die_by_deadlock", Hang, "blocked");
+}
+
+#[test]
+fn endless_events_at_one_instant_are_a_hang() {
+    dies(&TESTBED, "die_by_standstill", Hang, "standstill");
+}
+
+#[test]
+fn endless_events_while_time_creeps_on_are_a_hang() {
+    dies(&TESTBED, "die_by_event_storm", Hang, "event_storm");
+}
+
+#[test]
+fn printing_cannot_corrupt_a_result() {
+    let mut runner = runner(&TESTBED);
+    let plan = plan_with(&mut runner, 7, "chatter");
+    assert_eq!(runner.check(&Input::Plan(&plan)).unwrap().failure, None);
+}
+
+/// Traces a long run, and has `meddle` at its process while the trace is still coming.
+fn survives(meddle: impl Fn(Pid)) {
+    let mut runner = runner(&TESTBED);
+    let mut plan = runner.expand(Seed(7), None).unwrap();
+    plan.workload.rate = 500;
+    let (expected, expected_events) = trace(&mut runner, &plan);
+
+    let mut runner = super::runner(&TESTBED);
+    let mut events = Vec::new();
+    let run = runner.trace(&Input::Plan(&plan), &TraceOptions::default(), |event| {
+        if event.number == 100 {
+            let children = std::fs::read_to_string("/proc/thread-self/children").unwrap();
+            meddle(
+                Pid::from_raw(
+                    children.split(' ').rfind(|id| !id.is_empty()).unwrap().parse().unwrap(),
+                )
+                .unwrap(),
+            );
+        }
+        events.push(event);
+    });
+    assert_eq!(run.unwrap().outcome, expected.outcome);
+    assert!(events == expected_events);
+}
+
+#[test]
+fn a_paused_process_is_not_a_hang() {
+    survives(|process| {
+        kill_process(process, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_secs(2));
+        kill_process(process, Signal::CONT).unwrap();
+    });
+}
+
+#[test]
+fn a_slow_reader_of_the_trace_is_not_a_hang() {
+    survives(|_| std::thread::sleep(Duration::from_secs(2)));
+}
+
+#[test]
+fn a_kill_from_outside_is_not_blamed_on_the_seed() {
+    for signal in [Signal::KILL, Signal::TERM, Signal::SEGV] {
+        survives(|process| kill_process(process, signal).unwrap());
+    }
+}

@@ -1,0 +1,125 @@
+//! A system that has asked for it gets entropy and the time from the run.
+
+use super::nondeterminism::TRAPPED;
+use super::*;
+use reprise_plan::{Effect, Window};
+use std::collections::BTreeSet;
+
+static ANSWERED: LazyLock<Build> = LazyLock::new(|| cache().make(&source(&["answered"])).unwrap());
+
+const DRAWS: [&str; 7] = [
+    "draw_hash_order",
+    "draw_old_rand",
+    "draw_rand",
+    "draw_fastrand",
+    "draw_getrandom",
+    "draw_device",
+    "draw_raw",
+];
+
+fn quiet_plan(runner: &mut Runner, switch: &str) -> Plan {
+    Plan { faults: Vec::new(), ..plan_with(runner, 7, switch) }
+}
+
+/// The numbers that the mishap sent, with when.
+fn numbers(runner: &mut Runner, plan: &Plan) -> Vec<(u64, u64)> {
+    let (run, events) = trace(runner, plan);
+    assert_eq!(run.failure, None);
+    let number = |event: &TraceEvent| {
+        event.effects.iter().find_map(|effect| match effect {
+            Effect::Sent { detail, .. } => Some((event.at.as_micros(), detail.parse().ok()?)),
+            _ => None,
+        })
+    };
+    events.iter().filter_map(number).collect()
+}
+
+#[test]
+fn every_os_call_gets_the_same_answer_whatever_the_process_has_run_before() {
+    let mut runner = runner(&ANSWERED);
+    for switch in DRAWS.into_iter().chain(["read_clocks", "fill_table_once"]) {
+        let profile = format!("settings.{switch} = 1");
+        for seed in 0..12 {
+            let run = runner.check(&Input::seed(Seed(seed), Some(&profile))).unwrap();
+            assert_eq!(run.failure, None, "{switch}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn draws_differ_from_handler_to_handler_and_with_luck() {
+    let mut runner = runner(&ANSWERED);
+    for switch in DRAWS {
+        let mut plan = quiet_plan(&mut runner, switch);
+        let mut distinct = |plan: &Plan| -> BTreeSet<u64> {
+            numbers(&mut runner, plan).into_iter().map(|(_, number)| number).collect()
+        };
+        let first = distinct(&plan);
+        plan.luck.0 += 1;
+        assert!(first.len() > 50 && first.is_disjoint(&distinct(&plan)), "{switch}");
+    }
+}
+
+#[test]
+fn fewer_draws_early_in_a_run_leave_the_later_ones_as_they_were() {
+    let mut runner = runner(&ANSWERED);
+    for switch in ["draw_hash_order", "draw_old_rand", "draw_rand"] {
+        let mut plan = quiet_plan(&mut runner, switch);
+        let all = numbers(&mut runner, &plan);
+        let second_half = Window { from: plan.calm_at / 2, until: plan.calm_at };
+        plan.workload.only_during = Some(vec![second_half]);
+        let fewer = numbers(&mut runner, &plan);
+        let kept = fewer.iter().filter(|number| all.contains(number)).count();
+        assert!(fewer.len() < all.len() && kept * 2 > fewer.len(), "{switch}: {kept} kept");
+    }
+}
+
+#[test]
+fn a_draw_is_in_the_trace_and_its_hash() {
+    let mut runner = runner(&ANSWERED);
+    let plan = quiet_plan(&mut runner, "draw_getrandom");
+    let is_draw =
+        |it: &Effect| matches!(it, Effect::Call(call) if call.contains("16 random bytes"));
+    assert!(trace(&mut runner, &plan).1.iter().any(|event| event.effects.iter().any(is_draw)));
+
+    // These two send the same, and differ only in drawing.
+    let hashes = ["chatter", "draw_in_vain"].map(|switch| {
+        let plan = quiet_plan(&mut runner, switch);
+        runner.run(&Input::Plan(&plan)).unwrap().outcome.unwrap().trace_hash
+    });
+    assert_ne!(hashes[0], hashes[1]);
+}
+
+#[test]
+fn a_run_by_hand_or_under_the_debugger_gets_the_same_answers() {
+    let mut runner = runner(&ANSWERED);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for switch in DRAWS.into_iter().chain(["read_clocks"]) {
+        let plan = plan_with(&mut runner, 7, switch);
+        let hash = runner.run(&Input::Plan(&plan)).unwrap().outcome.unwrap().trace_hash;
+        std::fs::write(&file, plan.to_json()).unwrap();
+        let mut by_hand = std::process::Command::new(ANSWERED.path());
+        by_hand.arg("run").arg(file.path());
+        let debugger = ANSWERED.debugger(file.path(), 20, &["continue", "quit"]);
+        for mut command in [by_hand].into_iter().chain((switch == "draw_raw").then_some(debugger)) {
+            let output = command.output().unwrap();
+            let printed = String::from_utf8_lossy(&output.stdout);
+            assert!(printed.contains(&hash.to_string()), "{switch}: {output:?}");
+        }
+    }
+}
+
+#[test]
+fn every_other_nondeterminism_is_still_found() {
+    let mut runner = runner(&ANSWERED);
+    let mut failure = |switch| {
+        let plan = plan_with(&mut runner, 7, switch);
+        runner.check(&Input::Plan(&plan)).unwrap().failure
+    };
+    for (switch, property) in TRAPPED {
+        let expected = Some(property).filter(|property| !["clock", "entropy"].contains(property));
+        assert_eq!(failure(switch).map(|it| it.property).as_deref(), expected);
+    }
+    assert!(failure("leak_static_counter").unwrap().symptom.ends_with("NEXT"));
+    assert!(failure("keep_own_generator").unwrap().symptom.ends_with("OWN"));
+}

@@ -1,0 +1,97 @@
+//! Gathers workers' exchanges, so that one transaction serves all who are waiting.
+//!
+//! They are parsed here too. A flood then leaves the threads that answer users nearly idle, and
+//! the hundreds of small allocations in a report are freed by the thread that made them.
+
+use crate::api::{CorpusPart, Exchange, ExchangeReply};
+use crate::coordinator::api_error::ApiError;
+use crate::coordinator::app::in_time;
+use crate::coordinator::body::Message;
+use crate::database::{Database, Error};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
+
+/// The rest between transactions lets exchanges gather, and other writers have the lock. A transaction's cost
+/// is mostly for each campaign, so a busy coordinator rests longer, and takes fewer.
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+const PAUSE_PER_EXCHANGE: Duration = Duration::from_millis(4);
+/// All coordinators share the lock, so on a large farm each must rest even if it serves few. The
+/// pause that workers are asked to make grows with the farm, and sets the pace here too.
+const BATCHES_PER_POLL: u32 = 5;
+const EXCHANGES_MAX: usize = 1024;
+
+pub(crate) struct Batcher(Sender<Waiting>);
+
+struct Waiting {
+    token: u32,
+    message: Message,
+    answer: oneshot::Sender<Result<Served, ApiError>>,
+}
+
+/// A worker's orders, and what its exchange offered for the corpora.
+pub(crate) type Served = (ExchangeReply, Vec<CorpusPart>);
+
+impl Batcher {
+    /// The thread ends when this is dropped.
+    pub fn start(db: Database) -> Batcher {
+        let (sender, queue) = channel();
+        std::thread::spawn(move || serve_batches(&db, &queue));
+        Batcher(sender)
+    }
+
+    /// The answer comes only once the transaction has committed.
+    pub async fn exchange(&self, token: u32, message: Message) -> Result<Served, ApiError> {
+        let (answer, answered) = oneshot::channel();
+        self.0.send(Waiting { token, message, answer }).expect("the thread lives");
+        in_time(async { answered.await.expect("everyone is answered") }).await
+    }
+}
+
+fn serve_batches(db: &Database, queue: &Receiver<Waiting>) {
+    while let Ok(first) = queue.recv() {
+        // Whoever has stopped waiting will ask again.
+        let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
+        let all: Vec<_> = all.take(EXCHANGES_MAX).filter_map(read).collect();
+        let (start, pause_between) = (Instant::now(), PAUSE_PER_EXCHANGE * all.len() as u32);
+        let pause_between = pause_between.max(serve(db, all) / BATCHES_PER_POLL).min(PAUSE_MAX);
+        std::thread::sleep(pause_between.saturating_sub(start.elapsed()).max(PAUSE_MIN));
+    }
+}
+
+/// Answers at once if it is malformed.
+fn read(waiting: Waiting) -> Option<(Waiting, Exchange)> {
+    let check = |it: Exchange| it.check().map(|()| it).map_err(ApiError::malformed);
+    let parsed = catch_unwind(AssertUnwindSafe(|| waiting.message.parse().and_then(check)));
+    match parsed.unwrap_or_else(|_| Err(ApiError::malformed("it could not be read"))) {
+        Ok(exchange) => Some((waiting, exchange)),
+        Err(api_error) => {
+            let _ = waiting.answer.send(Err(api_error));
+            None
+        }
+    }
+}
+
+/// Gives the pause that the workers were asked to make.
+fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
+    let exchanges: Vec<_> = all.iter().map(|(it, exchange)| (it.token, exchange)).collect();
+    let reply = catch_unwind(AssertUnwindSafe(|| db.exchange(&exchanges)));
+    let broken = |_| Err(Error::Inconsistent("an exchange broke a rule".into()));
+    let answers: Vec<_> = match reply.unwrap_or_else(broken) {
+        Ok(reply) => reply.into_iter().map(Ok).collect(),
+        // One exchange that cannot be recorded must not take the rest with it, time after time.
+        Err(Error::Inconsistent(_)) if all.len() > 1 => {
+            let half = all.split_off(all.len() / 2);
+            return serve(db, all).max(serve(db, half));
+        }
+        Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
+    };
+    let pause = answers.iter().flatten().next().map(|reply| reply.again_in);
+    for ((waiting, exchange), answer) in all.into_iter().zip(answers) {
+        let offered = exchange.updates.into_iter().filter_map(|update| update.corpus).collect();
+        let _ = waiting.answer.send(answer.map(|reply| (reply, offered)));
+    }
+    pause.unwrap_or_default()
+}

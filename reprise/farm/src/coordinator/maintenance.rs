@@ -1,0 +1,55 @@
+//! The housekeeping that every coordinator offers to do. The database sees that none is done twice.
+
+use crate::coordinator::app::App;
+use crate::database::{Error, Grouper};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
+
+/// A thread for each chore, so that a slow one holds up no other. They end when this is dropped.
+pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")] [Sender<()>; 4]);
+
+impl Maintenance {
+    pub fn start(app: &Arc<App>) -> Maintenance {
+        let (db, app) = (app.db.clone(), Arc::clone(app));
+        let corpora = Arc::clone(&app.corpora);
+        let mut grouper = Grouper::new(db.clone());
+        let sweep = move || {
+            app.db.sweep()?;
+            *app.swept.lock().expect("nothing panics over it") = Instant::now();
+            Ok(())
+        };
+        Maintenance([
+            repeat("sweep", Duration::from_secs(1), sweep),
+            repeat("group", Duration::from_millis(300), move || grouper.step()),
+            repeat("corpus", Duration::from_millis(300), move || corpora.step()),
+            repeat("tidy", Duration::from_secs(3), move || db.tidy()),
+        ])
+    }
+}
+
+fn repeat(
+    task: &'static str,
+    pause: Duration,
+    mut work: impl FnMut() -> Result<(), Error> + Send + 'static,
+) -> Sender<()> {
+    let (alive, stop) = channel();
+    std::thread::spawn(move || {
+        let mut trouble = None;
+        while stop.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            let error = match catch_unwind(AssertUnwindSafe(&mut work)) {
+                Ok(result) => result.err().map(|error| error.to_string()),
+                Err(_) => Some("it panicked".into()),
+            };
+            // Only changes are logged, or an outage would fill the log.
+            match &error {
+                _ if error == trouble => {}
+                Some(error) => tracing::warn!(task, error, "maintenance task failed"),
+                None => tracing::info!(task, "maintenance task works again"),
+            }
+            trouble = error;
+        }
+    });
+    alive
+}

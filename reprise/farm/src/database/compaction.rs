@@ -1,0 +1,130 @@
+//! Keeps the tables small. None of it changes what they say.
+
+use crate::api::FarmId;
+use crate::database::sql::{Later, Packed, Sql, Value, values};
+use crate::database::{Database, Error, quota, read};
+use std::ops::Range;
+
+const EVERY: i64 = 5_000;
+/// The sum is larger than this many of its parts, and is not worth rewriting for fewer.
+const TALLIES_MIN: u64 = 32;
+/// Few enough that workers' transactions come between.
+const CAMPAIGNS_PER_TRANSACTION: usize = 8;
+const KEEP_WORKERS: i64 = 3_600_000;
+const KEEP_EXPIRED_LEASES: i64 = 30 * 24 * 3_600_000;
+const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
+
+/// How many a campaign has up to some number, and the number of the last.
+const COUNT_TALLIES: &str = "SELECT count(*), coalesce(max(number), 0) FROM tallies
+                             WHERE campaign = $1 AND number <= $2";
+
+impl Database {
+    /// Joins ranges, adds up tallies, and drops old workers and builds. It does nothing if some
+    /// coordinator has done so in the last few seconds.
+    pub fn tidy(&self) -> Result<(), Error> {
+        let open = self.transaction(|tx| {
+            if tx.now - tx.farm.tidied < EVERY {
+                return Ok(None);
+            }
+            tx.farm.tidied = tx.now;
+            let (sql, now) = (&mut *tx.sql, tx.now);
+            sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
+            sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
+            sql.change(
+                "DELETE FROM expired_leases WHERE since < $1",
+                values![now - KEEP_EXPIRED_LEASES],
+            );
+            quota::collect_expired(sql, now, &self.settings)?;
+            Ok(Some((tx.campaigns.keys().copied().collect::<Vec<_>>(), tx.farm.serial)))
+        })?;
+        let Some((open, serial)) = open else { return Ok(()) };
+        for campaigns in open.chunks(CAMPAIGNS_PER_TRANSACTION) {
+            // Adding up is slow, and needs no transaction. The one above has committed, so no failover
+            // can take back the tallies that are older than it.
+            let sum = |&id| self.pool.read(|sql| Sum::of(sql, id, serial, TALLIES_MIN));
+            let sums: Vec<_> = campaigns.iter().map(sum).collect::<Result<_, _>>()?;
+            let ask = |sql: &mut Sql| -> Vec<_> {
+                campaigns.iter().zip(sums).map(|(&id, sum)| Compaction::ask(sql, id, sum)).collect()
+            };
+            self.transaction_with_queries(ask, |tx, all| {
+                all.into_iter().try_for_each(|it| it.clear(tx.sql))
+            })?;
+        }
+        self.pool.vacuum()
+    }
+}
+
+/// Joins a campaign's ranges, and adds up its tallies, of which none is later than `serial`.
+pub(crate) fn compact(sql: &mut Sql, campaign: FarmId, serial: u64) -> Result<(), Error> {
+    let sum = Sum::of(sql, campaign, serial, 2)?;
+    let compaction = Compaction::ask(sql, campaign, sum);
+    sql.flush()?;
+    compaction.clear(sql)
+}
+
+/// A campaign's rows that could be fewer.
+struct Compaction {
+    campaign: FarmId,
+    ranges: Later<(u64, u64)>,
+    /// With a fresh count of its parts.
+    sum: Option<(Later<(u64, u64)>, Sum)>,
+}
+
+impl Compaction {
+    fn ask(sql: &mut Sql, campaign: FarmId, sum: Option<Sum>) -> Compaction {
+        let ranges = sql.later(read::CHECKED, values![campaign]);
+        let sum = sum.map(|sum| (sql.later(COUNT_TALLIES, values![campaign, sum.last]), sum));
+        Compaction { campaign, ranges, sum }
+    }
+
+    fn clear(self, sql: &mut Sql) -> Result<(), Error> {
+        let campaign = self.campaign;
+        join_ranges(sql, campaign, &read::in_order(self.ranges.rows()?));
+        // New tallies have higher numbers, so the parts are as they were, unless there are fewer
+        // because somebody else has added them up.
+        if let Some((count, Sum { parts, last, tally })) = self.sum
+            && count.one()? == (parts, last)
+        {
+            let delete = "DELETE FROM tallies WHERE campaign = $1 AND number <= $2";
+            sql.change(delete, values![campaign, last]);
+            sql.change("INSERT INTO tallies VALUES ($1, $2, $3)", values![campaign, last, tally]);
+        }
+        Ok(())
+    }
+}
+
+/// A campaign's tallies up to the `last`, added up.
+struct Sum {
+    parts: u64,
+    last: u64,
+    tally: Value,
+}
+
+impl Sum {
+    /// Of those up to `serial`, if there are `parts_min` or more.
+    fn of(
+        sql: &mut Sql,
+        campaign: FarmId,
+        serial: u64,
+        parts_min: u64,
+    ) -> Result<Option<Sum>, Error> {
+        let (parts, last) = sql.one(COUNT_TALLIES, values![campaign, serial])?;
+        if parts < parts_min {
+            return Ok(None);
+        }
+        let tally = Packed(read::tally_up_to(sql, campaign, last)?).into();
+        Ok(Some(Sum { parts, last, tally }))
+    }
+}
+
+/// Only ranges that touch exactly are joined. An overlap would be left for the audit to find.
+fn join_ranges(sql: &mut Sql, campaign: FarmId, ranges: &[Range<u64>]) {
+    let mut absorbed = Vec::new();
+    for run in ranges.chunk_by(|a, b| a.end == b.start).filter(|run| run.len() > 1) {
+        let row = values![campaign, run[0].start, run[run.len() - 1].end];
+        sql.change("UPDATE checked SET until = $3 WHERE campaign = $1 AND start = $2", row);
+        absorbed.extend(run[1..].iter().map(|range| range.start.cast_signed()));
+    }
+    let delete = "DELETE FROM checked WHERE start = ANY($1) AND campaign = $2";
+    sql.change(delete, values![absorbed, campaign]);
+}

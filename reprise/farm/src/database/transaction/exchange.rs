@@ -1,0 +1,145 @@
+//! Serves many workers' exchanges in one transaction.
+
+use super::Transaction;
+use crate::api::{Exchange, ExchangeReply, LeaseId};
+use crate::database::sql::{Json, Later, Sql, values};
+use crate::database::state::{Lease, Work, Worker, digest, millis, span};
+use crate::database::{Database, Error};
+
+/// Seeds that have been held this long were misjudged, or are stuck behind other work.
+const OVERDUE: i64 = 15_000;
+/// A lease or a worker that has only shown itself alive is written at most this often in the life
+/// of a lease.
+const RENEWALS: i64 = 5;
+
+impl Database {
+    /// Records what workers report, and gives each its orders. Each exchange comes with the number
+    /// of its token, and must have passed [`Exchange::check`].
+    pub fn exchange(&self, exchanges: &[(u32, &Exchange)]) -> Result<Vec<ExchangeReply>, Error> {
+        let identity =
+            |(token, it): &(u32, &Exchange)| digest(format!("{token} {}", it.key.0).as_bytes());
+        let ids: Vec<_> = exchanges.iter().map(identity).collect();
+        let callers = || ids.iter().copied().zip(exchanges.iter().map(|&(_, exchange)| exchange));
+        let ask = |sql: &mut Sql| Callers::ask(sql, &ids);
+        let (answers, task_specs) = self.transaction_with_queries(ask, |tx, known| {
+            tx.load_workers(known)?;
+            let were_open = tx.leases.keys().copied().collect();
+            let holders = tx.seed_lease_holders();
+            // All results come first, since they may end a campaign or make new work.
+            let workers: Vec<_> =
+                callers().map(|(id, exchange)| tx.record_exchange(id, exchange)).collect();
+            let updates = workers.iter().zip(exchanges).flat_map(|(worker, (_, exchange))| {
+                exchange.updates.iter().map(move |update| (worker, update))
+            });
+            tx.take_late_failures(updates.clone(), &were_open)?;
+            tx.take_guided_failures(updates, holders)?;
+            let mut answers = Vec::new();
+            for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
+                answers.push((tx.renew(worker, exchange), tx.supply(worker, exchange)));
+            }
+            let task_specs = tx.query_task_specs(answers.iter().flat_map(|(_, leases)| leases));
+            Ok((answers, task_specs))
+        })?;
+        let task_specs = task_specs.read()?;
+        let complete = |(reply, leases): (ExchangeReply, Vec<LeaseId>)| {
+            let assignments = leases.into_iter().map(|lease| task_specs.assignment(lease));
+            Ok(ExchangeReply { assignments: assignments.collect::<Result<_, Error>>()?, ..reply })
+        };
+        answers.into_iter().map(complete).collect()
+    }
+}
+
+/// What is on record about the workers that a transaction serves.
+struct Callers {
+    workers: Later<(i64, i64, String, String, u32, u64, String)>,
+    leases: Later<(LeaseId, Json<Lease>)>,
+}
+
+impl Callers {
+    fn ask(sql: &mut Sql, ids: &[i64]) -> Callers {
+        let workers = "SELECT id, seen, name, machine, cores, seeds, trouble FROM workers
+                       WHERE id = ANY($1)";
+        let leases = "SELECT id, state FROM leases WHERE worker = ANY($1)";
+        Callers {
+            workers: sql.later(workers, values![ids.to_vec()]),
+            leases: sql.later(leases, values![ids.to_vec()]),
+        }
+    }
+}
+
+impl Transaction<'_> {
+    fn load_workers(&mut self, Callers { workers, leases }: Callers) -> Result<(), Error> {
+        let worker = |(id, seen, name, machine, cores, seeds_checked, trouble)| {
+            (id, Worker { id, seen, name, machine, cores, seeds_checked, trouble })
+        };
+        self.workers.load(workers.rows()?.into_iter().map(worker));
+        self.leases.load(leases.rows()?.into_iter().map(|(id, Json(lease))| (id, lease)));
+        Ok(())
+    }
+
+    fn is_due(&self, written: i64) -> bool {
+        self.now - written >= millis(self.settings.lease_life) / RENEWALS
+    }
+
+    fn record_exchange(&mut self, id: i64, exchange: &Exchange) -> Worker {
+        let mut worker = self.workers.get(&id).cloned().unwrap_or_else(|| {
+            tracing::info!(worker = exchange.name, machine = exchange.machine, "worker joined");
+            // The next sweep counts exactly.
+            self.farm.worker_counts.workers += 1;
+            self.farm.worker_counts.cores += u64::from(exchange.cores);
+            Worker { id, ..Worker::default() }
+        });
+        (worker.name, worker.machine) = (exchange.name.clone(), exchange.machine.clone());
+        worker.cores = exchange.cores;
+        exchange.updates.iter().for_each(|update| self.take_update(&mut worker, update));
+        if exchange.leaving || self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
+            // One that is leaving counts as silent already. Its leases last as long as ever.
+            let silence = if exchange.leaving { millis(self.settings.lease_life) + 1 } else { 0 };
+            worker.seen = self.now - silence;
+            self.workers.insert(id, worker.clone());
+        }
+        worker
+    }
+
+    fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> ExchangeReply {
+        // A small farm answers at once, and a large one hears from each worker every two seconds.
+        let pause = (4 * self.farm.worker_counts.workers as i64).clamp(200, 2_000);
+        let pause = pause.min(millis(self.settings.lease_life) / RENEWALS);
+        let mut reply = ExchangeReply { again_in: span(pause), ..ExchangeReply::default() };
+        for &id in &exchange.holding {
+            let Some(lease) = self.leases.get(&id).filter(|lease| lease.worker == worker.id) else {
+                reply.withdrawn.push(id);
+                continue;
+            };
+            let (campaign, since) = (lease.campaign, self.now - lease.renewed);
+            let is_job = matches!(lease.work, Work::Job(_));
+            let is_over = self.campaigns[&campaign].ending.is_some();
+            if !is_job && (is_over || self.now - lease.granted > OVERDUE) {
+                reply.drain.push(id);
+            }
+            if self.is_due(lease.renewed) {
+                // A job reports only at its end, so its owner pays by the clock until then.
+                let running = if is_job { since.min(millis(self.settings.lease_life)) } else { 0 };
+                let lease = self.leases.row(id);
+                (lease.renewed, lease.prepaid) = (self.now, lease.prepaid + running);
+                self.charge(campaign, running);
+            }
+        }
+        reply
+    }
+
+    /// The leases that a worker is to be told of: first those that it never heard of, then new ones.
+    fn supply(&mut self, worker: &Worker, exchange: &Exchange) -> Vec<LeaseId> {
+        let unannounced = self.leases.iter().filter(|(id, lease)| {
+            lease.worker == worker.id && lease.updates == 0 && !exchange.holding.contains(id)
+        });
+        let mut leases: Vec<_> =
+            unannounced.map(|(&id, _)| id).take(exchange.want as usize).collect();
+        while leases.len() < exchange.want as usize
+            && let Some(lease) = self.grant(worker, &exchange.builds)
+        {
+            leases.push(lease);
+        }
+        leases
+    }
+}

@@ -1,0 +1,131 @@
+//! Jobs, from being wanted to being answered or given up.
+
+use super::Transaction;
+use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
+use crate::database::sql::{Json, Packed, values};
+use crate::database::state::{Job, JobKind, Mismatch, Origin, Side, Worker};
+use reprise_campaign::{Analysis, Presence};
+use reprise_plan::Failure;
+use serde::Serialize;
+
+/// A job is given up after three failures, or nine lost workers.
+const PENALTY_MAX: u32 = 9;
+const FAILURE_PENALTY: u32 = 3;
+
+impl Transaction<'_> {
+    pub fn add_job(
+        &mut self,
+        campaign: FarmId,
+        kind: JobKind,
+        avoid: Option<Origin>,
+        subject: &impl Serialize,
+    ) {
+        let id = self.farm.next_serial();
+        let job = Job { campaign, kind, since: self.now, leased: false, avoid, penalty: 0 };
+        let row = values![id, Json(&job), Json(subject)];
+        self.sql.change("INSERT INTO jobs VALUES ($1, $2, $3)", row);
+        self.jobs.load([(id, job)]);
+    }
+
+    /// Takes the last update of a job's lease.
+    pub(super) fn take_answer(&mut self, id: u64, worker: &Worker, update: &LeaseUpdate) {
+        let Job { campaign, kind, .. } = self.jobs[&id].clone();
+        let (batch, end) = (&update.batch, update.end.as_ref().expect("it is the last"));
+        match (kind, end, batch.analyses.first()) {
+            (JobKind::Shrink(seed), _, Some(analysis)) if analysis.seed == seed => {
+                self.add_analysis(campaign, analysis);
+                if let (Ok(shrunk), Some(spot_check)) = (&analysis.shrunk, update.spot_check) {
+                    let kind =
+                        JobKind::Confirm(SpotCheck { seed, ..spot_check }, worker.machine.clone());
+                    self.add_job(campaign, kind, Some(worker.origin()), &shrunk.plan);
+                }
+            }
+            (JobKind::Confirm(spot_check, first), End::Repeated(repetition), _) => {
+                let same =
+                    repetition.trace_hash == spot_check.trace_hash && repetition.failure.is_some();
+                let confirmation = Confirmation { first, second: worker.machine.clone(), same };
+                self.sql.change(
+                    "INSERT INTO confirmations VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                    values![campaign, spot_check.seed, Json(confirmation)],
+                );
+            }
+            (JobKind::Compare(spot_check, first), End::Repeated(repetition), _) => {
+                if repetition.trace_hash != spot_check.trace_hash || repetition.failure.is_some() {
+                    let Some(plan) = repetition.plan.clone() else {
+                        return self.job_failed(id, worker, "it sent a mismatch without its plan");
+                    };
+                    let side = |machine, trace_hash, failure: Option<&Failure>| {
+                        let ending = failure.map_or("it passed", |it| &it.summary).into();
+                        Side { machine, trace_hash, ending }
+                    };
+                    let Repetition { trace_hash, failure, .. } = &**repetition;
+                    let sides = [
+                        side(first, spot_check.trace_hash, None),
+                        side(worker.machine.clone(), *trace_hash, failure.as_ref()),
+                    ];
+                    let mismatch = Mismatch {
+                        seed: spot_check.seed,
+                        plan,
+                        sides,
+                        bisect_step: None,
+                        rounds: 0,
+                    };
+                    self.notice_mismatch(campaign, mismatch);
+                }
+            }
+            (JobKind::Locate(mismatch), End::Located(bisect_step), _) => match bisect_step {
+                Some(bisect_step) => self.take_bisect_step(campaign, *mismatch, bisect_step),
+                None => self.record_mismatch(campaign, &mismatch),
+            },
+            (JobKind::Recheck(seen_in, finding), ..)
+                if let [recheck] = &batch.rechecks[..]
+                    && recheck.id == finding =>
+            {
+                let still_fails = recheck.presence != Presence::Absent;
+                self.sql.change(
+                    "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+                    values![campaign, &*finding.0, seen_in, still_fails, Json(recheck)],
+                );
+                self.campaigns.row(campaign).rechecks += 1;
+            }
+            (JobKind::Diagram(seed), End::Drawn(page), _) => self.sql.change(
+                "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                values![campaign, seed, Packed(page)],
+            ),
+            _ => {
+                self.jobs.row(id).avoid.get_or_insert(worker.origin());
+                return self.requeue(id, 1, "workers kept handing it back");
+            }
+        }
+        self.jobs.remove(&id);
+    }
+
+    pub(super) fn job_failed(&mut self, id: u64, worker: &Worker, why: &str) {
+        self.jobs.row(id).avoid = Some(worker.origin());
+        self.requeue(id, FAILURE_PENALTY, why);
+    }
+
+    /// Puts a job back in the queue, unless it has come to nothing too often.
+    pub(super) fn requeue(&mut self, id: u64, penalty: u32, why: &str) {
+        let job = self.jobs.row(id);
+        (job.penalty, job.since) = (job.penalty + penalty, self.now);
+        if job.penalty >= PENALTY_MAX {
+            let Job { campaign, kind, .. } = self.jobs.remove(&id).expect("it was there");
+            tracing::warn!(%campaign, why, "job given up");
+            match kind {
+                JobKind::Shrink(seed) => {
+                    self.add_analysis(campaign, &Analysis::given_up(seed, why))
+                }
+                JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
+                _ => {}
+            }
+        }
+    }
+
+    fn add_analysis(&mut self, campaign: FarmId, analysis: &Analysis) {
+        let progress = self.campaigns.row(campaign);
+        let row = values![campaign, progress.analyses, Json(analysis)];
+        self.sql.change("INSERT INTO analyses VALUES ($1, $2, $3)", row);
+        progress.analyses += 1;
+    }
+}

@@ -1,0 +1,83 @@
+//! A seed that ran differently on two machines, from being noticed to being recorded as a failure.
+//!
+//! The first such seed of a campaign goes back and forth between the two machines, until they have
+//! found the event that differs. If that search cannot finish, the failure is recorded without it.
+
+use super::Transaction;
+use crate::api::FarmId;
+use crate::database::state::{JobKind, Mismatch};
+use reprise_campaign::Example;
+use reprise_driver::runner::{BisectStep, MACHINE_MISMATCH};
+use reprise_driver::triage::{FailureFeatures, FailureType};
+use reprise_plan::{Failure, FailureKind};
+
+/// No run is long enough to need more turns than this.
+const ROUNDS_MAX: u32 = 8;
+
+impl Transaction<'_> {
+    pub(super) fn notice_mismatch(&mut self, campaign: FarmId, mismatch: Mismatch) {
+        // Only the first failure of a failure type keeps its evidence.
+        if self.has_failure_type(campaign, &FailureType::of(&failure(&mismatch))) {
+            return self.record_mismatch(campaign, &mismatch);
+        }
+        self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &());
+    }
+
+    /// Takes the answer of the machine whose turn it was.
+    pub(super) fn take_bisect_step(
+        &mut self,
+        campaign: FarmId,
+        mut mismatch: Mismatch,
+        bisect_step: &BisectStep,
+    ) {
+        mismatch.bisect_step = Some(bisect_step.clone());
+        if matches!(bisect_step, BisectStep::Found { .. }) || mismatch.rounds == ROUNDS_MAX {
+            return self.record_mismatch(campaign, &mismatch);
+        }
+        mismatch.sides.reverse();
+        mismatch.rounds += 1;
+        self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &());
+    }
+
+    /// Turns the seed's pass into a failure.
+    pub(super) fn record_mismatch(&mut self, campaign: FarmId, mismatch: &Mismatch) {
+        let example = Example {
+            seed: mismatch.seed,
+            failure: failure(mismatch),
+            replayed: false,
+            hash: None,
+        };
+        let failure_type = self.failure_type_number(campaign, &example, Some(&mismatch.plan));
+        self.add_failure(campaign, mismatch.seed, failure_type, &FailureFeatures::default());
+        self.tallies.entry(campaign).or_default().totals.seeds_failed += 1;
+    }
+}
+
+fn failure(Mismatch { seed, sides, bisect_step, .. }: &Mismatch) -> Failure {
+    let [one, other] = sides.each_ref().map(|side| &side.machine);
+    let mut summary = format!("Seed {seed} had one trace on {one}, and another on {other}.");
+    let mut evidence = Vec::from_iter(sides.iter().map(|side| {
+        format!("on {}, the trace's hash was {}: {}", side.machine, side.trace_hash, side.ending)
+    }));
+    let mut handler = None;
+    if let Some(BisectStep::Found { handler: found, evidence: versions }) = bisect_step {
+        summary += &format!(" They first differ in {found}.");
+        evidence.push(format!("below, one side is {one} and the other side is {other}"));
+        evidence.extend(versions.iter().cloned());
+        handler = Some(found.clone());
+    } else {
+        evidence
+            .push("to find where they differ, compare `replay --trace` on both machines".into());
+    }
+    Failure {
+        kind: FailureKind::Nondeterminism,
+        property: MACHINE_MISMATCH.into(),
+        symptom: "the trace differs between workers".into(),
+        summary,
+        evidence,
+        nodes: Vec::new(),
+        events: handler.iter().map(|handler| handler.number).collect(),
+        at: handler.as_ref().map(|handler| handler.at),
+        handler,
+    }
+}

@@ -1,0 +1,118 @@
+//! What a free core does next.
+//!
+//! Background campaigns get only what normal ones leave. Within each of the two, in this order:
+//!
+//! 1. The first seed of a campaign, so that its owner soon sees a result.
+//! 2. A job, while jobs hold less than a quarter of the cores.
+//! 3. Seeds or a short job, for the user who has had least.
+//! 4. Shrinking, on cores that would idle, with a quarter kept free for newcomers.
+//!
+//! All of it is charged to the owner, so whoever goes first waits longer afterwards.
+
+use super::Transaction;
+use crate::api::{FarmId, LeaseId};
+use crate::database::state::{Job, Progress, Work, Worker, millis};
+use reprise_driver::runner::BuildId;
+use std::time::Duration;
+
+/// A lease is as long as the wait for a core may be. It is shorter where there are more users than
+/// cores, so that shares even out as quickly.
+const LEASE_MAX: Duration = Duration::from_secs(4);
+const LEASE_MIN: Duration = Duration::from_millis(500);
+/// What jobs are expected to take.
+const SHORT_JOB: i64 = 1_000;
+const LONG_JOB: i64 = 10_000;
+/// A user this far ahead of the others no longer goes first by submitting another campaign, or
+/// because a worker has their build.
+const ADVANCE_MAX: i64 = 120_000;
+
+enum Choice {
+    Seeds(FarmId),
+    Job(u64),
+}
+
+impl Transaction<'_> {
+    /// Opens a lease for a worker that has these builds at hand, if there is anything to do.
+    pub(super) fn grant(&mut self, worker: &Worker, builds: &[BuildId]) -> Option<LeaseId> {
+        Some(match (0..2).find_map(|tier| self.choose(tier, worker, builds))? {
+            Choice::Seeds(campaign) => {
+                let (target, cores) = (self.lease_time(), self.cores().div_ceil(self.users));
+                let (seeds, time) = self.campaigns.row(campaign).issue(target, cores);
+                let std::ops::Range { start, end } = seeds.numbers();
+                let work = Work::Seeds { start, next: start, until: end };
+                self.open(worker.id, campaign, work, millis(time))
+            }
+            Choice::Job(id) => {
+                let job = self.jobs.row(id);
+                job.leased = true;
+                let (campaign, time) =
+                    (job.campaign, if job.is_long() { LONG_JOB } else { SHORT_JOB });
+                self.open(worker.id, campaign, Work::Job(id), time)
+            }
+        })
+    }
+
+    fn choose(&mut self, tier: usize, worker: &Worker, builds: &[BuildId]) -> Option<Choice> {
+        let (now, cores, shares) = (self.now, self.cores(), &self.farm.shares[tier]);
+        let used = |campaign: &FarmId| shares.used(&self.campaigns[campaign].owner);
+        let has_seeds =
+            |it: &Progress| it.tier() == tier && it.available() > 0 && !it.skips(worker.id, now);
+        let searching = || self.campaigns.iter().filter(|(_, it)| has_seeds(it)).map(|(&id, _)| id);
+
+        let fresh =
+            searching().filter(|id| self.campaigns[id].is_fresh() && used(id) < ADVANCE_MAX);
+        if let Some(campaign) = fresh.min_by_key(used) {
+            return Some(Choice::Seeds(campaign));
+        }
+
+        let can_do = |job: &Job| {
+            let campaign = &self.campaigns[&job.campaign];
+            let suits =
+                job.suits(worker, self.farm.worker_counts) && !campaign.skips(worker.id, now);
+            !job.leased && campaign.tier() == tier && (suits || job.has_waited(now))
+        };
+        let mut jobs: Vec<_> = self.jobs.iter().filter(|(_, job)| can_do(job)).collect();
+        jobs.sort_by_cached_key(|(_, job)| (!job.is_long(), used(&job.campaign)));
+        let first_job = jobs.first().map(|&(&id, _)| Choice::Job(id));
+        let running = self.jobs.values().filter(|job| job.leased);
+        let running =
+            running.filter(|job| self.campaigns[&job.campaign].tier() <= tier).count() as u64;
+        if first_job.is_some() && running < (cores / 4).max(1) {
+            return first_job;
+        }
+
+        jobs.retain(|(_, job)| !job.is_long());
+        let candidates: Vec<_> =
+            searching().chain(jobs.iter().map(|(_, job)| job.campaign)).collect();
+        let Some(least) = candidates.iter().map(used).min() else {
+            return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
+        };
+        // A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
+        // Otherwise every worker would fetch every build, and start each lease cold.
+        let slack = millis(self.lease_time()) * (cores / self.users / 2) as i64;
+        // A lead that is slight among two users would take minutes to pay back among forty.
+        let slack = slack.min(ADVANCE_MAX);
+        let claim = |id: &FarmId| {
+            let bonus = match builds.iter().position(|it| *it == self.campaigns[id].build) {
+                Some(place) if place < worker.cores as usize => slack,
+                Some(_) => slack / 2,
+                None => 0,
+            };
+            (used(id) - bonus, self.campaigns[id].used - bonus)
+        };
+        let campaign = candidates.into_iter().min_by_key(claim)?;
+        let job = jobs.iter().find(|(_, job)| job.campaign == campaign);
+        let choice = job.map_or(Choice::Seeds(campaign), |&(&id, _)| Choice::Job(id));
+        self.farm.shares[tier].rise_to(least);
+        Some(choice)
+    }
+
+    pub fn cores(&self) -> u64 {
+        self.farm.worker_counts.cores.max(1)
+    }
+
+    fn lease_time(&self) -> Duration {
+        let cores_each = self.cores() as f64 / self.users as f64;
+        (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX)
+    }
+}

@@ -1,0 +1,135 @@
+//! What the passing of time calls for.
+
+use super::Transaction;
+use crate::api::{Canary, Ending, Key, Priority, Submission};
+use crate::database::sql::{Json, Later, values};
+use crate::database::state::{Work, WorkerCounts, millis};
+use crate::database::{Database, Error};
+use reprise_campaign::{Goal, SeedRange};
+use std::time::Duration;
+
+/// How long a build that several workers cannot run waits for another, when there is no other.
+const BROKEN_FOR_ALL: i64 = 3_000;
+/// The same, when there are others, or when a lone worker may be the one at fault.
+const BROKEN_FOR_SOME: i64 = 30_000;
+const CANARY_TIMEOUT: i64 = 300_000;
+
+impl Database {
+    /// Takes back the leases of silent workers, ends campaigns whose time is up or whose builds
+    /// cannot run, and minds the canary. Every coordinator calls it each second.
+    pub fn sweep(&self) -> Result<(), Error> {
+        self.transaction(|tx| {
+            let life = millis(self.settings.lease_life);
+            let worker_counts = tx.count_workers(tx.now - life);
+            // After an outage, workers get a lease's life to come back.
+            if tx.now - tx.farm.resumed >= life {
+                tx.expire(tx.now - life)?;
+            }
+            tx.sql.flush()?;
+            let (workers, machines, cores) = worker_counts.one()?;
+            tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
+            tx.judge_builds(tx.now - life)?;
+            tx.judge_canary()?;
+            tx.start_canary()
+        })
+    }
+
+    /// Moves the farm's clock forward, as if it had been running all that time. It is for tests.
+    pub fn advance_clock(&self, by: Duration) -> Result<(), Error> {
+        self.transaction(|tx| {
+            tx.farm.offset += millis(by);
+            tx.farm.last_write += millis(by);
+            Ok(())
+        })
+    }
+}
+
+impl Transaction<'_> {
+    fn expire(&mut self, before: i64) -> Result<(), Error> {
+        let query = "SELECT id, state FROM leases WHERE renewed < $1";
+        for id in self.load_leases(query, values![before])? {
+            let lease = self.expire_lease(id);
+            tracing::warn!(lease = id.0, campaign = %lease.campaign, "lease expired");
+            self.farm.leases_expired += 1;
+            if let Work::Job(job) = lease.work {
+                self.requeue(job, 1, "the workers that took it fell silent");
+            }
+        }
+        Ok(())
+    }
+
+    fn count_workers(&mut self, since: i64) -> Later<(u64, u64, u64)> {
+        let query =
+            "SELECT count(*), count(DISTINCT machine), CAST(coalesce(sum(cores), 0) AS BIGINT)
+                     FROM workers WHERE seen >= $1";
+        self.sql.later(query, values![since])
+    }
+
+    /// A build is to blame once all workers have failed at it, or several that can run others.
+    fn judge_builds(&mut self, alive_since: i64) -> Result<(), Error> {
+        let suspects =
+            self.campaigns.iter().filter(|(_, it)| it.ending.is_none() && it.seeds_leased == 0);
+        let suspects: Vec<_> =
+            suspects.filter_map(|(&id, it)| Some((id, it.trouble.clone()?))).collect();
+        for (id, (since, why)) in suspects {
+            let failed_workers: Vec<_> =
+                self.campaigns[&id].worker_errors.keys().copied().collect();
+            // A machine that has run nothing since may be the one at fault.
+            let query = "SELECT count(*), count(DISTINCT CASE WHEN trouble = '' THEN machine END)
+                         FROM workers WHERE id = ANY($1) AND seen >= $2";
+            let (workers, sound_machines): (u64, u64) =
+                self.sql.one(query, values![failed_workers, alive_since])?;
+            let all = workers > 0 && workers >= self.farm.worker_counts.workers;
+            let waited = self.now - since.max(self.farm.resumed);
+            if (all && workers >= 2 && waited >= BROKEN_FOR_ALL)
+                || ((all || sound_machines >= 3) && waited >= BROKEN_FOR_SOME)
+            {
+                self.abandon(id, Ending::Broken(why))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn judge_canary(&mut self) -> Result<(), Error> {
+        let Some(campaign) = self.farm.canary_running else { return Ok(()) };
+        let status = crate::database::read::status(self.sql, campaign)?;
+        if !status.finished {
+            if self.now - status.submitted * 1000 < CANARY_TIMEOUT {
+                return Ok(());
+            }
+            self.abandon(campaign, Ending::Cancelled)?;
+        }
+        let healthy = status.findings > 0;
+        if !healthy {
+            tracing::error!(%campaign, "the canary's failure did not get through");
+        }
+        self.farm.canary = Some(Canary { campaign, at: status.submitted, healthy });
+        self.farm.canary_running = None;
+        Ok(())
+    }
+
+    /// The canary is one seed of a build that is known to run, with too little memory to pass.
+    fn start_canary(&mut self) -> Result<(), Error> {
+        let farm = &self.farm;
+        let (Some(every), Some(model)) = (self.settings.canary_every, farm.proven) else {
+            return Ok(());
+        };
+        let is_due = farm.canary.is_none_or(|last| self.now - last.at * 1000 >= millis(every));
+        if !is_due || farm.canary_running.is_some() || farm.worker_counts.workers == 0 {
+            return Ok(());
+        }
+        let query = "SELECT build, catalog FROM campaigns JOIN builds ON builds.id = build
+                     WHERE campaigns.id = $1";
+        let row: Option<(String, _)> = self.sql.maybe(query, values![model])?;
+        let Some((build, Json(catalog))) = row else { return Ok(()) };
+        let submission = Submission {
+            key: Key::random(),
+            build_id: build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?,
+            catalog,
+            goal: Goal { shrink: false, ..Goal::new(SeedRange::new(0, 1).expect("it has a seed")) },
+            priority: Priority::Canary,
+        };
+        self.farm.canary_running = Some(self.start("(canary)", &submission)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! What workers must be told about their new leases. It decides nothing, so it is read along with
+//! the commit, and put together once the lock is free.
+
+use super::Transaction;
+use crate::api::{
+    Assignment, CORPUS_PART_ENTRIES_MAX, CorpusPart, FarmId, LeaseId, Priority, Task,
+};
+use crate::database::Error;
+use crate::database::sql::{Json, Later, values};
+use crate::database::state::{JobKind, Work, span};
+use reprise_campaign::{Goal, SeedRange};
+use reprise_driver::runner::{BuildId, Limits};
+use reprise_driver::triage::FailureType;
+use reprise_plan::Plan;
+use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// All open leases together carry about this many corpus entries, however large the farm is.
+const CORPUS_ENTRIES_UNDER_WAY: u64 = 6_400;
+const CORPUS_ROOM_MIN: usize = 4;
+
+/// What a transaction knows of a lease without asking.
+struct Outline {
+    campaign: FarmId,
+    build_id: BuildId,
+    limits: Limits,
+    expected: Duration,
+    work: Work,
+    kind: Option<JobKind>,
+    system: String,
+    corpus_room: usize,
+}
+
+pub(super) struct TaskSpecQueries {
+    outlines: BTreeMap<LeaseId, Outline>,
+    goals: Later<(FarmId, Json<Goal>)>,
+    failure_types: Later<(FarmId, Json<FailureType>)>,
+    subjects: Later<(u64, String)>,
+    plans: Vec<(LeaseId, Later<Json<Plan>>)>,
+}
+
+pub(super) struct TaskSpecs {
+    outlines: BTreeMap<LeaseId, Outline>,
+    /// Each campaign's whole goal, and its failure types.
+    campaigns: BTreeMap<FarmId, (Goal, Vec<FailureType>)>,
+    /// The plan or finding that each job is about, as JSON.
+    subjects: BTreeMap<u64, String>,
+    /// The plans of the short runs that are to be shrunk.
+    plans: BTreeMap<LeaseId, Plan>,
+}
+
+impl Transaction<'_> {
+    pub(super) fn query_task_specs<'a>(
+        &mut self,
+        leases: impl Iterator<Item = &'a LeaseId>,
+    ) -> TaskSpecQueries {
+        let outlines: BTreeMap<_, _> = leases.map(|&id| (id, self.outline(id))).collect();
+        let campaigns: BTreeSet<_> = outlines.values().map(|it| i64::from(it.campaign.0)).collect();
+        let campaigns = Vec::from_iter(campaigns);
+        let job =
+            |it: &Outline| if let Work::Job(id) = it.work { Some(id.cast_signed()) } else { None };
+        let jobs: Vec<_> = outlines.values().filter_map(job).collect();
+        let goals = "SELECT id, goal FROM campaigns WHERE id = ANY($1)";
+        let failure_types =
+            "SELECT campaign, failure_type FROM failure_types WHERE campaign = ANY($1)";
+        let mut plans = Vec::new();
+        for (&lease, outline) in &outlines {
+            if let Some(JobKind::Shrink(seed)) = outline.kind {
+                let query = "SELECT plan FROM plans WHERE campaign = $1 AND seed = $2";
+                plans.push((lease, self.sql.later(query, values![outline.campaign, seed])));
+            }
+        }
+        TaskSpecQueries {
+            outlines,
+            plans,
+            goals: self.sql.later(goals, values![campaigns.clone()]),
+            failure_types: self.sql.later(failure_types, values![campaigns]),
+            subjects: self
+                .sql
+                .later("SELECT id, subject FROM jobs WHERE id = ANY($1)", values![jobs]),
+        }
+    }
+
+    fn outline(&self, id: LeaseId) -> Outline {
+        let lease = &self.leases[&id];
+        let progress = &self.campaigns[&lease.campaign];
+        let mut limits = Limits::default();
+        if progress.priority == Priority::Canary {
+            limits.memory_bytes = 1;
+        }
+        let (expected, kind) = match lease.work {
+            Work::Seeds { next, until, .. } => (progress.time_for(until - next), None),
+            Work::Job(job) => (span(lease.prepaid), Some(self.jobs[&job].kind.clone())),
+        };
+        let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
+        let corpus_room = (CORPUS_ENTRIES_UNDER_WAY / self.cores()) as usize;
+        let corpus_room = corpus_room.clamp(CORPUS_ROOM_MIN, CORPUS_PART_ENTRIES_MAX);
+        let system = progress.system.clone();
+        Outline { campaign, build_id, limits, expected, work, kind, system, corpus_room }
+    }
+}
+
+impl TaskSpecQueries {
+    pub fn read(self) -> Result<TaskSpecs, Error> {
+        let goals = self.goals.rows()?.into_iter();
+        let mut campaigns: BTreeMap<_, _> =
+            goals.map(|(id, Json(goal))| (id, (goal, Vec::new()))).collect();
+        for (id, Json(failure_type)) in self.failure_types.rows()? {
+            campaigns.entry(id).and_modify(|(_, failure_types)| failure_types.push(failure_type));
+        }
+        let subjects = self.subjects.rows()?.into_iter().collect();
+        let mut plans = BTreeMap::new();
+        for (lease, plan) in self.plans {
+            plans.extend(plan.rows()?.into_iter().map(|Json(plan)| (lease, plan)));
+        }
+        Ok(TaskSpecs { outlines: self.outlines, campaigns, subjects, plans })
+    }
+}
+
+impl TaskSpecs {
+    pub fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {
+        let Outline {
+            campaign,
+            ref build_id,
+            limits,
+            expected,
+            work,
+            ref kind,
+            ref system,
+            corpus_room,
+        } = self.outlines[&lease];
+        let (goal, known) = &self.campaigns[&campaign];
+        let task = match work {
+            Work::Seeds { next, until, .. } => {
+                let seeds = SeedRange::new(next, until).expect("a lease without updates has seeds");
+                Task::Seeds { seeds, known: known.clone() }
+            }
+            Work::Job(job) => match *kind.as_ref().expect("a job has one") {
+                JobKind::Shrink(seed) => Task::Shrink(seed),
+                JobKind::Compare(spot_check, _) => Task::Repeat { spot_check, plan: None },
+                JobKind::Confirm(spot_check, _) => {
+                    Task::Repeat { spot_check, plan: self.subject(job)? }
+                }
+                JobKind::Locate(ref mismatch) => Task::Locate {
+                    plan: Box::new(mismatch.plan.clone()),
+                    trace_hash: mismatch.sides[0].trace_hash,
+                    bisect_step: mismatch.bisect_step.clone(),
+                },
+                JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
+                JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
+            },
+        };
+        let corpus = matches!(task, Task::Seeds { .. }).then(|| goal.corpus_name(system));
+        let corpus = corpus.flatten().map(CorpusPart::new);
+        let (build_id, goal) = (build_id.clone(), goal.clone());
+        let plan = match (self.plans.get(&lease), work, &task) {
+            (Some(plan), ..) => Some(Box::new(plan.clone())),
+            // A failure that only a recheck has shown is the subject of its job.
+            (None, Work::Job(job), Task::Shrink(_)) => self.subject(job)?,
+            (None, ..) => None,
+        };
+        Ok(Assignment {
+            lease,
+            campaign,
+            build_id,
+            goal,
+            limits,
+            task,
+            plan,
+            corpus,
+            corpus_room,
+            expected,
+        })
+    }
+
+    fn subject<T: DeserializeOwned>(&self, job: u64) -> Result<T, Error> {
+        let subject = self.subjects.get(&job).and_then(|it| serde_json::from_str(it).ok());
+        subject.ok_or_else(|| Error::Inconsistent(format!("job {job} has no readable subject")))
+    }
+}

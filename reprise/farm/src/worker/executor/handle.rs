@@ -1,0 +1,89 @@
+//! An executor, as its worker sees it.
+
+use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX};
+use crate::api::{Assignment, End};
+use crate::worker::lease::SizedUpdate;
+use rustix::process::Signal;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+/// A kill comes from a person or from a lack of memory, and only a run of them points at the build.
+const KILLS_TOLERATED: u32 = 5;
+
+/// A running executor. Dropping this kills it, and the kernel then kills its builds.
+pub struct Executor {
+    child: Child,
+    is_draining: bool,
+}
+
+/// The updates that an executor makes, until it ends.
+pub struct UpdateStream(BufReader<ChildStdout>);
+
+impl Executor {
+    /// The executor is killed if the calling thread ends.
+    pub fn start(program: &Path, spec: &ExecutorSpec) -> io::Result<(Executor, UpdateStream)> {
+        let mut command = Command::new(program);
+        command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let updates = BufReader::new(child.stdout.take().expect("it is piped"));
+        let executor = Executor { child, is_draining: false };
+        executor.tell(spec);
+        Ok((executor, UpdateStream(updates)))
+    }
+
+    pub fn assign(&mut self, assignment: Assignment) {
+        self.is_draining = false;
+        self.tell(&Instruction::Do(Box::new(assignment)));
+    }
+
+    /// Has it start no further seed of its lease.
+    pub fn drain(&mut self) {
+        if !std::mem::replace(&mut self.is_draining, true) {
+            self.tell(&Instruction::Drain);
+        }
+    }
+
+    /// A failure to tell it shows as the end of its reports.
+    fn tell(&self, message: &impl serde::Serialize) {
+        let mut line = serde_json::to_vec(message).expect("orders are plain data");
+        line.push(b'\n');
+        let _ = self.child.stdin.as_ref().expect("it is piped").write_all(&line);
+    }
+
+    /// How its lease ends, given that it fell silent without saying. `kills` counts the executors in
+    /// a row that have been killed.
+    pub fn exit_reason(mut self, kills: &mut u32) -> End {
+        let _ = self.child.kill();
+        let status = self.child.wait().unwrap_or_default();
+        match status.signal().and_then(Signal::from_named_raw) {
+            // A scheduler that stops a job signals all its processes, and no build is to blame.
+            Some(Signal::TERM | Signal::INT | Signal::HUP) => End::Done,
+            Some(Signal::KILL) if *kills < KILLS_TOLERATED => {
+                *kills += 1;
+                End::Done
+            }
+            _ => End::Failed(format!(
+                "the process that supervised the build ended with {status}; it may have run out \
+                 of memory"
+            )),
+        }
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+impl Iterator for UpdateStream {
+    type Item = SizedUpdate;
+
+    fn next(&mut self) -> Option<SizedUpdate> {
+        let mut line = Vec::new();
+        self.0.by_ref().take(UPDATE_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).ok()?;
+        Some(SizedUpdate { update: serde_json::from_slice(&line).ok()?, bytes: line.len() })
+    }
+}

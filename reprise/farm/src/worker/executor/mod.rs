@@ -1,0 +1,40 @@
+//! The process that does a core's leases, for as long as they are of one build.
+//!
+//! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes unnumbered updates
+//! to its standard output, each a line of JSON.
+
+mod handle;
+mod process;
+mod seeds;
+mod tasks;
+
+pub use handle::{Executor, UpdateStream};
+pub use process::run_helper_if_asked;
+
+use crate::api::Assignment;
+use reprise_driver::runner::BuildId;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// An executor's only argument.
+const ARGUMENT: &str = "--do-leases";
+/// The longest update, which must fit in a request with room to spare.
+const UPDATE_BYTES_MAX: usize = crate::api::REQUEST_BYTES_MAX - (1 << 20);
+
+/// What an executor is for.
+#[derive(Serialize, Deserialize)]
+pub struct ExecutorSpec {
+    pub build_id: BuildId,
+    /// That build, verified.
+    pub executable: PathBuf,
+    pub run_limit: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Instruction {
+    /// Do this lease. The last one has ended.
+    Do(Box<Assignment>),
+    /// Start no further seed of it.
+    Drain,
+}

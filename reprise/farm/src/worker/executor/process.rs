@@ -1,0 +1,132 @@
+//! An executor's `main`, and its way of reporting.
+
+use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX, tasks};
+use crate::api::{Assignment, End, LeaseUpdate};
+use crate::sandbox::{Sandbox, Timeouts};
+use reprise_driver::runner::{Build, Runner};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use std::io::{self, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+/// What a build can make an executor allocate, by what it says or by its debugging information.
+const ADDRESS_SPACE_BYTES: u64 = 3 << 30;
+const REASON_CHARS_MAX: usize = 1000;
+/// How often passes are handed to the worker.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+
+static DRAINING: AtomicBool = AtomicBool::new(false);
+
+/// Why a lease could not be done.
+pub type LeaseError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Returns only if this process was not started by a worker, as an executor or as a build's launcher. A
+/// program that runs a worker calls this before it does anything else.
+pub fn run_helper_if_asked() {
+    crate::sandbox::launch_if_asked();
+    if std::env::args_os().nth(1).is_none_or(|first| first != ARGUMENT) {
+        return;
+    }
+    let mut line = String::new();
+    let _ = io::stdin().read_line(&mut line);
+    let mut runner =
+        serde_json::from_str(&line).map_err(LeaseError::from).and_then(confined_runner);
+    let mut search = None;
+    for assignment in listen() {
+        let mut report = Report::new(&assignment);
+        let done = runner.and_then(|runner| {
+            let mut runner = runner.with_limits(assignment.limits);
+            let end = tasks::perform(&assignment, &mut runner, &mut search, &mut report)?;
+            report.finish(end).map(|()| runner)
+        });
+        if let Err(error) = &done {
+            let end = End::Failed(error.to_string().chars().take(REASON_CHARS_MAX).collect());
+            // An update that is out of bounds is dropped by the first try.
+            let _ = report.finish(end.clone()).or_else(|_| report.finish(end));
+            break;
+        }
+        runner = done;
+    }
+    std::process::exit(0)
+}
+
+/// The leases that the worker hands over. An order to wind one up takes effect at once.
+fn listen() -> mpsc::Receiver<Box<Assignment>> {
+    let (sender, assignments) = mpsc::channel();
+    std::thread::spawn(move || {
+        for instruction in
+            io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
+        {
+            DRAINING.store(matches!(instruction, Instruction::Drain), Relaxed);
+            if let Instruction::Do(assignment) = instruction {
+                let _ = sender.send(assignment);
+            }
+        }
+    });
+    assignments
+}
+
+fn confined_runner(spec: ExecutorSpec) -> Result<Runner, LeaseError> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // When memory runs out, the kernel should spare the worker. Not every container allows this.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "500");
+    let maximum = getrlimit(Resource::As).maximum;
+    let current = Some(ADDRESS_SPACE_BYTES.min(maximum.unwrap_or(u64::MAX)));
+    setrlimit(Resource::As, Rlimit { current, maximum })?;
+
+    let ExecutorSpec { build_id, executable, run_limit } = spec;
+    let timeouts = Timeouts { to_answer: run_limit, ..Timeouts::default() };
+    let build = Build::new(build_id, executable);
+    let build = Sandbox::new("/proc/self/exe", timeouts)?.confine(&build);
+    Ok(Runner::new(&build))
+}
+
+/// Whether the worker wants the lease ended.
+pub fn is_draining() -> bool {
+    DRAINING.load(Relaxed)
+}
+
+/// The results that the worker does not have yet.
+pub struct Report {
+    pub update: LeaseUpdate,
+    since: Instant,
+}
+
+impl Report {
+    fn new(assignment: &Assignment) -> Report {
+        Report { update: LeaseUpdate::new(assignment.lease, 0), since: Instant::now() }
+    }
+
+    /// Counts CPU time that belongs to no seed's check.
+    pub fn charge(&mut self, cpu: Duration) {
+        self.update.batch.tally.totals.cpu += cpu;
+    }
+
+    /// Hands over a failure at once, and anything else now and then.
+    pub fn send_if_due(&mut self) -> Result<(), LeaseError> {
+        let is_due = !self.update.batch.failures.is_empty() || self.since.elapsed() > REPORT_EVERY;
+        if is_due { self.send() } else { Ok(()) }
+    }
+
+    fn finish(&mut self, end: End) -> Result<(), LeaseError> {
+        self.update.end = Some(end);
+        self.send()
+    }
+
+    fn send(&mut self) -> Result<(), LeaseError> {
+        let next = LeaseUpdate::new(self.update.lease, 0);
+        let mut update = std::mem::replace(&mut self.update, next);
+        update.batch.tally.totals.elapsed =
+            std::mem::replace(&mut self.since, Instant::now()).elapsed();
+        let too_much = |why| format!("the build says more than a farm keeps: {why}");
+        update.check().map_err(too_much)?;
+        let mut line = serde_json::to_vec(&update)?;
+        if line.len() > UPDATE_BYTES_MAX {
+            return Err(too_much(format!("{} bytes of results", line.len())).into());
+        }
+        line.push(b'\n');
+        Ok(io::stdout().write_all(&line)?)
+    }
+}

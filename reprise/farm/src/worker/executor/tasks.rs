@@ -1,0 +1,176 @@
+//! Each kind of lease.
+
+use super::process::{LeaseError, Report};
+use super::seeds::{self, CampaignSearch, abridge};
+use crate::api::{Assignment, End, Repetition, SpotCheck, Task};
+use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
+use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
+use reprise_driver::runner::{Input, Run, RunError, Runner};
+use reprise_driver::triage::{Oracle, TriageError, analyse};
+use reprise_plan::{Catalog, Plan, Seed};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// Shrinking that has taken this long settles for what it has. It is real time, since a build may
+/// lie about its CPU time.
+const SHRINKING_MAX: Duration = Duration::from_secs(150);
+/// A page with too many events for a farm is drawn again with fewer.
+const PAGE_BYTES_MAX: usize = 5 << 20;
+
+pub fn perform(
+    assignment: &Assignment,
+    runner: &mut Runner,
+    search: &mut Option<CampaignSearch>,
+    report: &mut Report,
+) -> Result<End, LeaseError> {
+    let goal = &assignment.goal;
+    match &assignment.task {
+        Task::Seeds { seeds, known } => {
+            seeds::check(runner, assignment, *seeds, known, search, report)?
+        }
+        Task::Shrink(seed) => shrink(runner, assignment, *seed, report)?,
+        Task::Repeat { spot_check, plan } => {
+            return repeat(runner, goal, *spot_check, plan.as_deref(), report);
+        }
+        Task::Locate { plan, trace_hash, bisect_step } => {
+            let (bisect_step, run) = runner.next_bisect_step(plan, bisect_step.as_ref())?;
+            report.charge(run.cpu);
+            return Ok(End::Located(bisect_step.filter(|_| run.trace_hash == *trace_hash)));
+        }
+        Task::Recheck(task) => recheck(runner, goal, task, report)?,
+        Task::Diagram(finding) => return draw(runner, assignment, finding, report),
+    }
+    Ok(End::Done)
+}
+
+fn shrink(
+    runner: &mut Runner,
+    Assignment { goal, plan, .. }: &Assignment,
+    seed: Seed,
+    report: &mut Report,
+) -> Result<(), LeaseError> {
+    let plan = plan.clone().map_or_else(|| goal.plan(runner, seed), |plan| Ok(*plan))?;
+    let catalog = runner.catalog()?;
+    let oracle = OneCore { catalog, began: Instant::now(), state: Mutex::new((runner, report)) };
+    let analysis = match analyse(&oracle, &plan) {
+        Ok(mut shrunk) => {
+            let replay = runner.check(&Input::Plan(&shrunk.plan))?;
+            charge_shrinking(report, replay.cpu);
+            report.update.spot_check = Some(SpotCheck { seed, trace_hash: replay.trace_hash });
+            runner.record(&mut shrunk.plan, &replay);
+            abridge(&mut shrunk.failure);
+            Analysis::shrunk(seed, shrunk, &replay)
+        }
+        // This machine may be to blame, so another should try.
+        Err(TriageError::Run(error @ RunError::Process(_))) => return Err(error.into()),
+        Err(error) => Analysis::given_up(seed, error),
+    };
+    report.update.batch.analyses.push(analysis);
+    Ok(())
+}
+
+fn recheck(
+    runner: &mut Runner,
+    goal: &Goal,
+    task: &RecheckTask,
+    report: &mut Report,
+) -> Result<(), LeaseError> {
+    let (began, mut sent) = (Instant::now(), Ok(()));
+    let mut recheck = task.run(runner, &goal.profile, |cpu| {
+        report.charge(cpu);
+        sent = report.send_if_due();
+        sent.is_ok() && began.elapsed() < SHRINKING_MAX
+    })?;
+    recheck.remaining.iter_mut().for_each(|remaining| abridge(&mut remaining.failure));
+    report.update.batch.rechecks.push(recheck);
+    sent
+}
+
+fn charge_shrinking(report: &mut Report, cpu: Duration) {
+    report.charge(cpu);
+    report.update.batch.tally.totals.shrink_cpu += cpu;
+}
+
+/// Makes a shrinker's runs one at a time, and reports their cost as it goes.
+struct OneCore<'a> {
+    catalog: Catalog,
+    began: Instant,
+    state: Mutex<(&'a mut Runner, &'a mut Report)>,
+}
+
+impl Oracle for OneCore<'_> {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.charged(|runner| runner.run(&Input::Plan(plan)))
+    }
+
+    fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.charged(|runner| runner.run_with_tight_limits(&Input::Plan(plan)))
+    }
+}
+
+impl OneCore<'_> {
+    fn charged(
+        &self,
+        run: impl FnOnce(&mut Runner) -> Result<Run, RunError>,
+    ) -> Result<Run, TriageError> {
+        let (runner, report) = &mut *self.state.lock().expect("a run does not panic");
+        if self.began.elapsed() > SHRINKING_MAX {
+            return Err(TriageError::Stopped);
+        }
+        let run = run(runner)?;
+        charge_shrinking(report, run.cpu);
+        report.send_if_due().map_err(|error| RunError::Process(error.to_string()))?;
+        Ok(run)
+    }
+}
+
+fn repeat(
+    runner: &mut Runner,
+    goal: &Goal,
+    spot_check: SpotCheck,
+    plan: Option<&Plan>,
+    report: &mut Report,
+) -> Result<End, LeaseError> {
+    let Run { trace_hash, mut failure, cpu, .. } = match plan {
+        Some(plan) => runner.check(&Input::Plan(plan))?,
+        None => goal.check(runner, spot_check.seed)?,
+    };
+    report.charge(cpu);
+    failure.iter_mut().for_each(abridge);
+    let is_news = plan.is_none() && (failure.is_some() || trace_hash != spot_check.trace_hash);
+    let plan = is_news.then(|| goal.plan(runner, spot_check.seed)).transpose()?;
+    Ok(End::Repeated(Box::new(Repetition { trace_hash, failure, plan })))
+}
+
+fn draw(
+    runner: &mut Runner,
+    Assignment { campaign, build_id, .. }: &Assignment,
+    finding: &Finding,
+    report: &mut Report,
+) -> Result<End, LeaseError> {
+    let input = Input::Plan(&finding.plan);
+    let (catalog, run) = (runner.catalog()?, runner.check(&input)?);
+    report.charge(run.cpu);
+    let case = Case {
+        catalog: &catalog,
+        plan: &finding.plan,
+        failure: run.failure.as_ref(),
+        outcome: run.outcome.as_ref(),
+        usual: &runner.usual_runs(&run),
+        origin: &format!("finding {} of {campaign}, on build {}", finding.id, build_id.short()),
+        replay: &format!("reprise report {campaign} --farm URL; reprise replay {}", finding.id),
+    };
+    let (mut options, mut replayer) = (Options::default(), BuildReplayer::new(runner));
+    loop {
+        let page = explain(&case, &options, &mut replayer)?.html();
+        report.charge(std::mem::take(&mut replayer.cpu));
+        options.events /= 8;
+        if page.len() <= PAGE_BYTES_MAX || options.events < 100 {
+            return Ok(End::Drawn(page));
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The thread that talks to the farm.
+
+use crate::api::{Client, End, Error, Exchange, ExchangeReply, Key};
+use crate::worker::builds::Builds;
+use crate::worker::lease::Lease;
+use crate::worker::lease_table::LeaseTable;
+use crate::worker::spool::{Spool, SpooledReport};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+const TICK: Duration = Duration::from_millis(20);
+/// A flood of failures is sent, and synced, no more often than this.
+const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
+/// How long before a core would idle its next lease is asked for, besides two round trips.
+const LEAD: Duration = Duration::from_millis(700);
+const BACKOFF_MIN: Duration = Duration::from_millis(200);
+/// Short, so that a worker is back before its leases are given to others.
+const BACKOFF_MAX: Duration = Duration::from_secs(4);
+/// After being told to stop: how long seeds under way may take, and how long the farm may.
+const GRACE: Duration = Duration::from_secs(4);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// An exchange under way. It has a thread, so that failures are spooled while a coordinator hangs.
+type PendingExchange = JoinHandle<(Exchange, Result<ExchangeReply, Error>)>;
+
+pub struct Uploader {
+    client: Client,
+    /// What every exchange says.
+    identity: Exchange,
+    lease_table: Arc<LeaseTable>,
+    builds: Arc<Builds>,
+    spool: Spool,
+    /// When the last exchange began, how long it took, and when the next must be.
+    sent: Instant,
+    round_trip: Duration,
+    next: Instant,
+    /// How many of the leases that it last asked for it did not get.
+    unmet: u32,
+    /// Set during an outage.
+    backoff: Option<Duration>,
+    /// When failures were last sealed.
+    failures_sent: Option<Instant>,
+}
+
+impl Uploader {
+    pub fn new(
+        client: Client,
+        identity: Exchange,
+        lease_table: Arc<LeaseTable>,
+        builds: Arc<Builds>,
+        spool: Spool,
+    ) -> Uploader {
+        let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
+        let (unmet, backoff, failures_sent) = Default::default();
+        Uploader {
+            client,
+            identity,
+            lease_table,
+            builds,
+            spool,
+            sent,
+            round_trip,
+            next,
+            unmet,
+            backoff,
+            failures_sent,
+        }
+    }
+
+    /// Goes on until `stop` is set and the leases are given back, or the farm refuses the token.
+    pub fn run(&mut self, stop: &AtomicBool) -> Result<(), Error> {
+        let (mut pending, mut stopping, mut has_said_leaving) =
+            (None::<PendingExchange>, None, false);
+        loop {
+            if let Some(finished) = pending.take_if(|pending| pending.is_finished()) {
+                let (sent, answer) = finished.join().expect("an exchange does not panic");
+                self.receive(&sent, answer)?;
+                has_said_leaving = sent.leaving;
+            }
+            self.lease_table.end_stalled();
+            if stop.load(Relaxed) {
+                self.identity.leaving = true;
+                if !has_said_leaving {
+                    self.next = Instant::now();
+                }
+                let waited = stopping.get_or_insert_with(Instant::now).elapsed();
+                let is_late = waited > GRACE;
+                for lease in self.lease_table.leases().values_mut() {
+                    if is_late { lease.end(End::Done) } else { lease.drain() }
+                }
+                if waited > SHUTDOWN_TIMEOUT
+                    || (has_said_leaving && self.lease_table.leases().is_empty())
+                {
+                    return Ok(());
+                }
+            }
+            self.seal_urgent_results();
+            let cores = if stopping.is_some() { 0 } else { self.identity.cores };
+            let want = self.lease_table.shortfall(cores, LEAD + 2 * self.round_trip);
+            if pending.is_none() && self.is_time(want) {
+                pending = Some(self.send(want));
+            }
+            thread::sleep(TICK);
+        }
+    }
+
+    /// Seals and spools the ends of leases at once, and failures unless they are flooding in.
+    fn seal_urgent_results(&mut self) {
+        let is_due = self.failures_sent.is_none_or(|at| at.elapsed() > FAILURE_SEND_INTERVAL);
+        let mut sealed_any = false;
+        for lease in
+            self.lease_table.leases().values_mut().filter(|lease| lease.has_urgent_results())
+        {
+            if is_due || lease.has_ended() {
+                lease.seal();
+                sealed_any = true;
+                self.failures_sent =
+                    if lease.has_ended() { self.failures_sent } else { Some(Instant::now()) };
+            }
+        }
+        if sealed_any {
+            self.update_spool();
+        }
+    }
+
+    fn is_time(&mut self, want: u32) -> bool {
+        self.unmet = self.unmet.min(want);
+        let has_updates =
+            || self.lease_table.leases().values().any(|lease| !lease.sealed.is_empty());
+        Instant::now() >= self.next
+            || (self.backoff.is_none() && (want > self.unmet || has_updates()))
+    }
+
+    fn send(&mut self, want: u32) -> PendingExchange {
+        // Passes go with whatever else is going. In an outage they gather in one update.
+        for lease in self.lease_table.leases().values_mut().filter(|lease| lease.sealed.is_empty())
+        {
+            lease.seal();
+        }
+        self.update_spool();
+        let holding = self.lease_table.leases().keys().copied().collect();
+        let (updates, builds) =
+            (self.lease_table.load(), if want > 0 { self.builds.cached() } else { Vec::new() });
+        let exchange = Exchange { want, holding, builds, updates, ..self.identity.clone() };
+        let client = self.client.clone();
+        self.sent = Instant::now();
+        thread::spawn(move || {
+            let answer = client.exchange(&exchange);
+            (exchange, answer)
+        })
+    }
+
+    fn receive(
+        &mut self,
+        sent: &Exchange,
+        answer: Result<ExchangeReply, Error>,
+    ) -> Result<(), Error> {
+        match answer {
+            Ok(reply) => {
+                if self.backoff.take().is_some() {
+                    tracing::info!("the farm is back");
+                }
+                self.round_trip = self.sent.elapsed().min(Duration::from_secs(2));
+                self.next = Instant::now() + reply.again_in.min(Duration::from_secs(60));
+                self.unmet = sent.want.saturating_sub(reply.assignments.len() as u32);
+                self.prefetch(&reply);
+                self.lease_table.apply(&sent.updates, reply);
+                self.update_spool();
+            }
+            Err(error @ Error::Refused { status: 401 | 403, .. }) => return Err(error),
+            Err(error @ Error::Refused { status: 400 | 413 | 422, .. }) => {
+                // The same words would be refused for ever. Under a new key the leases lapse.
+                tracing::error!(%error, "giving up every lease");
+                self.lease_table.leases().clear();
+                self.identity.key = Key::random();
+                self.back_off(&error);
+            }
+            Err(error) => self.back_off(&error),
+        }
+        Ok(())
+    }
+
+    /// Downloads new builds while the cores finish what they have.
+    fn prefetch(&self, reply: &ExchangeReply) {
+        let mut wanted: Vec<_> = reply.assignments.iter().map(|it| it.build_id.clone()).collect();
+        if wanted.is_empty() {
+            return;
+        }
+        let cached = self.builds.cached();
+        wanted.retain(|id| !cached.contains(id));
+        wanted.dedup();
+        for id in wanted {
+            let builds = Arc::clone(&self.builds);
+            thread::spawn(move || drop(builds.get(&id)));
+        }
+    }
+
+    fn back_off(&mut self, error: &Error) {
+        if self.backoff.is_none() {
+            tracing::warn!(%error, "working on, and trying again");
+        }
+        let backoff = self.backoff.map_or(BACKOFF_MIN, |last| BACKOFF_MAX.min(2 * last));
+        self.backoff = Some(backoff);
+        // With jitter, so that a thousand workers do not all come back at once.
+        self.next = Instant::now() + backoff.mul_f64(0.5 + fastrand::f64() / 2.0);
+    }
+
+    fn update_spool(&mut self) {
+        let updates = self.lease_table.leases().values().flat_map(Lease::unsent_updates).collect();
+        self.spool.keep(&SpooledReport { key: self.identity.key.clone(), updates });
+    }
+}
