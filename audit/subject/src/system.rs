@@ -67,7 +67,7 @@ impl System for Tickets {
 
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent) -> Result<(), Violation> {
         if let ClientEvent::Arrival(arrival) = event {
-            let node = NodeId(clients.dice(arrival.client).below(NODES.into()) as u8);
+            let node = NodeId(clients.rng(arrival.client).below(NODES.into()) as u8);
             self.calls.call(clients, arrival.client, node, &encode(&0u8), node);
         } else if let Some((node, Some(ticket))) = self.calls.handle(clients, &event) {
             self.receive(node, ticket, clients.event_number())?;

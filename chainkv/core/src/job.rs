@@ -38,7 +38,7 @@ impl JobOutput {
         *output.downcast().expect("every job is started by this module")
     }
 
-    /// Whether the job had been counted by [`Store::lend_view`](crate::storage::Store::lend_view).
+    /// Whether the job had been counted by [`Store::acquire_view`](crate::storage::Store::acquire_view).
     pub(crate) fn held_view(&self) -> bool {
         matches!(self, Self::ViewReleased | Self::Scanned(..) | Self::ChunkRead(..))
     }
@@ -57,5 +57,5 @@ pub(crate) fn spawn_io(
     host: &mut dyn Host,
     work: impl FnOnce(&mut dyn JobHost) -> JobOutput + Send + 'static,
 ) {
-    host.errand(Box::new(move |host| Box::new(work(host))));
+    host.spawn_io(Box::new(move |host| Box::new(work(host))));
 }

@@ -14,10 +14,10 @@
 extern crate alloc;
 
 mod chain;
+mod check_event;
 mod codec;
 mod command;
 pub mod engine;
-mod fact;
 mod gateway;
 mod io;
 mod job;
@@ -28,8 +28,8 @@ mod settings;
 mod storage;
 
 pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};
+pub use check_event::CheckEvent;
 pub use command::{Command, Condition, Reply};
-pub use fact::Fact;
 pub use gateway::Secrets;
 pub use io::Timer;
 pub use message::{Delays, Message, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION};

@@ -43,9 +43,9 @@ pub enum Message {
     /// Tail to gateway: the read asked for the lease, and there is none.
     ReadRefused { read: ReadId, why: Refusal },
     /// Tail to members: are you still in this epoch?
-    Probe { epoch: Epoch, round: u64 },
+    Renew { epoch: Epoch, round: u64 },
     /// Member to tail: yes, and my wall clock shows this.
-    Probed { epoch: Epoch, round: u64, wall: WallTime },
+    Renewed { epoch: Epoch, round: u64, wall: WallTime },
 
     /// Proposer to everyone: leave every earlier epoch, for good.
     Seal { epoch: Epoch },
@@ -58,8 +58,8 @@ pub enum Message {
 
     /// Asks for what follows `last` or, if the peer's log lacks that, what follows `matched`.
     Fetch { last: Position, matched: u64 },
-    /// Part of a log that has this `rank`, and is committed up to `committed`.
-    Fetched { after: Position, entries: Vec<Entry>, rank: Position, committed: u64 },
+    /// Part of a log that has this `last_position`, and is committed up to `committed`.
+    Fetched { after: Position, entries: Vec<Entry>, last_position: Position, committed: u64 },
     /// That part of the log is trimmed, but the state after `snapshot`, or a later one, can be had.
     SnapshotOffer { snapshot: Position },
     /// Asks for the chunk that follows this cursor.
@@ -80,14 +80,14 @@ layout!(enum Message {
     6: Read { read, mode, commands },
     7: ReadDone { read, index, leased, replies },
     8: ReadRefused { read, why },
-    9: Probe { epoch, round },
-    10: Probed { epoch, round, wall },
+    9: Renew { epoch, round },
+    10: Renewed { epoch, round, wall },
     11: Seal { epoch },
     12: Sealed(status),
     13: Confirm { chain, quorum, log },
     14: Confirmed { epoch },
     15: Fetch { last, matched },
-    16: Fetched { after, entries, rank, committed },
+    16: Fetched { after, entries, last_position, committed },
     17: SnapshotOffer { snapshot },
     18: SnapshotFetch { after },
     19: SnapshotChunk { after, chunk },
@@ -103,7 +103,7 @@ pub struct Status {
     /// The epoch below which it takes part in nothing.
     pub promised: Epoch,
     /// Its log's last durable position.
-    pub rank: Position,
+    pub last_position: Position,
     /// It has synced a START that names this very process, so it has forgotten nothing since.
     pub voter: bool,
     /// Its disk is new or was found damaged, and no voter has used it since.
@@ -132,7 +132,7 @@ pub struct Status {
 }
 
 layout!(struct Status {
-    boot, promised, rank, voter, blank, route, hears, healthy, proposing, caught_up, congested,
+    boot, promised, last_position, voter, blank, route, hears, healthy, proposing, caught_up, congested,
     slow, delays, log_base, clocks,
 });
 
@@ -188,7 +188,7 @@ pub enum ReadMode {
     Auto,
     /// By the lease, or not at all.
     Lease,
-    /// By a probe round that began after it arrived.
+    /// By a renewal round that began after it arrived.
     ClockFree,
 }
 

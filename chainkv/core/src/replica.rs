@@ -7,9 +7,9 @@ use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::protocol::{Protocol, TICK};
 use crate::storage::{self, Store};
-use crate::{BootId, Config, Fact, Member, Message, Role};
+use crate::{BootId, CheckEvent, Config, Member, Message, Role};
 use alloc::string::String;
-use reprise_host::{DiskError, Event, Host, Node, NodeId, announce, buggify, sometimes};
+use reprise_host::{DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
 
 /// A chainkv node.
 pub struct Replica {
@@ -29,7 +29,7 @@ impl Replica {
         assert!(is_node(config.node), "there is no node {}", config.node);
         let me = Member { node: config.node, boot: BootId(host.random()) };
         let store = Store::open(host, &config)?;
-        announce!(host, Fact::Booted(me.boot));
+        emit!(host, CheckEvent::Booted(me.boot));
 
         let mut outbox = Outbox::default();
         let mut io = Io { host, me: me.node, outbox: &mut outbox };
@@ -66,7 +66,7 @@ impl Replica {
     pub fn stop(host: &mut dyn Host, error: &StorageError) {
         if let StorageError::Damaged(_) = error {
             sometimes!(host, "storage.damage_found_while_running");
-            announce!(host, Fact::DamageFound);
+            emit!(host, CheckEvent::DamageFound);
             if let Err(error) = storage::mark_damaged(&*host.disk()) {
                 warning!(
                     host,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
-use reprise::Dice;
+use reprise::Rng;
 use std::time::Instant;
 
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -27,20 +27,20 @@ fn time(
 }
 
 fn main() -> Result<(), StorageError> {
-    let mut dice = Dice::new(0);
+    let mut rng = Rng::new(0);
     let keys: Vec<Bytes> = (0..KEYS).map(|key| format!("key{key:04}").into()).collect();
     let values = [16, 24, 32, 40].map(|length| Bytes::from(vec![7; length]));
     let device = device::Device::new();
     let mut engine = chainkv_engine::open(device.clone(), CACHE_BYTES, u64::MAX)?;
     for step in [1, 2, 10] {
         time(&format!("checkpoint of {} keys", keys.len() / step), 1_000, || {
-            let change = |key: &Bytes| (key.clone(), Some(values[dice.below(4) as usize].clone()));
+            let change = |key: &Bytes| (key.clone(), Some(values[rng.below(4) as usize].clone()));
             let changes: Vec<Change> = keys.iter().step_by(step).map(change).collect();
             engine.checkpoint(changes, &[1; 200])
         })?;
     }
     let view = engine.view()?;
-    time("get", 1_000_000, || view.get(&keys[dice.below(KEYS) as usize]).map(drop))?;
+    time("get", 1_000_000, || view.get(&keys[rng.below(KEYS) as usize]).map(drop))?;
     drop((view, engine));
     let size = device.state().durable.len();
     time("the device's share of an opening", 1_000, || {

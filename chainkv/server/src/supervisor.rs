@@ -46,7 +46,7 @@ impl Supervised {
     }
 
     /// Restarts the node if it has ended. With `may_give_up`, a hopeless node is an error instead.
-    pub fn tend(&mut self, may_give_up: bool) -> Result<()> {
+    pub fn restart_if_ended(&mut self, may_give_up: bool) -> Result<()> {
         let Some(child) = &mut self.child else {
             if Instant::now() >= self.start_at
                 && let Err(error) = self.spawn()

@@ -37,8 +37,8 @@ pub fn message(bytes: &[u8]) -> String {
         Message::ReadRefused { read, why } => {
             format!("read_refused {:?}/{}: {why}", read.boot, read.number)
         }
-        Message::Probe { epoch, round } => format!("probe in {epoch:?}, round {round}"),
-        Message::Probed { epoch, round, wall } => {
+        Message::Renew { epoch, round } => format!("probe in {epoch:?}, round {round}"),
+        Message::Renewed { epoch, round, wall } => {
             format!("probed in {epoch:?}, round {round}, wall clock {}us", wall.0)
         }
         Message::Seal { epoch } => format!("seal for {epoch:?}"),
@@ -48,10 +48,10 @@ pub fn message(bytes: &[u8]) -> String {
         }
         Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),
         Message::Fetch { last, matched } => format!("fetch after {last:?}, or else #{matched}"),
-        Message::Fetched { after, entries, rank, committed } => {
+        Message::Fetched { after, entries, last_position, committed } => {
             let entries = list(entries.iter().map(entry));
             format!(
-                "fetched after {after:?}, of a log to {rank:?} committed to #{committed}: {entries}"
+                "fetched after {after:?}, of a log to {last_position:?} committed to #{committed}: {entries}"
             )
         }
         Message::SnapshotOffer { snapshot } => format!("snapshot_offer {snapshot:?}"),
@@ -114,8 +114,9 @@ pub fn frame(whole: Frame<'_>) -> String {
 }
 
 fn status(status: &Status) -> String {
-    let Status { boot, promised, rank, hears, .. } = status;
-    let mut words = format!("of {boot:?}: promised {promised:?}, log to {rank:?}, hears {hears:?}");
+    let Status { boot, promised, last_position, hears, .. } = status;
+    let mut words =
+        format!("of {boot:?}: promised {promised:?}, log to {last_position:?}, hears {hears:?}");
     let flags = [
         (status.voter, ", voter"),
         (status.blank, ", blank"),

@@ -3,13 +3,13 @@
 //! - `model` says what each command means, apart from the store's own code;
 //! - `workload` is the clients, which speak the Redis protocol to any node;
 //! - `record` is what they asked and were told, with the store's hints about when it acted;
-//! - `checks` judge that record, the wire, the clocks and the disks, one property to a file.
+//! - `checks` check that record, the wire, the clocks and the disks, one property to a file.
 //!
 //! `docs/properties.md` lists what is checked.
 
 mod checks;
 mod describe;
-mod guard;
+mod fault_budget;
 pub mod model;
 mod record;
 mod stats;

@@ -1,7 +1,7 @@
 //! What clients asked and were told, and where the store says that it did each thing.
 
 use crate::model::{Command, KeyValue, Reply};
-use chainkv_core::{Fact, ReadMode, RequestId};
+use chainkv_core::{CheckEvent, ReadMode, RequestId};
 use reprise::linearizability::{History, OpId, Outcome};
 use reprise::plan::Violation;
 use reprise::{ConnId, Inspector, NodeId, Span};
@@ -27,7 +27,7 @@ pub struct Record {
     /// How many of them were called, and how many refused.
     pub called: u64,
     pub refused: u64,
-    /// How many ended because their clients lost patience, and the longest that any took.
+    /// How many ended because their clients timed out, and the longest that any took.
     pub abandoned: u64,
     pub longest_wait: Span,
 }
@@ -39,21 +39,21 @@ pub struct Details {
     pub mode: ReadMode,
     /// Whether it was sent in parts, between `MULTI` and `EXEC`.
     pub is_transaction: bool,
-    pub called: Moment,
-    pub ended: Option<Moment>,
+    pub called: EventTime,
+    pub ended: Option<EventTime>,
     /// The store's word.
     pub hint: Option<Hint>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Moment {
+pub struct EventTime {
     pub at: Span,
     pub event: u64,
 }
 
-impl Moment {
-    pub fn of(world: &dyn Inspector) -> Moment {
-        Moment { at: world.now(), event: world.event_number() }
+impl EventTime {
+    pub fn of(world: &dyn Inspector) -> EventTime {
+        EventTime { at: world.now(), event: world.event_number() }
     }
 }
 
@@ -136,7 +136,7 @@ impl Record {
         op
     }
 
-    pub fn end(&mut self, op: OpId, outcome: Outcome<Reply>, moment: Moment) {
+    pub fn end(&mut self, op: OpId, outcome: Outcome<Reply>, moment: EventTime) {
         let details = &mut self.details[op.0 as usize];
         details.ended = Some(moment);
         if details.client < FIRST_OWN_CLIENT {
@@ -153,10 +153,10 @@ impl Record {
         }
     }
 
-    /// Takes the hints in a fact. They may be nonsense, which must do no harm.
-    pub fn learn(&mut self, fact: &Fact) {
-        match *fact {
-            Fact::Submitted { conn, first_command, count, request, offset } => {
+    /// Takes the hints in a check event. They may be nonsense, which must do no harm.
+    pub fn learn(&mut self, event: &CheckEvent) {
+        match *event {
+            CheckEvent::Submitted { conn, first_command, count, request, offset } => {
                 let commands = self.commands.get(conn.0 as usize).map_or(&[][..], Vec::as_slice);
                 // The parts of a transaction are counted, but all go by the number of its `EXEC`.
                 let first = commands.get(first_command as usize).copied().flatten();
@@ -166,13 +166,13 @@ impl Record {
                 let placed = ops.zip(offset..=u32::MAX).filter_map(|(op, at)| Some(((*op)?, at)));
                 self.requests.entry(request_key(request)).or_default().extend(placed);
             }
-            Fact::Applied { request, index, executed, .. } => {
+            CheckEvent::Applied { request, index, executed, .. } => {
                 let ops = self.requests.remove(&request_key(request)).unwrap_or_default();
                 for (op, offset) in ops.into_iter().filter(|&(_, offset)| offset < executed) {
                     self.hint(op, Hint::Written { index, offset });
                 }
             }
-            Fact::ReadAnswered { conn, first_command, count, index, leased } => {
+            CheckEvent::ReadAnswered { conn, first_command, count, index, leased } => {
                 for nth in (first_command as usize..self.commands(conn).len()).take(count as usize)
                 {
                     if let Some(op) = self.commands(conn)[nth] {

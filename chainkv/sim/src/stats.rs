@@ -1,7 +1,7 @@
 //! Counts of the work that a run did. The checks' own traffic is left out.
 
 use crate::record::{FIRST_OWN_CLIENT, Hint, Record};
-use chainkv_core::Fact;
+use chainkv_core::CheckEvent;
 use reprise::Span;
 use reprise::linearizability::OpId;
 use std::collections::BTreeMap;
@@ -26,17 +26,17 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// Counts a fact. Chains are not counted as changes until first boot is over.
-    pub fn announced(&mut self, fact: &Fact, record: &Record, has_begun: bool) {
-        match fact {
-            Fact::ChainStarted(_) if has_begun => {
+    /// Counts a check event. Chains are not counted as changes until first boot is over.
+    pub fn emitted(&mut self, event: &CheckEvent, record: &Record, has_begun: bool) {
+        match event {
+            CheckEvent::ChainStarted(_) if has_begun => {
                 self.chain_changes += 1;
                 self.chain_changes_in_flight += u64::from(record.in_flight > 0);
             }
-            Fact::Checkpointed { .. } => self.checkpoints += 1,
-            Fact::LogTrimmed => self.log_trims += 1,
-            Fact::SnapshotInstalled => self.snapshots_installed += 1,
-            Fact::CaughtUp => self.catch_ups += 1,
+            CheckEvent::Checkpointed { .. } => self.checkpoints += 1,
+            CheckEvent::LogTrimmed => self.log_trims += 1,
+            CheckEvent::SnapshotInstalled => self.snapshots_installed += 1,
+            CheckEvent::CaughtUp => self.catch_ups += 1,
             _ => {}
         }
     }

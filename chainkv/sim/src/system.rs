@@ -4,9 +4,9 @@ use crate::checks::{self, Checks};
 use crate::model::KeyValue;
 use crate::record::Record;
 use crate::stats::Stats;
-use crate::workload::{Manners, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
-use crate::{describe, guard};
-use chainkv_core::{Config, Fact, Message, NODES, Replica, Role, Secrets, Settings, Timer};
+use crate::workload::{ClientOptions, OPERATIONS, OPERATOR_PASSWORD, SWEEP, Workload};
+use crate::{describe, fault_budget};
+use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, Settings, Timer};
 use reprise::linearizability::History;
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
@@ -100,7 +100,7 @@ impl System for ChainKv {
         let open_engine = chainkv_engine::open;
         let is_on = |switch: &str| setup.settings[switch] == 1;
         let password = is_on("password").then_some(PASSWORD);
-        let manners = Manners { password, transactions: is_on("transactions") };
+        let options = ClientOptions { password, transactions: is_on("transactions") };
         let secrets = Secrets {
             password: password.map(|it| it.as_bytes().into()),
             operator_password: password.map(|_| OPERATOR_PASSWORD.as_bytes().into()),
@@ -108,7 +108,7 @@ impl System for ChainKv {
         };
         let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
         Ok(ChainKv {
-            workload: Workload::new(setup, &settings, manners)?,
+            workload: Workload::new(setup, &settings, options)?,
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
@@ -141,11 +141,11 @@ impl System for ChainKv {
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         match seen {
-            Observation::Announced { node, fact } => {
-                let Some(fact) = fact.downcast_ref::<Fact>() else { return Ok(()) };
-                self.record.learn(fact);
-                self.stats.announced(fact, &self.record, self.workload.has_begun());
-                self.checks.announced(world, &self.record, node, fact)
+            Observation::Emitted { node, event } => {
+                let Some(event) = event.downcast_ref::<CheckEvent>() else { return Ok(()) };
+                self.record.learn(event);
+                self.stats.emitted(event, &self.record, self.workload.has_begun());
+                self.checks.emitted(world, &self.record, node, event)
             }
             Observation::Sent { from, to, bytes } => self.checks.sent(world, (from, to), bytes),
             Observation::Delivered { from, to, bytes } => {
@@ -175,7 +175,7 @@ impl System for ChainKv {
     }
 
     fn survives(damage: &[Damage]) -> Survival {
-        guard::survives(damage)
+        fault_budget::survives(damage)
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {

@@ -6,7 +6,7 @@ use omnipaxos::util::LogEntry;
 use omnipaxos::{ClusterConfig, OmniPaxos, ServerConfig};
 use reprise::registers::{Reply, Request, Value};
 use reprise::{
-    ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, announce, decode, encode,
+    ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, decode, emit, encode,
     sometimes,
 };
 use std::collections::BTreeMap;
@@ -109,7 +109,7 @@ impl Replica {
     fn flush(&mut self, host: &mut dyn Host) -> Result<(), DiskError> {
         self.journal.commit()?;
         self.send_messages(host);
-        announce!(host, Decided(self.paxos.get_decided_idx()));
+        emit!(host, Decided(self.paxos.get_decided_idx()));
         self.apply_decided(host);
         Ok(())
     }
@@ -129,7 +129,7 @@ impl Replica {
             let LogEntry::Decided(Command(request)) = entry else {
                 panic!("the decided suffix holds an entry that is not decided");
             };
-            announce!(host, Applied(self.applied, request));
+            emit!(host, Applied(self.applied, request));
             self.applied += 1;
             let output = request.op.apply(self.registers.entry(request.op.key()).or_default());
             if let Some(conn) = self.waiting.remove(&request.id) {

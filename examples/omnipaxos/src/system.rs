@@ -4,7 +4,7 @@ use crate::node::{Applied, Decided, NODES, Replica};
 use crate::session::{Envelope, KINDS};
 use reprise::registers::{self, RegisterClients, Request};
 use reprise::{
-    Agreement, ClientEvent, Clients, Host, Inspector, NodeId, Observation, PlanError, Reaches,
+    Agreement, ClientEvent, Clients, Host, Inspector, NodeId, Observation, OsCalls, PlanError,
     Setting, Setup, Spec, System, TimerId, Violation, decode,
 };
 use std::collections::BTreeMap;
@@ -39,7 +39,7 @@ impl System for Store {
     type Node = Replica;
 
     /// OmniPaxos uses the standard library's randomly keyed maps.
-    const REACHES: Reaches = Reaches::Answered;
+    const OS_CALLS: OsCalls = OsCalls::Simulated;
 
     fn spec() -> Spec {
         Spec {
@@ -74,10 +74,10 @@ impl System for Store {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
-        let Observation::Announced { node, fact } = seen else { return Ok(()) };
-        if let Some(&Applied(index, request)) = fact.downcast_ref() {
+        let Observation::Emitted { node, event } = seen else { return Ok(()) };
+        if let Some(&Applied(index, request)) = event.downcast_ref() {
             self.applied.claim(world, node, index, request)?;
-        } else if let Some(&Decided(length)) = fact.downcast_ref() {
+        } else if let Some(&Decided(length)) = event.downcast_ref() {
             self.check_decided(node, length, world.event_number())?;
         }
         Ok(())

@@ -54,10 +54,10 @@ impl Invariants {
     }
 
     pub fn observe(&mut self, world: &dyn Inspector, seen: &Observation) -> Result<(), Violation> {
-        if let Observation::Announced { node, fact } = *seen {
-            if let Some(&Applied { index, term, request }) = fact.downcast_ref() {
+        if let Observation::Emitted { node, event } = *seen {
+            if let Some(&Applied { index, term, request }) = event.downcast_ref() {
                 self.applied.claim(world, node, index, (term, request))?;
-            } else if let Some(&Reached(index)) = fact.downcast_ref() {
+            } else if let Some(&Reached(index)) = event.downcast_ref() {
                 self.reached[node.index()] = index;
             }
         }

@@ -7,7 +7,7 @@ use raft::prelude::{Entry, Message, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole, Storage};
 use reprise::registers::{Op, Reply, Request, Value};
 use reprise::{
-    ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, announce, decode, encode,
+    ConnId, DiskError, Event, Host, Inbox, Node, NodeId, Span, TimerId, decode, emit, encode,
     sometimes,
 };
 use std::collections::{BTreeMap, HashMap};
@@ -153,7 +153,7 @@ impl Replica {
         self.applied = entry.index;
         // A new leader's first entry is empty.
         let request = decode(&entry.data);
-        announce!(host, Applied { index: entry.index, term: entry.term, request });
+        emit!(host, Applied { index: entry.index, term: entry.term, request });
         if let Some(request) = request {
             self.execute(host, request);
         }
@@ -181,7 +181,7 @@ impl Replica {
         while self.raft.has_ready() {
             self.carry_out_ready(host)?;
         }
-        announce!(host, Reached(self.applied));
+        emit!(host, Reached(self.applied));
         let due = self.reads.extract_if(.., |(index, _)| *index <= self.applied);
         for (_, request) in Vec::from_iter(due) {
             self.execute(host, request);

@@ -6,7 +6,7 @@ use crate::node::{NODES, Replica};
 use raft::{Config, StateRole};
 use reprise::registers::{self, RegisterClients};
 use reprise::{
-    ClientEvent, Clients, Host, Inspector, NodeId, Observation, PlanError, Reaches, Setting, Setup,
+    ClientEvent, Clients, Host, Inspector, NodeId, Observation, OsCalls, PlanError, Setting, Setup,
     Spec, System, TimerId, Violation,
 };
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ impl System for Store {
     type Node = Replica;
 
     /// Raft takes its election timeouts from `rand::thread_rng`.
-    const REACHES: Reaches = Reaches::Answered;
+    const OS_CALLS: OsCalls = OsCalls::Simulated;
 
     fn spec() -> Spec {
         let setting =

@@ -4,7 +4,7 @@ use crate::message::{Kind, Message, Streams};
 use crate::node::{HEAD, Link, NODES, TAIL};
 use reprise::plan::{PlanError, Violation};
 use reprise::{
-    ClientEvent, Clients, ConnId, Dice, Host, Inspector, NodeId, Observation, Setup, Span, Spec,
+    ClientEvent, Clients, ConnId, Host, Inspector, NodeId, Observation, Rng, Setup, Span, Spec,
     System,
 };
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ pub struct ToyChain {
 
 struct Client {
     /// Keyed by the client and not by the run's luck, so that the script never varies.
-    script: Dice,
+    script: Rng,
     to_head: ConnId,
     to_tail: ConnId,
     sent: u64,
@@ -44,7 +44,7 @@ impl Client {
     fn request(&mut self, clients: &mut dyn Clients) {
         let key = self.script.below(KEYS << 8).pow(3) / (KEYS.pow(2) << 24);
         let (conn, kind, value) = match self.script.below(2) {
-            0 => (self.to_head, Kind::Write, self.script.roll()),
+            0 => (self.to_head, Kind::Write, self.script.next_u64()),
             _ => (self.to_tail, Kind::Read, 0),
         };
         let request = Message { kind, reply_to: self.to_tail.0, request: self.sent, key, value };
@@ -84,7 +84,7 @@ impl System for ToyChain {
             ClientEvent::Start => {
                 for number in 0..CLIENTS {
                     let mut client = Client {
-                        script: Dice::new((u32::from(NODES) + number).into()),
+                        script: Rng::new((u32::from(NODES) + number).into()),
                         to_head: clients.connect(number, HEAD),
                         to_tail: clients.connect(number, TAIL),
                         sent: 0,

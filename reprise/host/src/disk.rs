@@ -6,7 +6,7 @@
 //!
 //! Calls block. Reads and writes usually meet the page cache, and syncs are slow. But on a stalled
 //! disk any of them can wait for as long as the stall lasts. A node that must go on answering leaves
-//! them to [`Host::write_and_sync`](crate::Host::write_and_sync), errands and jobs.
+//! them to [`Host::write_and_sync`](crate::Host::write_and_sync), IO tasks and jobs.
 
 use alloc::string::String;
 use alloc::sync::Arc;

@@ -72,7 +72,7 @@ pub trait Host: Instruments {
 
     /// The same, for a job that makes a few disk calls in a handler's place and computes little.
     /// It takes as long as those calls do, and waits behind no other job.
-    fn errand(&mut self, job: Job) {
+    fn spawn_io(&mut self, job: Job) {
         self.spawn(job);
     }
 
@@ -111,7 +111,7 @@ pub enum Level {
 
 /// The calls by which a node is watched and provoked. Apart from `log`, use them through
 /// [`sometimes!`](crate::sometimes), [`buggify!`](crate::buggify), [`always!`](crate::always) and
-/// [`announce!`](crate::announce). The defaults are what production does.
+/// [`emit!`](crate::emit). The defaults are what production does.
 pub trait Instruments {
     /// Records a line for operators, and for the trace.
     #[track_caller]
@@ -126,7 +126,7 @@ pub trait Instruments {
     }
 
     /// Tells the system's checks about something that the node did.
-    fn announce(&mut self, _fact: &dyn Any) {}
+    fn emit(&mut self, _event: &dyn Any) {}
 
     /// Reports how far the node is from breaking a rule; see [`margin!`](crate::margin).
     fn margin(&mut self, _name: &'static str, _value: u64) {}

@@ -67,7 +67,7 @@ pub enum Event<'a> {
         /// After an error, the unsynced writes may be gone although reads still show them.
         result: Result<(), DiskError>,
     },
-    /// A job given to [`Host::spawn`] or [`Host::errand`] finished with this output.
+    /// A job given to [`Host::spawn`] or [`Host::spawn_io`] finished with this output.
     JobDone(Box<dyn Any + Send>),
 }
 

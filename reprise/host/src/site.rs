@@ -95,13 +95,13 @@ macro_rules! always {
     };
 }
 
-/// Passes a value to the system's checks: `announce!(host, Fact::Decided(id))`. They get it in
-/// `System::observe`, and read it with `fact.downcast_ref::<Fact>()`. Not evaluated in production.
+/// Passes a value to the system's checks: `emit!(host, CheckEvent::Decided(id))`. They get it in
+/// `System::observe`, and read it with `event.downcast_ref::<CheckEvent>()`. Not evaluated in production.
 #[macro_export]
-macro_rules! announce {
-    ($host:expr, $fact:expr) => {
+macro_rules! emit {
+    ($host:expr, $event:expr) => {
         if $crate::simulating!() {
-            $host.announce(&$fact);
+            $host.emit(&$event);
         }
     };
 }

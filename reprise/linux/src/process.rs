@@ -20,7 +20,7 @@ pub struct Command {
     pub hostname: String,
 }
 
-/// A running program, with its threads and child processes. It announces each
+/// A running program, with its threads and child processes. It emits each
 /// [`Report`](crate::Report) to the system's checks. Dropping it kills it.
 ///
 /// One thread at a time can have processes, since they live at fixed addresses. Another thread's

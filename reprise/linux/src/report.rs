@@ -1,4 +1,4 @@
-//! What a process tells the system's checks, through `Instruments::announce`.
+//! What a process tells the system's checks, through `Instruments::emit`.
 
 use std::fmt;
 

@@ -42,7 +42,7 @@ pub enum FailureKind {
     Crash,
     /// The run would never have ended.
     Hang,
-    /// The simulator could not carry out or judge the run. That is neither a pass nor a bug.
+    /// The simulator could not carry out or check the run. That is neither a pass nor a bug.
     Unsupported,
 }
 

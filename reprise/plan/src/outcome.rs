@@ -86,7 +86,7 @@ impl Violation {
     pub const DEADLOCK: &str = "deadlock";
     /// A thread of an executable is in an endless loop.
     pub const PROGRAM_HANG: &str = "program_hang";
-    /// The simulator could not carry out or judge the run.
+    /// The simulator could not carry out or check the run.
     pub const UNSUPPORTED: &str = "unsupported";
 
     /// The kind of failure that it stands for.

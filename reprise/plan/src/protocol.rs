@@ -58,7 +58,8 @@ pub enum Request<'a> {
     /// Run the start of the plan on a heap made to order, and exit.
     Try(Subject<'a>, Tracing, Limits, Trial),
     /// Say which of these differ from what the process started with.
-    Residue(Vec<Variable>),
+    #[serde(rename = "residue")]
+    LeakedStatics(Vec<Variable>),
     /// Run the plan with these set back to what the process started with, and then restore them.
     /// That may break what they point to, so the process is of no other use afterwards.
     RunWithout(Subject<'a>, Limits, Vec<Variable>),
@@ -122,7 +123,7 @@ pub enum Tracing {
     Send(TraceOptions),
 }
 
-/// Begins the last line of a panic's [`Death::detail`], and is followed by its file and line.
+/// Begins the last line of a panic's [`CrashReport::detail`], and is followed by its file and line.
 pub const RAISED_AT: &str = "\nraised at ";
 
 /// What one run may use before it is stopped.
@@ -169,7 +170,8 @@ pub enum Reply<'a> {
         /// How it ended.
         outcome: Outcome,
         /// It changed a static or thread-local word that no earlier run had changed.
-        left_residue: bool,
+        #[serde(rename = "left_residue")]
+        leaked_statics: bool,
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },
@@ -184,20 +186,21 @@ pub enum Reply<'a> {
     Stopped {
         /// How many allocations it made.
         allocations: u64,
-        /// The stack, as in a [`Death`].
+        /// The stack, as in a [`CrashReport`].
         frames: Cow<'a, [u64]>,
         /// The process's CPU time since it started.
         cpu_micros: u64,
     },
     /// For each variable asked about, whether it has changed.
-    Residue(Vec<bool>),
+    #[serde(rename = "residue")]
+    LeakedStatics(Vec<bool>),
     /// The process is about to exit. The recorder says in which handler.
-    Died(Death<'a>),
+    Died(CrashReport<'a>),
 }
 
 /// A process's last words. They borrow, because a dying process cannot trust its heap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Death<'a> {
+pub struct CrashReport<'a> {
     /// What ended it.
     pub cause: Cause,
     /// The panic's message, the call that was trapped or the limit that was passed.

@@ -6,7 +6,7 @@
 //!
 //! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
 //! - `system` runs the description, with a `node` for each process.
-//! - `checks` judge what the programs print and how they end, and `redis` has ready-made clients.
+//! - `checks` check what the programs print and how they end, and `redis` has ready-made clients.
 
 mod bundle;
 mod checks;

@@ -153,14 +153,14 @@ impl Programs {
                 self.history.booting(node);
                 Ok(())
             }
-            Observation::Announced { node, fact } => match fact.downcast_ref() {
+            Observation::Emitted { node, event } => match event.downcast_ref() {
                 Some(Report::Line { stream, text }) => self.read_line(world, node, *stream, text),
                 Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
                     self.pending.borrow_mut().finished.insert(node);
                     self.history.finished(node);
                     Ok(())
                 }
-                Some(report) => self.exits.judge(world, node, report),
+                Some(report) => self.exits.check(world, node, report),
                 None => Ok(()),
             },
             _ => Ok(()),
@@ -176,7 +176,7 @@ impl Programs {
     ) -> Result<(), Violation> {
         if stream == Stream::Sdk {
             trial::note_assertion(text);
-            let probe = assertions::judge(world, node, text)?;
+            let probe = assertions::check(world, node, text)?;
             self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
         } else if let Some(entry) = text.strip_prefix(history::PREFIX) {
             self.history.read(world, node, entry)?;

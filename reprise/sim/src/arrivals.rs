@@ -5,10 +5,10 @@
 //! a client, leaves the other arrivals as they were.
 
 use crate::luck::{Purpose, mix};
-use crate::{Arrival, Dice};
+use crate::{Arrival, Rng};
 use reprise_plan::{Plan, Span};
 
-/// Bursts slower than this are counted as spells in the statistics.
+/// Bursts slower than this are counted as load windows in the statistics.
 const BURST_RATE: u32 = 10_000;
 
 pub(crate) struct Arrivals<'p> {
@@ -66,8 +66,8 @@ impl<'p> Arrivals<'p> {
         self.sources.len()
     }
 
-    /// How many bursts, and how many gentler spells, have begun by `now`.
-    pub fn bursts_and_spells(&self, now: u64) -> (u64, u64) {
+    /// How many bursts, and how many load windows, have begun by `now`.
+    pub fn bursts_and_windows(&self, now: u64) -> (u64, u64) {
         let begun = |fast: bool| {
             let bursts = self.plan.workload.bursts.iter();
             bursts
@@ -90,11 +90,11 @@ impl<'p> Arrivals<'p> {
             let changes = &self.plan.luck_changes;
             let change = changes.iter().rfind(|change| change.at.as_micros() <= start);
             let luck = change.map_or(self.plan.luck, |change| change.luck).0;
-            let mut dice = Dice::new(mix(slot, mix(luck, source.key)));
+            let mut rng = Rng::new(mix(slot, mix(luck, source.key)));
 
-            let at = start + dice.below(1_000_000 / source.rate);
-            let client = dice.below(load.clients.into()) as u32;
-            let weight = dice.below(self.operations.last()?.0);
+            let at = start + rng.below(1_000_000 / source.rate);
+            let client = rng.below(load.clients.into()) as u32;
+            let weight = rng.below(self.operations.last()?.0);
             let operation = self.operations.iter().position(|&(sum, _)| weight < sum)?;
             let open = |windows: &Vec<reprise_plan::Window>| {
                 windows.iter().any(|window| window.contains(Span::micros(at)))
@@ -104,15 +104,15 @@ impl<'p> Arrivals<'p> {
                 && !load.skip_clients.contains(&client)
                 && load.only_during.as_ref().is_none_or(open)
             {
-                source.upcoming = Some(Arrival { client, operation, dice, directed: None });
+                source.upcoming = Some(Arrival { client, operation, rng, directed: None });
                 return Some(at);
             }
         }
     }
 
     /// An operation that the plan allows, for clients that ignore what an arrival directs.
-    pub fn any_operation(&self, dice: &mut Dice) -> usize {
-        let weight = dice.below(self.operations.last().map_or(0, |&(sum, _)| sum));
+    pub fn any_operation(&self, rng: &mut Rng) -> usize {
+        let weight = rng.below(self.operations.last().map_or(0, |&(sum, _)| sum));
         self.operations.iter().position(|&(sum, _)| weight < sum).unwrap_or(0)
     }
 

@@ -4,7 +4,7 @@
 //! in the same millisecond. So one draw more or fewer disturbs only that millisecond's luck, and a
 //! failure tends to survive the removal of a fault that had nothing to do with it.
 
-use crate::Dice;
+use crate::Rng;
 
 /// Time buckets are `1 << BUCKET_BITS` microseconds long.
 const BUCKET_BITS: u32 = 10;
@@ -28,7 +28,7 @@ pub(crate) enum Purpose {
     Burst,
     Expansion,
     Entropy,
-    Errand,
+    IoTask,
     Directed = 64,
     Tcp = 96,
     Scheduling = 128,
@@ -46,7 +46,7 @@ impl Purpose {
 /// Combines two keys into an unrelated third.
 #[inline]
 pub(crate) fn mix(a: u64, b: u64) -> u64 {
-    Dice::new(a.wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32) ^ b).roll()
+    Rng::new(a.wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32) ^ b).next_u64()
 }
 
 /// Counts one party's draws within the present time bucket.
@@ -84,7 +84,7 @@ impl Latency {
     }
 }
 
-impl Dice {
+impl Rng {
     /// True with this chance in a hundred.
     pub(crate) fn percent(&mut self, percent: u32) -> bool {
         self.below(100) < u64::from(percent)

@@ -39,7 +39,7 @@ pub(crate) fn all_settings(spec: &Spec) -> Vec<Setting> {
 }
 
 /// The simulator's settings for one run.
-pub(crate) struct Physics {
+pub(crate) struct SimSettings {
     pub network: Latency,
     pub network_reorders: bool,
     pub stream_split_percent: u32,
@@ -59,10 +59,10 @@ pub(crate) struct Physics {
     pub sync_keeps_name: bool,
 }
 
-impl Physics {
-    pub fn new(settings: &BTreeMap<String, u64>) -> Physics {
+impl SimSettings {
+    pub fn new(settings: &BTreeMap<String, u64>) -> SimSettings {
         let latency = |typical, longest| Latency { typical: settings[typical], longest };
-        Physics {
+        SimSettings {
             network: latency("network_latency_us", settings["network_tail_us"]),
             network_reorders: settings["network_reorders"] != 0,
             stream_split_percent: settings["stream_split_percent"] as u32,

@@ -39,9 +39,9 @@ impl Node for Store {
 }
 
 /// With more nodes than one, each still keeps registers of its own.
-struct Lone<const INVERTS: bool, const NODES: u8 = 1>(&'static str, RegisterClients);
+struct Unreplicated<const INVERTS: bool, const NODES: u8 = 1>(&'static str, RegisterClients);
 
-impl<const INVERTS: bool, const NODES: u8> System for Lone<INVERTS, NODES> {
+impl<const INVERTS: bool, const NODES: u8> System for Unreplicated<INVERTS, NODES> {
     type Node = Store;
 
     fn spec() -> Spec {
@@ -64,7 +64,7 @@ impl<const INVERTS: bool, const NODES: u8> System for Lone<INVERTS, NODES> {
             clients = clients
                 .speaking(|request| inverted(&encode(request)), |bytes| decode(&inverted(bytes)));
         }
-        Ok(Lone(FLAWS[setup.settings["flaw"] as usize], clients))
+        Ok(Unreplicated(FLAWS[setup.settings["flaw"] as usize], clients))
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Store> + 'static {
@@ -92,12 +92,12 @@ impl<const INVERTS: bool, const NODES: u8> System for Lone<INVERTS, NODES> {
 fn run<const INVERTS: bool>(flaw: &str) -> impl Iterator<Item = Outcome> {
     let flaw = FLAWS.iter().position(|&known| known == flaw).unwrap();
     (0..8).map(move |seed| {
-        let mut plan = reprise::expand::<Lone<INVERTS>>(
-            &reprise::Profile::reference::<Lone<INVERTS>>(),
+        let mut plan = reprise::expand::<Unreplicated<INVERTS>>(
+            &reprise::Profile::reference::<Unreplicated<INVERTS>>(),
             Seed(seed),
         );
         plan.settings.insert("flaw".into(), flaw as u64);
-        reprise::run::<Lone<INVERTS>>(&plan, &mut ()).unwrap()
+        reprise::run::<Unreplicated<INVERTS>>(&plan, &mut ()).unwrap()
     })
 }
 
@@ -138,7 +138,7 @@ fn the_clients_can_speak_a_stores_own_protocol() {
 
 #[test]
 fn reads_after_writes_reach_a_node_that_ordinary_load_never_asks() {
-    type Pair = Lone<false, 2>;
+    type Pair = Unreplicated<false, 2>;
     let profile = "workload.clients = 1\nfaults.pause.lasts = '10ms'";
     let profile = reprise::Profile::parse::<Pair>(profile).unwrap();
     let mut plan = reprise::expand::<Pair>(&profile, Seed(0));

@@ -2,15 +2,15 @@
 //!
 //! Clients `take` a ticket from the leader, which hands it out once every node has synced it, and
 //! `peek` at any node. By default it is correct. Settings, turned on by a plan or by a profile's
-//! `[settings]` table, plant the bugs of [`bugs::Bugs`] and the deaths and leaks of [`mishaps`].
+//! `[settings]` table, plant the bugs of [`bugs::Bugs`] and the deaths and leaks of [`defects`].
 //!
 //! It is not the workspace's default simulation: choose it with `REPRISE_PACKAGE=reprise-testbed`.
 
-#![allow(clippy::disallowed_macros, reason = "a mishap needs one, and only a crate can allow it")]
+#![allow(clippy::disallowed_macros, reason = "a defect needs one, and only a crate can allow it")]
 
 mod bugs;
+mod defects;
 mod message;
-mod mishaps;
 mod node;
 mod system;
 

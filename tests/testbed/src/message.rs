@@ -1,6 +1,6 @@
 //! Messages between nodes. The same checksummed form serves for records on disk.
 
-use reprise::Dice;
+use reprise::Rng;
 
 pub const BYTES: usize = 16;
 
@@ -26,7 +26,7 @@ impl Message {
 
     pub fn encode(self) -> [u8; BYTES] {
         let body = (self.kind() as u64) << 32 | u64::from(self.ticket());
-        (u128::from(Dice::new(body).roll()) << 64 | u128::from(body)).to_le_bytes()
+        (u128::from(Rng::new(body).next_u64()) << 64 | u128::from(body)).to_le_bytes()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Message> {

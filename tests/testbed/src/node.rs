@@ -1,8 +1,8 @@
 //! A node of the dispenser.
 
 use crate::bugs::Bugs;
+use crate::defects::{Defects, RUNAWAY};
 use crate::message::{self, Message};
-use crate::mishaps::{Mishaps, RUNAWAY};
 use reprise::{
     ConnId, DiskError, Event, File, Host, Level, Node, NodeId, Span, TimerId, always, buggify,
     sometimes,
@@ -22,7 +22,7 @@ const RESEND_AFTER: Span = Span::millis(200);
 pub struct Dispenser {
     pub id: NodeId,
     bugs: Bugs,
-    mishaps: Mishaps,
+    defects: Defects,
     file: Arc<dyn File>,
     file_end: u64,
     /// Whether it found tickets on its disk.
@@ -37,7 +37,7 @@ pub struct Dispenser {
 }
 
 impl Dispenser {
-    pub fn boot(id: NodeId, host: &mut dyn Host, bugs: Bugs, mishaps: Mishaps) -> Option<Self> {
+    pub fn boot(id: NodeId, host: &mut dyn Host, bugs: Bugs, defects: Defects) -> Option<Self> {
         let (file, bytes) = or_exit(Dispenser::open(host, bugs), host)?;
         let records = bytes.chunks(message::BYTES).map(Message::decode);
         sometimes!(host, records.clone().any(|record| record.is_none()), "boot.torn_record");
@@ -49,7 +49,7 @@ impl Dispenser {
         saved[id.index()] = written;
         let file_end = bytes.len().next_multiple_of(message::BYTES) as u64;
         let (restarted, copied, waiting) = (written > 0, 0, VecDeque::new());
-        Some(Self { id, bugs, mishaps, file, file_end, restarted, written, saved, copied, waiting })
+        Some(Self { id, bugs, defects, file, file_end, restarted, written, saved, copied, waiting })
     }
 
     /// Returns only bytes that are durable.
@@ -92,7 +92,7 @@ impl Dispenser {
     }
 
     fn on_copy(&mut self, host: &mut dyn Host, ticket: u32) {
-        self.mishaps.strike(host, ticket, self.restarted);
+        self.defects.strike(host, ticket, self.restarted);
         if ticket > self.written {
             return self.save(host, ticket);
         }
@@ -159,7 +159,7 @@ impl Node for Dispenser {
                     self.raise_saved(host, self.id, token as u32);
                 }
             }
-            Event::Timer(RUNAWAY) => self.mishaps.on_runaway(host),
+            Event::Timer(RUNAWAY) => self.defects.on_runaway(host),
             Event::Timer(_) if self.saved[1..].iter().any(|&saved| saved < self.copied) => {
                 sometimes!(host, "leader.resent");
                 self.copy(host);

@@ -1,8 +1,8 @@
 //! The dispenser's clients and checks.
 
 use crate::bugs::Bugs;
+use crate::defects::Defects;
 use crate::message::Message;
-use crate::mishaps::Mishaps;
 use crate::node::{Dispenser, LEADER, NODES, PEEK, TAKE};
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
@@ -15,7 +15,7 @@ const CALM_RETRY: Span = Span::millis(250);
 
 pub struct Testbed {
     bugs: Bugs,
-    mishaps: Mishaps,
+    defects: Defects,
     /// Each request has a connection of its own.
     open: BTreeMap<ConnId, Request>,
     /// Every ticket handed out, with the event in which it arrived.
@@ -43,7 +43,7 @@ impl Testbed {
         self.open.insert(conn, request);
     }
 
-    fn judge(&mut self, request: Request, ticket: u32, event: u64) -> Result<(), Violation> {
+    fn check(&mut self, request: Request, ticket: u32, event: u64) -> Result<(), Violation> {
         self.answered += 1;
         let node = request.node;
         let broken = |property, symptom, summary: String, (earlier, then): (u32, u64)| Violation {
@@ -85,7 +85,7 @@ impl System for Testbed {
                 ("fresh_reads", "A peek shows every ticket that was taken before it began."),
                 ("liveness", "Tickets can be taken once faults stop."),
             ],
-            settings: Bugs::SETTINGS.into_iter().chain(Mishaps::settings()).map(switch).collect(),
+            settings: Bugs::SETTINGS.into_iter().chain(Defects::settings()).map(switch).collect(),
             reference_profile: include_str!("reference.toml"),
         }
     }
@@ -93,7 +93,7 @@ impl System for Testbed {
     fn new(setup: &Setup<'_>) -> Result<Testbed, PlanError> {
         Ok(Testbed {
             bugs: Bugs::new(setup.settings),
-            mishaps: Mishaps::new(setup.settings),
+            defects: Defects::new(setup.settings),
             open: BTreeMap::new(),
             tickets: BTreeMap::new(),
             answered: 0,
@@ -103,8 +103,8 @@ impl System for Testbed {
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Dispenser> + 'static {
-        let (bugs, mishaps) = (self.bugs, self.mishaps);
-        move |id, host| Dispenser::boot(id, host, bugs, mishaps)
+        let (bugs, defects) = (self.bugs, self.defects);
+        move |id, host| Dispenser::boot(id, host, bugs, defects)
     }
 
     fn drive(
@@ -116,7 +116,7 @@ impl System for Testbed {
             ClientEvent::Start => {}
             ClientEvent::Arrival(mut arrival) => {
                 let kind = REQUESTS[arrival.operation];
-                let anyone = NodeId(arrival.dice.below(NODES.into()) as u8);
+                let anyone = NodeId(arrival.rng.below(NODES.into()) as u8);
                 self.send(
                     clients,
                     arrival.client,
@@ -129,7 +129,7 @@ impl System for Testbed {
                 request.answer.extend_from_slice(bytes);
                 if let Some(&answer) = request.answer.first_chunk() {
                     clients.close(conn);
-                    return self.judge(request, u32::from_le_bytes(answer), clients.event_number());
+                    return self.check(request, u32::from_le_bytes(answer), clients.event_number());
                 }
                 self.open.insert(conn, request);
             }

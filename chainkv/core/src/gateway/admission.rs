@@ -24,7 +24,7 @@ pub(super) enum Eviction {
 impl Gateway {
     /// Whether another connection fits. One that has not logged in gives way, the oldest first, so
     /// that such connections cannot keep clients out by sitting still.
-    pub(super) fn make_place(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
+    pub(super) fn make_room(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
         if (self.connections.len() as u64) < self.settings.connections_max {
             return true;
         }
@@ -35,7 +35,7 @@ impl Gateway {
 
     /// Whether clients that are ahead of their replies should wait. That is enough for any but a
     /// great many, so it begins well before [`Self::shed`] does.
-    pub(super) fn is_pressed(&self) -> bool {
+    pub(super) fn is_low_on_memory(&self) -> bool {
         self.metrics.held_bytes > self.settings.client_bytes / 4
     }
 
@@ -50,8 +50,9 @@ impl Gateway {
     }
 
     /// Goes on with clients that were behind with their reading, and sends away the slow.
-    pub(super) fn tend_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
-        let clogged = self.connections.iter().filter(|(_, connection)| connection.is_clogged);
+    pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+        let clogged =
+            self.connections.iter().filter(|(_, connection)| connection.has_unread_replies);
         for conn in clogged.map(|(&conn, _)| conn).collect::<Vec<_>>() {
             self.serve(io, protocol, conn, |_, _| {});
         }

@@ -109,7 +109,7 @@ pub(super) struct Lanes {
     pub(super) long_reads: VecDeque<Batch>,
     pub(super) is_turn_of_long_reads: bool,
     /// By lane, up to the last that is busy. Most are idle, and so are never looked through.
-    pub(super) flights: Vec<Option<InFlight>>,
+    pub(super) in_flight: Vec<Option<InFlight>>,
     count: usize,
 }
 
@@ -119,7 +119,7 @@ impl Lanes {
             queue: VecDeque::new(),
             long_reads: VecDeque::new(),
             is_turn_of_long_reads: false,
-            flights: Vec::new(),
+            in_flight: Vec::new(),
             count: count as usize,
         }
     }
@@ -140,15 +140,15 @@ impl Lanes {
         if !self.has_queued() {
             return None;
         }
-        let lane = self.flights.iter().take_while(|flight| flight.is_some()).count();
+        let lane = self.in_flight.iter().take_while(|in_flight| in_flight.is_some()).count();
         (lane < self.count).then_some(lane)
     }
 
     /// Occupies the lane that [`Lanes::ready_lane`] gave.
-    pub(super) fn occupy(&mut self, lane: usize, flight: InFlight) {
-        match self.flights.get_mut(lane) {
-            Some(place) => *place = Some(flight),
-            None => self.flights.push(Some(flight)),
+    pub(super) fn occupy(&mut self, lane: usize, in_flight: InFlight) {
+        match self.in_flight.get_mut(lane) {
+            Some(place) => *place = Some(in_flight),
+            None => self.in_flight.push(Some(in_flight)),
         }
     }
 
@@ -175,12 +175,12 @@ impl Lanes {
         (load.commands, sources, deadline)
     }
 
-    /// Frees the lane of the first flight that `is_it` picks.
-    pub(super) fn land(&mut self, is_it: impl Fn(&InFlight) -> bool) -> Option<InFlight> {
-        let lane = self.flights.iter().position(|lane| lane.as_ref().is_some_and(&is_it))?;
-        let flight = self.flights[lane].take();
-        let busy = self.flights.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-        self.flights.truncate(busy);
-        flight
+    /// Frees the lane of the first request that `is_it` picks.
+    pub(super) fn take_in_flight(&mut self, is_it: impl Fn(&InFlight) -> bool) -> Option<InFlight> {
+        let lane = self.in_flight.iter().position(|lane| lane.as_ref().is_some_and(&is_it))?;
+        let in_flight = self.in_flight[lane].take();
+        let busy = self.in_flight.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+        self.in_flight.truncate(busy);
+        in_flight
     }
 }

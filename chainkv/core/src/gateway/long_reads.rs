@@ -7,7 +7,7 @@ use crate::command::LONG_BYTES;
 use alloc::vec::Vec;
 
 /// How long reads go one at a time after a long answer.
-const NARROW_TICKS: u8 = 20;
+const ONE_AT_A_TIME_TICKS: u8 = 20;
 /// The most that such answers may bring in a tick. It is about what a gigabit link carries.
 const LONG_BYTES_PER_TICK: usize = 32 << 20;
 /// Room beyond that for reads that are not known to be long, so that they need not wait for a tick.
@@ -24,7 +24,8 @@ pub(super) struct Throttle {
 impl Throttle {
     pub(super) fn answered(&mut self, bytes: usize) {
         if bytes >= LONG_BYTES {
-            *self = Throttle { narrow_ticks: NARROW_TICKS, long_bytes: self.long_bytes + bytes };
+            *self =
+                Throttle { narrow_ticks: ONE_AT_A_TIME_TICKS, long_bytes: self.long_bytes + bytes };
         }
     }
 
@@ -34,9 +35,9 @@ impl Throttle {
 
     /// Whether a read may set out on these lanes. If so, it is at the front of their queue. Long
     /// reads get every other request, so that neither kind can starve the other.
-    pub(super) fn line_up(&self, lanes: &mut Lanes) -> bool {
+    pub(super) fn enqueue_next(&self, lanes: &mut Lanes) -> bool {
         let is_spent = self.long_bytes >= LONG_BYTES_PER_TICK + SPARE_BYTES_PER_TICK;
-        if self.narrow_ticks > 0 && (is_spent || lanes.flights.iter().any(Option::is_some)) {
+        if self.narrow_ticks > 0 && (is_spent || lanes.in_flight.iter().any(Option::is_some)) {
             return false;
         }
         let is_turn = lanes.is_turn_of_long_reads || lanes.queue.is_empty();
@@ -49,16 +50,21 @@ impl Throttle {
 }
 
 impl Gateway {
-    /// Only so many of a flight's commands were executed. Leaves the flight with those, and queues
+    /// Only so many of a request's commands were executed. Leaves the request with those, and queues
     /// the rest again. The batch that it stopped in goes behind all others.
-    pub(super) fn requeue_after(&mut self, mut executed: u32, path: Path, flight: &mut InFlight) {
-        let (mut sources, mut untouched) = (core::mem::take(&mut flight.sources), Vec::new());
-        let mut commands = Command::decode_all(flight.commands()).skip(executed as usize);
+    pub(super) fn requeue_after(
+        &mut self,
+        mut executed: u32,
+        path: Path,
+        in_flight: &mut InFlight,
+    ) {
+        let (mut sources, mut untouched) = (core::mem::take(&mut in_flight.sources), Vec::new());
+        let mut commands = Command::decode_all(in_flight.commands()).skip(executed as usize);
         let lanes = &mut self.paths[path.index()];
         for source in &mut sources {
             let done = executed.min(source.count);
             let first = source.first_command + u64::from(done);
-            let mut rest = Batch::new(source.conn, first, path, flight.deadline);
+            let mut rest = Batch::new(source.conn, first, path, in_flight.deadline);
             commands.by_ref().take((source.count - done) as usize).for_each(|it| rest.add(&it));
             (executed, source.count) = (executed - done, done);
             source.reads -= rest.source.reads;
@@ -74,7 +80,7 @@ impl Gateway {
         }
         drop(commands);
         sources.retain(|source| source.count > 0);
-        flight.sources = sources;
+        in_flight.sources = sources;
         untouched.into_iter().rev().for_each(|batch| lanes.queue.push_front(batch));
     }
 }

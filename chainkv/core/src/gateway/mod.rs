@@ -23,7 +23,7 @@ use crate::command::LONG_BYTES;
 use crate::io::Io;
 use crate::protocol::Protocol;
 use crate::{
-    BootId, Command, Config, Entry, Fact, Member, Message, ReadId, Refusal, Reply, RequestId,
+    BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
     Route, Settings, codec,
 };
 use admission::Eviction;
@@ -33,7 +33,7 @@ use connection::{Connection, Context};
 use lanes::{InFlight, Lanes, Path, Source};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
-use reprise_host::{ConnId, Span, announce, buggify, sometimes};
+use reprise_host::{ConnId, Span, buggify, emit, sometimes};
 use resp::Writer;
 use scans::Cursors;
 use stop::Stop;
@@ -101,7 +101,7 @@ impl Gateway {
     }
 
     pub(crate) fn opened(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId) {
-        if !self.make_place(io, protocol) {
+        if !self.make_room(io, protocol) {
             self.metrics.evictions[Eviction::Full as usize] += 1;
             io.host.write(conn, alloc::format!("-{}\r\n", Eviction::Full).as_bytes());
             io.host.close(conn);
@@ -149,7 +149,7 @@ impl Gateway {
         conn: ConnId,
         update: impl FnOnce(&mut Connection, &mut Vec<u8>),
     ) {
-        let (is_pressed, is_draining) = (self.is_pressed(), self.is_draining());
+        let (is_low_on_memory, is_draining) = (self.is_low_on_memory(), self.is_draining());
         let Gateway { connections, settings, secrets, metrics, cursors, stop, output, .. } = self;
         let Some(connection) = connections.get_mut(&conn) else { return };
         let held_before = connection.held_bytes();
@@ -169,7 +169,7 @@ impl Gateway {
             io.host.write(conn, output);
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
-        connection.push_back(io, is_pressed);
+        connection.push_back(io, is_low_on_memory);
         if connection.finished || (is_draining && connection.waiting.is_none()) {
             self.forget(conn);
             io.host.close(conn);
@@ -192,7 +192,8 @@ impl Gateway {
                 if path == Path::Write && self.session.is_none() {
                     break;
                 }
-                if path != Path::Write && !self.throttle.line_up(&mut self.paths[path.index()]) {
+                if path != Path::Write && !self.throttle.enqueue_next(&mut self.paths[path.index()])
+                {
                     break;
                 }
                 self.launch(io, route, path, lane);
@@ -217,9 +218,9 @@ impl Gateway {
                     RequestId { node, session, lane: lane as u8, sequence: self.requests };
                 let mut offset = 0;
                 for &Source { conn, first_command, count, .. } in &sources {
-                    announce!(
+                    emit!(
                         io.host,
-                        Fact::Submitted { conn, first_command, count, request, offset }
+                        CheckEvent::Submitted { conn, first_command, count, request, offset }
                     );
                     offset += count;
                 }
@@ -244,30 +245,32 @@ impl Gateway {
         if self.session.is_none() {
             send(io, route, &Message::Submit(Entry::Register(self.me)));
         }
-        for flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.flights).flatten() {
+        for in_flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.in_flight).flatten() {
             let now = io.host.now();
-            if now.since(flight.sent_at) >= older_than || buggify!(io.host, "gateway.retry_early") {
+            if now.since(in_flight.sent_at) >= older_than
+                || buggify!(io.host, "gateway.retry_early")
+            {
                 sometimes!(io.host, "gateway.retried");
-                flight.sent_at = now;
-                send(io, route, &flight.message);
+                in_flight.sent_at = now;
+                send(io, route, &in_flight.message);
             }
         }
     }
 
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         let now = io.host.now();
-        self.tend_clients(io, protocol, now);
+        self.check_clients(io, protocol, now);
         self.tick_stop(io, protocol, now);
         self.throttle.tick();
         for path in Path::ALL {
-            let is_busy = self.paths[path.index()].flights.iter().any(Option::is_some);
+            let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
-            let is_late = |flight: &InFlight| impatient || flight.deadline <= now;
-            while let Some(flight) = self.paths[path.index()].land(is_late) {
+            let is_late = |in_flight: &InFlight| impatient || in_flight.deadline <= now;
+            while let Some(in_flight) = self.paths[path.index()].take_in_flight(is_late) {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
-                self.fail(io, protocol, &flight.sources, flight.commands(), failure);
+                self.fail(io, protocol, &in_flight.sources, in_flight.commands(), failure);
             }
             while let Some(batch) = self.paths[path.index()].pop_late(now) {
                 sometimes!(io.host, "gateway.never_sent");
@@ -297,8 +300,8 @@ impl Gateway {
         id: RequestId,
         replies: Option<Vec<u8>>,
     ) {
-        let is_it = |flight: &InFlight| matches!(flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
-        let Some(mut flight) = self.paths[Path::Write.index()].land(is_it) else {
+        let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
+        let Some(mut in_flight) = self.paths[Path::Write.index()].take_in_flight(is_it) else {
             sometimes!(io.host, "gateway.stray_reply");
             return;
         };
@@ -306,17 +309,17 @@ impl Gateway {
             Some(mut replies) => {
                 if let Some(executed) = Reply::take_partial(&mut replies) {
                     sometimes!(io.host, "write.executed_in_part");
-                    self.requeue_after(executed, Path::Write, &mut flight);
+                    self.requeue_after(executed, Path::Write, &mut in_flight);
                 }
-                self.count(io, &flight.sources, Outcome::Written, Outcome::LoggedRead);
-                self.answer(io, protocol, &flight.sources, replies);
+                self.count(io, &in_flight.sources, Outcome::Written, Outcome::LoggedRead);
+                self.answer(io, protocol, &in_flight.sources, replies);
             }
             None => {
                 // A late registration by an earlier process on this machine has replaced ours.
                 // An earlier try of the request may have been executed before that.
                 sometimes!(io.host, "session.lost");
                 self.session.take_if(|session| *session == id.session);
-                self.fail(io, protocol, &flight.sources, flight.commands(), Failure::Unknown);
+                self.fail(io, protocol, &in_flight.sources, in_flight.commands(), Failure::Unknown);
             }
         }
     }
@@ -329,21 +332,21 @@ impl Gateway {
         (index, leased): (u64, bool),
         mut replies: &[u8],
     ) {
-        let Some((path, mut flight)) = self.land_read(read) else { return };
+        let Some((path, mut in_flight)) = self.land_read(read) else { return };
         self.throttle.answered(replies.len());
-        if self.count_on(io, path, &flight, replies) {
+        if self.count_on(io, path, &in_flight, replies) {
             return;
         }
         if let Some(answered) = Reply::take_partial(&mut replies) {
             sometimes!(io.host, "read.answered_in_part");
-            self.requeue_after(answered, path, &mut flight);
+            self.requeue_after(answered, path, &mut in_flight);
         }
-        for &Source { conn, first_command, count, .. } in &flight.sources {
-            announce!(io.host, Fact::ReadAnswered { conn, first_command, count, index, leased });
+        for &Source { conn, first_command, count, .. } in &in_flight.sources {
+            emit!(io.host, CheckEvent::ReadAnswered { conn, first_command, count, index, leased });
         }
         let outcome = if leased { Outcome::LeaseRead } else { Outcome::ClockFreeRead };
-        self.count(io, &flight.sources, outcome, outcome);
-        self.answer(io, protocol, &flight.sources, replies);
+        self.count(io, &in_flight.sources, outcome, outcome);
+        self.answer(io, protocol, &in_flight.sources, replies);
     }
 
     pub(crate) fn read_refused(
@@ -353,16 +356,23 @@ impl Gateway {
         read: ReadId,
         why: Refusal,
     ) {
-        if let Some((_, flight)) = self.land_read(read) {
+        if let Some((_, in_flight)) = self.land_read(read) {
             sometimes!(io.host, "read.refused");
-            self.fail(io, protocol, &flight.sources, flight.commands(), Failure::NoLease(why));
+            self.fail(
+                io,
+                protocol,
+                &in_flight.sources,
+                in_flight.commands(),
+                Failure::NoLease(why),
+            );
         }
     }
 
     fn land_read(&mut self, id: ReadId) -> Option<(Path, InFlight)> {
-        let is_it =
-            |flight: &InFlight| matches!(flight.message, Message::Read { read, .. } if read == id);
-        Path::ALL.into_iter().find_map(|path| Some((path, self.paths[path.index()].land(is_it)?)))
+        let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Read { read, .. } if read == id);
+        Path::ALL
+            .into_iter()
+            .find_map(|path| Some((path, self.paths[path.index()].take_in_flight(is_it)?)))
     }
 
     /// Deals a request's replies out to the connections whose commands it carried.

@@ -143,7 +143,7 @@ impl Writer<'_> {
         self.output.extend_from_slice(b"\r\n");
     }
 
-    /// Announces so many keys, each with its value.
+    /// Emits so many keys, each with its value.
     pub(super) fn map(&mut self, pairs: i64) {
         match self.dialect {
             Dialect::Resp2 => self.number(b'*', 2 * pairs),

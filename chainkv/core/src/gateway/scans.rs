@@ -62,14 +62,14 @@ impl Gateway {
         &mut self,
         io: &mut Io<'_>,
         path: Path,
-        flight: &InFlight,
+        in_flight: &InFlight,
         replies: &[u8],
     ) -> bool {
         let Some(Reply::Counted { next, so_far }) = Reply::decode_all(replies).next() else {
             return false;
         };
         sometimes!(io.host, "count.goes_on");
-        let source = flight.sources[0];
+        let source = in_flight.sources[0];
         if self.connections.contains_key(&source.conn) {
             let deadline = io.host.now() + Span::millis(self.settings.request_timeout_ms);
             let mut batch = Batch::new(source.conn, source.first_command, path, deadline);

@@ -2,11 +2,11 @@
 //! another node fails. It then answers what its own clients have sent, and closes their connections.
 
 use super::Gateway;
-use crate::Fact;
+use crate::CheckEvent;
 use crate::io::{Io, info, warning};
 use crate::protocol::Protocol;
 use alloc::vec::Vec;
-use reprise_host::{Instant, Span, announce, sometimes};
+use reprise_host::{Instant, Span, emit, sometimes};
 
 /// The node stops after this long even if it could not be replaced, as when the others stop too.
 const HANDOVER_TIMEOUT: Span = Span::secs(5);
@@ -30,7 +30,7 @@ enum Phase {
 impl Stop {
     pub(super) fn begin(io: &mut Io<'_>, protocol: &mut Protocol, restarts: bool) -> Stop {
         info!(io.host, "handing over before a planned stop");
-        announce!(io.host, Fact::Stopping);
+        emit!(io.host, CheckEvent::Stopping);
         protocol.begin_leaving(io);
         Stop { since: io.host.now(), restarts, phase: Phase::HandingOver }
     }

@@ -42,14 +42,14 @@ impl Transaction {
         self.count += 1;
         self.has_reads |= command.is_read();
         if self.load.keys > KEYS_MAX || self.load.commands.len() > REQUEST_BYTES_MAX {
-            self.spoil();
+            self.abort();
             return Err(BadTransaction::TooLarge);
         }
         Ok(())
     }
 
     /// After any error, none of it is executed.
-    pub(super) fn spoil(&mut self) {
+    pub(super) fn abort(&mut self) {
         *self = Transaction { spoiled: true, ..Transaction::default() };
     }
 

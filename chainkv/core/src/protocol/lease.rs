@@ -1,14 +1,14 @@
 //! The tail's lease: its licence to answer reads without asking anyone.
 //!
 //! The tail probes every member. If all are still in the epoch, no later chain can have frozen its
-//! quorum before the probes were sent, and a later head waits [`LEASE_WAIT`] after doing so.
+//! quorum before the requests were sent, and a later head waits [`LEASE_WAIT`] after doing so.
 //! Safety therefore rests on how fast monotonic clocks run. Wall clocks are only a cross-check.
 
 use crate::Refusal;
 use crate::chain::NodeSet;
 use reprise_host::{Host, Instant, NodeId, Span, WallTime};
 
-/// How long a lease lasts, from the sending of its probes.
+/// How long a lease lasts, from the sending of its requests.
 const LEASE: Span = Span::secs(1);
 
 /// How far apart two wall clocks may be.
@@ -23,18 +23,18 @@ const CLOCK_TOLERANCE: Span = Span::millis(50);
 
 /// Both clocks, read together.
 #[derive(Clone, Copy)]
-pub(super) struct Moment {
+pub(super) struct ClockReading {
     monotonic: Instant,
     wall: WallTime,
 }
 
-impl Moment {
-    pub(super) fn now(host: &mut dyn Host) -> Moment {
-        Moment { monotonic: host.now(), wall: host.wall_time() }
+impl ClockReading {
+    pub(super) fn now(host: &mut dyn Host) -> ClockReading {
+        ClockReading { monotonic: host.now(), wall: host.wall_time() }
     }
 
     /// Whether both clocks agree that less than a lease has passed since `earlier`.
-    fn within_lease_of(self, earlier: Moment) -> Result<(), Refusal> {
+    fn within_lease_of(self, earlier: ClockReading) -> Result<(), Refusal> {
         let monotonic = self.monotonic.since(earlier.monotonic).as_micros() as i64;
         let wall = self.wall.micros_since(earlier.wall);
         let lease = 0..LEASE.as_micros() as i64;
@@ -51,7 +51,7 @@ impl Moment {
 }
 
 struct Round {
-    began: Moment,
+    began: ClockReading,
     waiting_for: NodeSet,
     /// The least and greatest offset that any clock seen so far may have from ours, in microseconds.
     offsets: (i64, i64),
@@ -63,7 +63,7 @@ pub(super) struct Lease {
     number: u64,
     round: Option<Round>,
     /// When the round that granted the lease began.
-    granted: Result<Moment, Refusal>,
+    granted: Result<ClockReading, Refusal>,
 }
 
 impl Default for Lease {
@@ -74,7 +74,7 @@ impl Default for Lease {
 
 impl Lease {
     /// Begins a round, and gives its number.
-    pub(super) fn begin_round(&mut self, began: Moment, members: NodeSet) -> u64 {
+    pub(super) fn begin_round(&mut self, began: ClockReading, members: NodeSet) -> u64 {
         self.round =
             Some(Round { began, waiting_for: members, offsets: (0, 0), skew_confirmed: true });
         self.number += 1;
@@ -92,7 +92,7 @@ impl Lease {
         from: NodeId,
         number: u64,
         wall: WallTime,
-        now: Moment,
+        now: ClockReading,
     ) -> bool {
         let is_awaited =
             |round: &&mut Round| number == self.number && round.waiting_for.contains(from);
@@ -122,7 +122,7 @@ impl Lease {
     }
 
     /// Whether the lease holds at `now`. Once it has not, only a new round brings it back.
-    pub(super) fn check(&mut self, now: Moment) -> Result<(), Refusal> {
+    pub(super) fn check(&mut self, now: ClockReading) -> Result<(), Refusal> {
         now.within_lease_of(self.granted?).inspect_err(|&why| self.granted = Err(why))
     }
 }
@@ -131,8 +131,11 @@ impl Lease {
 mod tests {
     use super::*;
 
-    fn at(monotonic_ms: u64, wall_ms: i64) -> Moment {
-        Moment { monotonic: Instant(Span::millis(monotonic_ms)), wall: WallTime(wall_ms * 1_000) }
+    fn at(monotonic_ms: u64, wall_ms: i64) -> ClockReading {
+        ClockReading {
+            monotonic: Instant(Span::millis(monotonic_ms)),
+            wall: WallTime(wall_ms * 1_000),
+        }
     }
 
     /// A lease probed at time zero, and answered at 100 ms by a member whose clock showed this.

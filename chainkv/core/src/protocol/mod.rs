@@ -2,7 +2,7 @@
 //! restarted disk.
 //!
 //! Four parts keep their own state: `replication`, `reads`, `reconfiguration` and `catch_up`. A fifth,
-//! `health`, only judges. Handlers change state; [`Protocol::advance`] then does whatever has become
+//! `health`, only checks. Handlers change state; [`Protocol::advance`] then does whatever has become
 //! possible, so that no step depends on which event enabled it.
 
 mod backlog;
@@ -93,9 +93,9 @@ impl Protocol {
             Message::Read { read, mode, commands } => {
                 self.on_read(io, Read::new(from, read, commands), mode)?;
             }
-            Message::Probe { epoch, round } => self.on_probe(io, from, epoch, round),
-            Message::Probed { epoch, round, wall } => {
-                self.on_probed(io, from, epoch, round, wall)?
+            Message::Renew { epoch, round } => self.on_renew(io, from, epoch, round),
+            Message::Renewed { epoch, round, wall } => {
+                self.on_renewed(io, from, epoch, round, wall)?
             }
             Message::Seal { epoch } => self.on_seal(io, from, epoch),
             Message::Sealed(status) => self.on_sealed(io, from, status),
@@ -104,9 +104,10 @@ impl Protocol {
             Message::Fetch { last, matched } => {
                 self.sender.on_fetch(io, &self.store, from, (last, matched))
             }
-            Message::Fetched { after, entries, rank, committed } => {
-                self.learn_of_start(io, rank.epoch);
-                let (need, fetched) = (self.need(), Fetched { after, entries, rank, committed });
+            Message::Fetched { after, entries, last_position, committed } => {
+                self.learn_of_start(io, last_position.epoch);
+                let (need, fetched) =
+                    (self.need(), Fetched { after, entries, last_position, committed });
                 if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
                     self.reconfiguration.copy_advanced(io, None);
                 }
@@ -241,7 +242,7 @@ impl Protocol {
                 self.learn_of_start(io, self.store.checkpoint().epoch);
             }
         }
-        self.advance_duty(io);
+        self.advance_pending_reply(io);
         self.pass_on_syncs(io);
         self.apply(io)?;
         self.admit(io);
@@ -263,7 +264,7 @@ impl Protocol {
         Status {
             boot: self.me.boot,
             promised: log.promised(),
-            rank: log.rank(),
+            last_position: log.last_position(),
             voter: self.voter,
             blank: log.is_blank(),
             route: self.route,
@@ -294,7 +295,7 @@ impl Protocol {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);
         }
-        self.learn_of_start(io, status.rank.epoch);
+        self.learn_of_start(io, status.last_position.epoch);
         if status.slow.is_some() && self.membership.is_some() {
             self.consider_proposing(io, now);
         }

@@ -1,8 +1,8 @@
 //! Reads at the tail. Its state holds every acknowledged write, for as long as no later chain has
-//! started. The lease vouches for that, and so does a probe round begun after the read arrived.
+//! started. The lease vouches for that, and so does a renewal round begun after the read arrived.
 
 use super::Protocol;
-use super::lease::Moment;
+use super::lease::ClockReading;
 use super::replication::{Membership, within};
 use super::timeouts::TICK;
 use crate::command::{self, KEYS_MAX, LONG_BYTES};
@@ -10,12 +10,12 @@ use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::job::{self, JobOutput};
 use crate::storage::Found;
-use crate::{Command, Epoch, Fact, Message, ReadId, ReadMode, Refusal, Reply};
+use crate::{CheckEvent, Command, Epoch, Message, ReadId, ReadMode, Refusal, Reply};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use core::mem;
-use reprise_host::{Instant, NodeId, Span, WallTime, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, WallTime, buggify, emit, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
 const WAITING_MAX: usize = 1_024;
@@ -120,12 +120,12 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         match mode {
             ReadMode::ClockFree => self.begin_read(io, read, mode),
-            _ => self.warm_up(io, read, Then::Begin(mode)),
+            _ => self.resume_read(io, read, Then::Begin(mode)),
         }
     }
 
     /// Goes on with a read once its keys are in memory.
-    fn warm_up(&mut self, io: &mut Io<'_>, read: Read, then: Then) -> Result<(), StorageError> {
+    fn resume_read(&mut self, io: &mut Io<'_>, read: Read, then: Then) -> Result<(), StorageError> {
         if self.serving_tail().is_none() || !self.store.lacks(&read.commands) {
             return self.go_on(io, read, then);
         }
@@ -174,7 +174,7 @@ impl Protocol {
         }
         match self.store.learn(io.host, found)? {
             true => self.go_on(io, read, then),
-            false => self.warm_up(io, read, then),
+            false => self.resume_read(io, read, then),
         }
     }
 
@@ -204,7 +204,7 @@ impl Protocol {
         if self.reads.long_bytes >= LONG_BYTES_MAX {
             return Ok(());
         }
-        announce!(io.host, Fact::ReadArrived(read.id));
+        emit!(io.host, CheckEvent::ReadArrived(read.id));
         let skip_lease = mode == ReadMode::Auto && buggify!(io.host, "read.skip_lease");
         if mode != ReadMode::ClockFree && !skip_lease {
             match self.try_lease_read(io, &read)? {
@@ -232,7 +232,7 @@ impl Protocol {
         if tail.lease.open_round().is_some() {
             sometimes!(io.host, "read.waits_for_next_round");
         } else {
-            self.probe(io);
+            self.renew(io);
         }
         Ok(())
     }
@@ -246,7 +246,7 @@ impl Protocol {
         let replies = self.store.read(io.host, &read.commands)?;
         let lease = &mut self.serving_tail().expect("only the tail reads").lease;
         let was_held = lease.refusal().is_none();
-        let verdict = lease.check(Moment::now(io.host));
+        let verdict = lease.check(ClockReading::now(io.host));
         match verdict {
             Ok(()) => self.answer_read(io, read, replies, true),
             Err(why) if was_held => {
@@ -267,7 +267,7 @@ impl Protocol {
         if replies.len() >= LONG_BYTES {
             self.reads.long_bytes += replies.len();
         }
-        announce!(io.host, Fact::ReadServed { read: read.id, leased });
+        emit!(io.host, CheckEvent::ReadServed { read: read.id, leased });
         let (to, id, index) = (read.from, read.id, self.store.applied().index);
         let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
         if !Command::decode_all(&read.commands).next().is_some_and(|first| first.is_scan()) {
@@ -300,33 +300,33 @@ impl Protocol {
 
     pub(super) fn renew_lease(&mut self, io: &mut Io<'_>) {
         if self.serving_tail().is_some() && !buggify!(io.host, "lease.skip_renewal") {
-            self.probe(io);
+            self.renew(io);
         }
     }
 
-    /// Begins a round, or repeats the open one's probes. A round is never given up for a newer
+    /// Begins a round, or repeats the open one's requests. A round is never given up for a newer
     /// one, or none would finish on a link that is slower than a tick.
-    fn probe(&mut self, io: &mut Io<'_>) {
+    fn renew(&mut self, io: &mut Io<'_>) {
         let Some(tail) = self.serving_tail() else { return };
         sometimes!(io.host, tail.lease.open_round().is_some(), "probe.repeated");
         let (round, members) = tail.lease.open_round().unwrap_or_else(|| {
             tail.reads.this_round.append(&mut tail.reads.next_round);
             let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
-            (tail.lease.begin_round(Moment::now(io.host), others), others)
+            (tail.lease.begin_round(ClockReading::now(io.host), others), others)
         });
-        io.send_to_peers(members.iter(), &Message::Probe { epoch: tail.chain.epoch, round });
+        io.send_to_peers(members.iter(), &Message::Renew { epoch: tail.chain.epoch, round });
     }
 
-    pub(super) fn on_probe(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
+    pub(super) fn on_renew(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
         if within(&mut self.membership, epoch).is_none() {
             sometimes!(io.host, "probe.from_another_epoch");
         } else if !buggify!(io.host, "member.ignore_probe") {
             let wall = io.host.wall_time();
-            io.send(from, Message::Probed { epoch, round, wall });
+            io.send(from, Message::Renewed { epoch, round, wall });
         }
     }
 
-    pub(super) fn on_probed(
+    pub(super) fn on_renewed(
         &mut self,
         io: &mut Io<'_>,
         from: NodeId,
@@ -336,12 +336,12 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         let Some(tail) = within(&mut self.membership, epoch) else { return Ok(()) };
         let before = tail.lease.refusal();
-        if !tail.lease.answered(from, round, wall, Moment::now(io.host)) {
+        if !tail.lease.answered(from, round, wall, ClockReading::now(io.host)) {
             return Ok(());
         }
         match tail.lease.refusal() {
             None => {
-                announce!(io.host, Fact::LeaseGranted { round });
+                emit!(io.host, CheckEvent::LeaseGranted { round });
                 if before.is_some() {
                     sometimes!(io.host, "lease.gained");
                     info!(io.host, "gained the lease of {epoch:?}");
@@ -356,13 +356,13 @@ impl Protocol {
         let more_are_waiting = !tail.reads.next_round.is_empty();
         let for_first_lease = mem::take(&mut tail.reads.for_first_lease);
         for read in mem::take(&mut tail.reads.this_round) {
-            self.warm_up(io, read, Then::Answer(epoch))?;
+            self.resume_read(io, read, Then::Answer(epoch))?;
         }
         for read in for_first_lease {
-            self.warm_up(io, read, Then::Begin(ReadMode::Lease))?;
+            self.resume_read(io, read, Then::Begin(ReadMode::Lease))?;
         }
         if more_are_waiting {
-            self.probe(io);
+            self.renew(io);
         }
         Ok(())
     }

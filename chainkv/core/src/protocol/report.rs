@@ -16,7 +16,7 @@ pub enum Role {
     /// Last in its chain.
     Tail,
     /// In no chain.
-    Outsider,
+    NonMember,
     /// Forming a chain.
     Proposer,
     /// Has been in a chain since it booted.
@@ -29,7 +29,7 @@ impl Role {
         (Role::Head, "head"),
         (Role::Middle, "middle"),
         (Role::Tail, "tail"),
-        (Role::Outsider, "outsider"),
+        (Role::NonMember, "outsider"),
         (Role::Proposer, "proposer"),
         (Role::Voter, "voter"),
     ];
@@ -38,7 +38,7 @@ impl Role {
 impl Protocol {
     pub(crate) fn has_role(&self, role: Role) -> bool {
         let place = match &self.membership {
-            None => Role::Outsider,
+            None => Role::NonMember,
             Some(member) if member.upstream.is_none() => Role::Head,
             Some(member) if member.downstream.is_none() => Role::Tail,
             Some(_) => Role::Middle,
@@ -83,7 +83,7 @@ impl Protocol {
             ("blank", flag(log.is_blank())),
             ("lease", flag(has_lease)),
             ("promised", format!("{:?}", log.promised())),
-            ("rank", format!("{:?}", log.rank())),
+            ("rank", format!("{:?}", log.last_position())),
             ("last_index", log.last().index.to_string()),
             ("committed_index", store.committed().to_string()),
             ("applied_index", store.applied().index.to_string()),

@@ -118,7 +118,7 @@ fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
 fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<Position, BackupError> {
     let recovered = recover(disk, config)?;
     recovered.store.table.view().scan(&[], &mut |_, _| true)?;
-    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered.rank) }
+    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered.last_position) }
 }
 
 /// The checksum of a file, which is meanwhile written to `copy` and synced.

@@ -161,7 +161,7 @@ impl Log {
     }
 
     /// The last durable position.
-    pub(crate) fn rank(&self) -> Position {
+    pub(crate) fn last_position(&self) -> Position {
         self.position(self.durable).expect("the durable index is in the log")
     }
 
@@ -245,7 +245,7 @@ impl Log {
         if self.is_syncing() || self.is_settled() {
             return;
         }
-        let after = self.rank();
+        let after = self.last_position();
         let contents = &mut self.contents;
         let waiting = (contents.last.index - after.index) as usize;
         let unapplied = contents.unapplied.make_contiguous();

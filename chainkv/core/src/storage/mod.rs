@@ -33,14 +33,14 @@ pub(crate) use table::{Opened, Staging};
 use crate::engine::{StorageError, View};
 use crate::io::{info, warning};
 use crate::job::{self, JobOutput};
-use crate::{Chain, Config, Fact, Member, Position, command};
+use crate::{Chain, CheckEvent, Config, Member, Position, command};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
 use lookups::Lookups;
-use reprise_host::{Disk, Host, Instruments, announce, buggify, sometimes};
+use reprise_host::{Disk, Host, Instruments, buggify, emit, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
 use xxhash_rust::xxh3::xxh3_64;
@@ -87,7 +87,7 @@ impl Store {
         sometimes!(host, "recovery.begun");
         match Store::recover(disk.clone(), host, config, hash_key) {
             Err(StorageError::Damaged(what)) => {
-                announce!(host, Fact::DamageFound);
+                emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
                 directory::set_aside(&*disk, host)?;
                 Ok(Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? })
@@ -247,9 +247,9 @@ impl Store {
                 lane.replies.clear();
                 let executed = command::write(&mut self.table, &commands, &mut lane.replies)?;
                 let replies = &lane.replies;
-                announce!(
+                emit!(
                     instruments,
-                    Fact::Applied { request, index, executed, reply_hash: xxh3_64(replies) }
+                    CheckEvent::Applied { request, index, executed, reply_hash: xxh3_64(replies) }
                 );
             }
         }
@@ -297,7 +297,7 @@ impl Store {
         self.lookups.next_is_looked_up = false;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");
-        announce!(host, Fact::Checkpointed { index: self.checkpoint.index });
+        emit!(host, CheckEvent::Checkpointed { index: self.checkpoint.index });
 
         let settings = &self.config.settings;
         let retain =
@@ -311,7 +311,7 @@ impl Store {
         info!(host, "checkpointed up to #{saved}; the log begins after #{}", self.log.base().index);
         if !trimmed.is_empty() {
             sometimes!(host, "log.trimmed");
-            announce!(host, Fact::LogTrimmed);
+            emit!(host, CheckEvent::LogTrimmed);
             job::spawn_io(host, move |host| {
                 let disk = host.disk();
                 JobOutput::SegmentsRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
@@ -319,7 +319,7 @@ impl Store {
         }
         if self.is_large() {
             // Freeing a checkpoint's changes would hold up the event loop for many milliseconds.
-            let garbage = (changes, self.lend_view());
+            let garbage = (changes, self.acquire_view());
             job::spawn(host, move |_| {
                 drop(garbage);
                 JobOutput::ViewReleased
@@ -329,7 +329,7 @@ impl Store {
 
     /// The last checkpoint, for a job. Until [`Store::view_released`] has been called for it, no
     /// snapshot replaces the engine, so the view stays usable.
-    pub(crate) fn lend_view(&mut self) -> Arc<dyn View> {
+    pub(crate) fn acquire_view(&mut self) -> Arc<dyn View> {
         self.viewers += 1;
         self.table.view().clone()
     }
@@ -369,7 +369,7 @@ impl Store {
 
     pub(crate) fn adopted(&mut self, host: &mut dyn Host) {
         self.log.awaits_snapshot = false;
-        announce!(host, Fact::SnapshotInstalled);
+        emit!(host, CheckEvent::SnapshotInstalled);
         info!(host, "installed a snapshot up to {:?}", self.checkpoint);
     }
 }

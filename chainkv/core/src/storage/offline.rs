@@ -17,7 +17,7 @@ pub struct Recovered {
     /// The entries after it, committed or not.
     pub entries: Vec<Entry>,
     /// The log's last position.
-    pub rank: Position,
+    pub last_position: Position,
     /// The node's promise.
     pub promised: Epoch,
     /// Whether the disk is blank.
@@ -32,7 +32,7 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
     Ok(Recovered {
         checkpoint,
         entries: log.unapplied_after(checkpoint.index).cloned().collect(),
-        rank: log.last(),
+        last_position: log.last(),
         promised: log.promised(),
         blank: log.is_blank(),
         store,
@@ -42,7 +42,7 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
 impl Recovered {
     /// Every key and value, after applying the log up to `index` or its end.
     pub fn contents_at(mut self, index: u64) -> Result<BTreeMap<Bytes, Bytes>, StorageError> {
-        while self.store.applied().index < index.min(self.rank.index) {
+        while self.store.applied().index < index.min(self.last_position.index) {
             self.store.apply_next(&mut Unwatched)?;
         }
         let mut contents = BTreeMap::new();

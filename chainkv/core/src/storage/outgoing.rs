@@ -127,7 +127,7 @@ impl Store {
             && !(cursor.next_key.is_some() && buggify!(host, "snapshot.stays"));
         sometimes!(host, reads_log, "snapshot.moves_on");
         let log = reads_log.then(|| self.log.range(cursor.log_index, LOG_BYTES_PER_BYTE * limit));
-        let (view, owner) = (self.lend_view(), Owner::of(&self.config));
+        let (view, owner) = (self.acquire_view(), Owner::of(&self.config));
         Outgoing { view, owner, cursor: Cursor { newest, ..cursor }, log, limit }
     }
 }

@@ -38,7 +38,7 @@ impl Store {
         for first in
             (unfetched..horizon).step_by(stretch).take(JOBS_MAX.saturating_sub(self.viewers))
         {
-            let (changes, view) = (changes.clone(), self.lend_view());
+            let (changes, view) = (changes.clone(), self.acquire_view());
             job::spawn(host, move |_| {
                 let mut share = changes[first..horizon].iter().take(stretch);
                 _ = share.try_for_each(|(key, _)| view.prepare(key));

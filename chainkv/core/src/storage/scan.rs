@@ -32,7 +32,7 @@ impl Store {
     /// [`Store::spawn_viewer`].
     pub(crate) fn scan(&mut self, command: &[u8]) -> Scan {
         let (_, from, count) = decode(command);
-        let view = self.lend_view();
+        let view = self.acquire_view();
         let (recent, frozen) = self.table.unsaved();
         let (view, recent) = (view, first_changes(recent, from, count));
         Scan { command: command.into(), view, frozen: frozen.cloned(), recent }

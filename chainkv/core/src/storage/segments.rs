@@ -1,6 +1,6 @@
 //! The log's files: writing batches, finding them again, and giving up old ones.
 //!
-//! Once they are recovered, no handler touches them. The host and errands do.
+//! Once they are recovered, no handler touches them. The host and IO tasks do.
 
 use super::batch::{Batch, ReadBatch, segment_name, segment_number};
 use crate::engine::StorageError;

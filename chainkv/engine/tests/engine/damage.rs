@@ -1,9 +1,9 @@
 //! Harm to synced bytes is either harmless or reported. It never gives a wrong answer.
 
-use crate::device::{Device, Mishap};
+use crate::device::{Device, DeviceFault};
 use super::model::{Contents, SMALL_CACHE, open, used_device};
 use chainkv_core::engine::StorageError;
-use reprise::Dice;
+use reprise::Rng;
 use std::sync::Arc;
 
 const PAGE: usize = 4096;
@@ -13,7 +13,7 @@ fn is_reported(device: &Arc<Device>, expected: &Contents) -> bool {
     let use_fully = || {
         let mut expected = expected.clone();
         assert!(Contents::on(device)? == expected, "a wrong answer");
-        expected.checkpoint(&mut *open(device.clone(), SMALL_CACHE)?, &mut Dice::new(0))?;
+        expected.checkpoint(&mut *open(device.clone(), SMALL_CACHE)?, &mut Rng::new(0))?;
         assert!(Contents::on(device)? == expected, "a wrong answer after a checkpoint");
         Ok(())
     };
@@ -37,10 +37,10 @@ fn reports(bytes: &[u8], expected: &Contents, mut harm: impl FnMut(&mut Vec<u8>,
 #[test]
 fn a_flipped_bit_in_any_page() {
     for seed in 0..4 {
-        let mut dice = Dice::new(seed);
-        let (device, contents) = used_device(&mut dice);
+        let mut rng = Rng::new(seed);
+        let (device, contents) = used_device(&mut rng);
         let flip = |bytes: &mut Vec<u8>, page| {
-            bytes[page + dice.below(PAGE as u64) as usize] ^= 1 << dice.below(8);
+            bytes[page + rng.below(PAGE as u64) as usize] ^= 1 << rng.below(8);
         };
         assert!(reports(&device.state().durable, &contents, flip) > 5);
     }
@@ -48,14 +48,14 @@ fn a_flipped_bit_in_any_page() {
 
 #[test]
 fn a_file_cut_short_anywhere() {
-    let (device, contents) = used_device(&mut Dice::new(0));
+    let (device, contents) = used_device(&mut Rng::new(0));
     let cut = |bytes: &mut Vec<u8>, page| bytes.truncate(page + 100);
     assert!(reports(&device.state().durable, &contents, cut) > 5);
 }
 
 #[test]
 fn any_one_rotten_header_is_mended_without_going_back() {
-    let (device, contents) = used_device(&mut Dice::new(0));
+    let (device, contents) = used_device(&mut Rng::new(0));
     let sound = device.state().durable.clone();
     for byte in (0..512).chain(PAGE..PAGE + 512).step_by(3) {
         let mut bytes = sound.clone();
@@ -70,16 +70,16 @@ fn any_one_rotten_header_is_mended_without_going_back() {
 fn any_write_of_a_checkpoint_lost_or_misdirected() {
     let mut reported = 0;
     for seed in 0..6 {
-        let mut dice = Dice::new(seed);
-        let (original, last) = used_device(&mut dice);
-        let (changes, sectors) = (dice.clone(), original.state().durable.len() as u64 / 512);
+        let mut rng = Rng::new(seed);
+        let (original, last) = used_device(&mut rng);
+        let (changes, sectors) = (rng.clone(), original.state().durable.len() as u64 / 512);
         for call in 0.. {
             let (device, mut next) = (original.copy(), last.clone());
             let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
-            let elsewhere = Mishap::Misdirected(dice.below(sectors) as usize * 512);
-            device.plan(call, if seed % 2 == 0 { Mishap::LostWrite } else { elsewhere });
+            let elsewhere = DeviceFault::Misdirected(rng.below(sectors) as usize * 512);
+            device.plan(call, if seed % 2 == 0 { DeviceFault::LostWrite } else { elsewhere });
             match next.checkpoint(&mut *engine, &mut changes.clone()) {
-                Ok(()) if device.state().mishap.is_some() => break,
+                Ok(()) if device.state().fault.is_some() => break,
                 Ok(()) => reported += usize::from(is_reported(&device.copy(), &next)),
                 Err(error) => assert!(matches!(error, StorageError::Damaged(_))),
             }
@@ -91,12 +91,12 @@ fn any_write_of_a_checkpoint_lost_or_misdirected() {
 /// A checksum kept beside its page would go stale with it, and agree.
 #[test]
 fn everything_from_any_page_on_reverting_to_an_older_checkpoint() {
-    let mut dice = Dice::new(0);
-    let (device, mut contents) = used_device(&mut dice);
+    let mut rng = Rng::new(0);
+    let (device, mut contents) = used_device(&mut rng);
     let old = device.state().durable.clone();
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
     for _ in 0..4 {
-        contents.checkpoint(&mut *engine, &mut dice).unwrap();
+        contents.checkpoint(&mut *engine, &mut rng).unwrap();
         let revert = |bytes: &mut Vec<u8>, page: usize| {
             let from = page.clamp(PAGE, old.len());
             bytes[from..old.len()].copy_from_slice(&old[from..]);

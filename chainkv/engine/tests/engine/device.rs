@@ -1,14 +1,14 @@
 //! A file in memory that can fail at a chosen call, which lets tests try every call in turn.
 
-use reprise::Dice;
+use reprise::Rng;
 use reprise_host::{DiskError, File};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// What happens at the chosen write or sync.
 #[derive(Clone, Copy, Debug)]
-pub enum Mishap {
+pub enum DeviceFault {
     /// This call and all later ones have no effect, and fail.
-    Death,
+    Crash,
     /// The next sync fails. Its writes are dropped, although reads still show them.
     FailedSync,
     /// The next write makes half of its bytes, and fails.
@@ -27,7 +27,7 @@ pub struct State {
     /// Writes and syncs so far.
     pub calls: usize,
     pub bytes_read: usize,
-    pub mishap: Option<(usize, Mishap)>,
+    pub fault: Option<(usize, DeviceFault)>,
 }
 
 #[derive(Default)]
@@ -54,21 +54,21 @@ impl Device {
         Arc::new(Device(Mutex::new(self.state().clone())))
     }
 
-    pub fn plan(&self, after_calls: usize, mishap: Mishap) {
+    pub fn plan(&self, after_calls: usize, fault: DeviceFault) {
         let mut state = self.state();
-        state.mishap = Some((state.calls + after_calls, mishap));
+        state.fault = Some((state.calls + after_calls, fault));
     }
 
     /// Keeps, drops, tears or garbles each unsynced write, in any order.
-    pub fn lose_power(&self, dice: &mut Dice) {
+    pub fn lose_power(&self, rng: &mut Rng) {
         let state = &mut *self.state();
         while !state.pending.is_empty() {
-            let which = dice.below(state.pending.len() as u64) as usize;
+            let which = rng.below(state.pending.len() as u64) as usize;
             let (offset, mut bytes) = state.pending.swap_remove(which);
-            match dice.below(4) {
+            match rng.below(4) {
                 0 => continue,
-                1 => bytes.truncate(dice.below(bytes.len() as u64) as usize),
-                2 => bytes.fill_with(|| dice.roll() as u8),
+                1 => bytes.truncate(rng.below(bytes.len() as u64) as usize),
+                2 => bytes.fill_with(|| rng.next_u64() as u8),
                 _ => {}
             }
             put(&mut state.durable, offset, &bytes);
@@ -83,11 +83,11 @@ fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl State {
-    fn next_call(&mut self) -> Result<Option<Mishap>, DiskError> {
+    fn next_call(&mut self) -> Result<Option<DeviceFault>, DiskError> {
         self.calls += 1;
-        match self.mishap.filter(|&(at, _)| self.calls > at) {
-            Some((_, Mishap::Death)) => Err(DiskError::Io("dead".into())),
-            due => Ok(due.map(|(_, mishap)| mishap)),
+        match self.fault.filter(|&(at, _)| self.calls > at) {
+            Some((_, DeviceFault::Crash)) => Err(DiskError::Io("dead".into())),
+            due => Ok(due.map(|(_, fault)| fault)),
         }
     }
 
@@ -113,14 +113,14 @@ impl File for Device {
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
         let mut state = self.state();
         match state.next_call()? {
-            Some(Mishap::Full) => {
-                state.mishap = None;
+            Some(DeviceFault::Full) => {
+                state.fault = None;
                 state.write(offset as usize, &bytes[..bytes.len() / 2]);
                 return Err(DiskError::Full);
             }
-            Some(Mishap::LostWrite) => state.mishap = None,
-            Some(Mishap::Misdirected(elsewhere)) => {
-                state.mishap = None;
+            Some(DeviceFault::LostWrite) => state.fault = None,
+            Some(DeviceFault::Misdirected(elsewhere)) => {
+                state.fault = None;
                 state.write(elsewhere, bytes);
             }
             _ => state.write(offset as usize, bytes),
@@ -134,8 +134,8 @@ impl File for Device {
 
     fn sync(&self) -> Result<(), DiskError> {
         let state = &mut *self.state();
-        if let Some(Mishap::FailedSync) = state.next_call()? {
-            state.mishap = None;
+        if let Some(DeviceFault::FailedSync) = state.next_call()? {
+            state.fault = None;
             state.pending.clear();
             return Err(DiskError::Io("sync failed".into()));
         }

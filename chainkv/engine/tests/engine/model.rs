@@ -3,7 +3,7 @@
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::engine::{Change, Engine, StorageError, View};
-use reprise::Dice;
+use reprise::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -39,22 +39,22 @@ impl Contents {
     pub fn checkpoint(
         &mut self,
         engine: &mut dyn Engine,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> Result<(), StorageError> {
         let mut changes = BTreeMap::new();
-        if dice.below(8) == 0 {
+        if rng.below(8) == 0 {
             changes.extend(self.values.keys().map(|key| (key.clone(), None)));
         }
-        for _ in 0..dice.below(120) {
-            let key = Bytes::from(format!("key{}", dice.below(300)));
-            let longest = if dice.below(50) == 0 { 20_000 } else { 300 };
-            let value = Bytes::from(vec![dice.roll() as u8; dice.below(longest) as usize]);
-            changes.insert(key, (dice.below(5) > 0).then_some(value));
+        for _ in 0..rng.below(120) {
+            let key = Bytes::from(format!("key{}", rng.below(300)));
+            let longest = if rng.below(50) == 0 { 20_000 } else { 300 };
+            let value = Bytes::from(vec![rng.next_u64() as u8; rng.below(longest) as usize]);
+            changes.insert(key, (rng.below(5) > 0).then_some(value));
         }
         let changes: Vec<Change> = changes.into_iter().collect();
-        self.summary = dice.roll().to_le_bytes().to_vec();
+        self.summary = rng.next_u64().to_le_bytes().to_vec();
         // Half of all checkpoints come in slices.
-        let staged = if dice.below(2) == 0 { dice.below(changes.len() as u64 + 1) } else { 0 };
+        let staged = if rng.below(2) == 0 { rng.below(changes.len() as u64 + 1) } else { 0 };
         self.note(&changes);
         let due = engine.begin(changes)?;
         let (staged, rest) = due.split_at(due.len().min(staged as usize));
@@ -82,11 +82,11 @@ impl Contents {
 }
 
 /// A device that has seen a few checkpoints, and what it holds.
-pub fn used_device(dice: &mut Dice) -> (Arc<Device>, Contents) {
+pub fn used_device(rng: &mut Rng) -> (Arc<Device>, Contents) {
     let (device, mut contents) = (Device::new(), Contents::default());
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
     for _ in 0..5 {
-        contents.checkpoint(&mut *engine, dice).unwrap();
+        contents.checkpoint(&mut *engine, rng).unwrap();
     }
     (device, contents)
 }

@@ -6,7 +6,7 @@ use crate::device::Device;
 use super::model::{Contents, SMALL_CACHE, open, used_device};
 use bytes::Bytes;
 use chainkv_core::engine::{Change, StorageError};
-use reprise::Dice;
+use reprise::Rng;
 
 fn kilobyte_values(keys: std::ops::Range<u32>) -> Vec<Change> {
     let value = |key: u32| Bytes::from(key.to_le_bytes().repeat(256));
@@ -39,13 +39,13 @@ fn keys_are_read_singly_or_in_order_from_any_key() {
 
 #[test]
 fn a_view_stands_still_while_another_thread_checkpoints() {
-    let mut dice = Dice::new(1);
-    let (device, mut contents) = used_device(&mut dice);
+    let mut rng = Rng::new(1);
+    let (device, mut contents) = used_device(&mut rng);
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
     let (view, frozen) = (engine.view().unwrap(), contents.clone());
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
-            (0..200).try_for_each(|_| contents.checkpoint(&mut *engine, &mut dice)).unwrap();
+            (0..200).try_for_each(|_| contents.checkpoint(&mut *engine, &mut rng)).unwrap();
         });
         while !writer.is_finished() {
             assert!(Contents::of(&*view).unwrap() == frozen);
@@ -57,10 +57,10 @@ fn a_view_stands_still_while_another_thread_checkpoints() {
 
 #[test]
 fn reading_and_dropping_write_nothing() {
-    let mut dice = Dice::new(2);
-    let (device, mut contents) = used_device(&mut dice);
+    let mut rng = Rng::new(2);
+    let (device, mut contents) = used_device(&mut rng);
     let mut engine = open(device.clone(), SMALL_CACHE).unwrap();
-    contents.checkpoint(&mut *engine, &mut dice).unwrap();
+    contents.checkpoint(&mut *engine, &mut rng).unwrap();
     let calls = device.state().calls;
     assert!(Contents::of(&*engine.view().unwrap()).unwrap() == contents);
     drop(engine);
@@ -99,13 +99,13 @@ fn rewriting_the_same_keys_does_not_grow_the_file() {
 
 #[test]
 fn the_same_calls_make_the_same_file() {
-    let file = || used_device(&mut Dice::new(3)).0.state().durable.clone();
+    let file = || used_device(&mut Rng::new(3)).0.state().durable.clone();
     assert!(file() == file());
 }
 
 #[test]
 fn a_file_from_a_later_version_is_refused_and_left_alone() {
-    let mut bytes = used_device(&mut Dice::new(4)).0.state().durable.clone();
+    let mut bytes = used_device(&mut Rng::new(4)).0.state().durable.clone();
     bytes[8] += 1;
     let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..504]);
     bytes[504..512].copy_from_slice(&checksum.to_le_bytes());

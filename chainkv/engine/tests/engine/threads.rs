@@ -7,7 +7,7 @@ use super::LARGE_BYTES;
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::engine::{Change, View};
-use reprise::Dice;
+use reprise::Rng;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
@@ -48,12 +48,12 @@ fn readers_on_other_threads_see_their_own_checkpoint_while_later_ones_are_writte
 
     // A reader ends once `latest` is dropped, so a panic of the writer's ends the test too.
     let start_reader = |seed| {
-        let (latest, mut dice) = (Arc::downgrade(&latest), Dice::new(seed));
+        let (latest, mut rng) = (Arc::downgrade(&latest), Rng::new(seed));
         thread::spawn(move || {
             while let Some(latest) = latest.upgrade().filter(|it| it.read().unwrap().0 < CHECKPOINTS) {
                 let (checkpoint, view) = latest.read().unwrap().clone();
                 drop(latest);
-                (0..dice.below(50)).for_each(|_| check(&*view, checkpoint, dice.below(KEYS)));
+                (0..rng.below(50)).for_each(|_| check(&*view, checkpoint, rng.below(KEYS)));
             }
         })
     };
@@ -68,7 +68,7 @@ fn readers_on_other_threads_see_their_own_checkpoint_while_later_ones_are_writte
     readers.into_iter().for_each(|reader| reader.join().unwrap());
 
     drop((latest, engine));
-    device.lose_power(&mut Dice::new(0));
+    device.lose_power(&mut Rng::new(0));
     let engine = chainkv_engine::open(device, CACHE_BYTES, LARGE_BYTES).unwrap();
     let view = engine.view().unwrap();
     (0..KEYS).for_each(|key| check(&*view, CHECKPOINTS, key));

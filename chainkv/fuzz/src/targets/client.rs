@@ -6,17 +6,17 @@ use crate::{PASSWORD, TOKEN};
 /// The first byte says whether the client has logged in, and in what pieces the rest arrives.
 pub fn run(input: &[u8]) {
     let Some((&manner, bytes)) = input.split_first() else { return };
-    let (is_stranger, piece) = (manner & 1 == 1, 1 << ((manner >> 1) & 15));
+    let (is_unauthenticated, piece) = (manner & 1 == 1, 1 << ((manner >> 1) & 15));
     let knows = |secret: &str| bytes.windows(secret.len()).any(|it| it == secret.as_bytes());
     with_rig(|rig| {
-        let conn = if is_stranger { rig.connect() } else { rig.log_in() };
+        let conn = if is_unauthenticated { rig.connect() } else { rig.log_in() };
         bytes.chunks(piece).for_each(|piece| _ = rig.send(conn, piece));
         let output = rig.hear(conn);
         let shown = output.escape_ascii();
         if output.starts_with(b"HTTP/1.1 ") {
             let is_refusal = output[9] == b'4';
             assert!(rig.is_closed(conn) && (is_refusal || knows(PASSWORD) || knows(TOKEN)));
-        } else if is_stranger && !knows(PASSWORD) {
+        } else if is_unauthenticated && !knows(PASSWORD) {
             let before_quitting = output.strip_suffix(b"+OK\r\n").filter(|_| rig.is_closed(conn));
             let mut lines = before_quitting.unwrap_or(&output).split_inclusive(|&it| it == b'\n');
             assert!(lines.all(|line| line[0] == b'-'), "a stranger was told {shown}");

@@ -28,10 +28,10 @@ pub fn run(input: &[u8]) {
     let config = config(0, Settings::default());
     // Calling the log damaged is a fine answer. Whatever is accepted must be so again.
     if let Ok(recovered) = chainkv_core::recover(disk.clone(), &config) {
-        let (rank, entries) = (recovered.rank, recovered.entries.clone());
+        let (last_position, entries) = (recovered.last_position, recovered.entries.clone());
         recovered.contents_at(u64::MAX).expect("an accepted log can be applied");
         let again = chainkv_core::recover(disk, &config).expect("recovery did no damage");
-        assert_eq!((again.rank, again.entries), (rank, entries));
+        assert_eq!((again.last_position, again.entries), (last_position, entries));
     }
 }
 

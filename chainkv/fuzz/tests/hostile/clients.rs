@@ -42,11 +42,11 @@ fn the_slow_are_sent_away_and_the_idle_are_not() {
 #[test]
 fn strangers_give_way_to_clients_and_clients_to_nobody() {
     let mut rig = Rig::serving(Settings { connections_max: 2, ..Settings::default() });
-    let [first, stranger, second] = [rig.log_in(), rig.connect(), rig.log_in()];
+    let [first, unauthenticated, second] = [rig.log_in(), rig.connect(), rig.log_in()];
     let third = rig.connect();
     assert_eq!(rig.hear(third), b"-ERR max number of clients reached\r\n");
     assert_eq!(
-        [first, stranger, second, third].map(|it| rig.is_closed(it)),
+        [first, unauthenticated, second, third].map(|it| rig.is_closed(it)),
         [false, true, false, true]
     );
 }
@@ -182,9 +182,9 @@ fn a_long_read_that_goes_ahead_changes_nobodys_deadline() {
 #[test]
 fn metrics_need_a_secret_and_count_what_happened() {
     let mut rig = usual();
-    let stranger = rig.connect();
-    assert_eq!(rig.ask(stranger, "GET /metrics HTTP/1.1\r\n"), "");
-    assert!(rig.ask(stranger, "\r\n").starts_with("HTTP/1.1 401"));
+    let unauthenticated = rig.connect();
+    assert_eq!(rig.ask(unauthenticated, "GET /metrics HTTP/1.1\r\n"), "");
+    assert!(rig.ask(unauthenticated, "\r\n").starts_with("HTTP/1.1 401"));
     assert_eq!(rig.metric("chain_members"), 5);
     let conn = rig.log_in();
     rig.ask(conn, "GET a\nGET b\nREADMODE CLOCKFREE\nGET c\nINCR a\n");

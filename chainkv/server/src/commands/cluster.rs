@@ -55,7 +55,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
 
     let (mut announced, mut hint_at) = (false, Some(Instant::now() + SLOW_START));
     while !stop.load(Ordering::Relaxed) {
-        nodes.iter_mut().try_for_each(|node| node.tend(!announced))?;
+        nodes.iter_mut().try_for_each(|node| node.restart_if_ended(!announced))?;
         if !announced
             && bring_up(&addresses, &mut record, &directory)?
             && let Some(pids) = nodes.iter().map(Supervised::pid).collect::<Option<Vec<_>>>()

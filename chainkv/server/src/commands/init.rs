@@ -68,7 +68,7 @@ impl Machine {
 
     /// Puts this machine in a node's own file. Many machines take their own name for a loopback
     /// address, so one that is given by name listens everywhere.
-    pub fn house(&self, file: &mut NodeFile) {
+    pub fn set_addresses(&self, file: &mut NodeFile) {
         let ip = self.host.parse().unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
         file.listen = Some(SocketAddr::new(ip, self.port).to_string());
         file.peer_listen = Some(SocketAddr::new(ip, self.port + 1).to_string());
@@ -118,7 +118,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         let folder = make_folder(&format!("node{node}"))?;
         authority.certify(node, &machine.host, &folder)?;
         let mut file = node_file(arguments, node, &peers);
-        machine.house(&mut file);
+        machine.set_addresses(&mut file);
         write_private(&folder.join(NODE_FILE), &toml::to_string(&file)?)?;
     }
     print_next_steps(dir, &machines[0], &clients);

@@ -43,7 +43,7 @@ pub fn run(Arguments { node, machine, dir }: &Arguments) -> Result<ExitCode> {
         files.push((path, file));
     }
     let (_, file) = &mut files[moved];
-    machine.house(file);
+    machine.set_addresses(file);
     let authority = Authority::new(&file.cluster, KeyPair::from_pem(&key)?);
     authority.certify(moved, &machine.host, &folder(moved))?;
     for (path, file) in &files {

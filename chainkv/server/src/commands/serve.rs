@@ -90,14 +90,14 @@ impl Node for Server {
 /// Notices a peer's new address, in the file or behind a name. A restart would do as well, but
 /// would take a second node away from a cluster that has just lost one.
 fn follow_peers(file: &Path, setup: &Setup) -> ! {
-    let (log, mut complained) = (Log(setup.node), false);
+    let (log, mut warned) = (Log(setup.node), false);
     loop {
         std::thread::sleep(PEERS_GAP);
         let peers = NodeFile::read(file).and_then(|file| file.locate_peers(setup.tls.is_some()));
-        if let (Err(error), false) = (&peers, complained) {
+        if let (Err(error), false) = (&peers, warned) {
             log.warn(format_args!("keeping the old peers; {}: {error:#}", file.display()));
         }
-        complained = peers.is_err();
+        warned = peers.is_err();
         for (node, address) in (0..).map(NodeId).zip(peers.unwrap_or_default()) {
             if let Some(address) = address.filter(|&address| setup.peers.set(node, address)) {
                 log.line(Level::Info, format_args!("{node} is now at {address}"));

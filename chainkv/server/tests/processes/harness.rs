@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// Only a system that is stuck takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Small sizes, so that a short test checkpoints, trims its log and copies snapshots.
 const SMALL: [&str; 3] = ["checkpoint_bytes=16384", "segment_bytes=8192", "log_retain_bytes=16384"];
@@ -32,7 +32,7 @@ pub fn free_ports(count: u16) -> u16 {
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));

@@ -57,8 +57,8 @@ fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
     assert_unable(&on_ports("recover", port, "recover\n"), "nothing to recover");
 
     drop(nodes);
-    let stranger = feed(&mut serve(folder.path(), "another", 0, port), "");
-    assert_unable(&stranger, "the data directory belongs to");
+    let foreign_node = feed(&mut serve(folder.path(), "another", 0, port), "");
+    assert_unable(&foreign_node, "the data directory belongs to");
     let _nodes = [0, 1, 2, 3, 4].map(start);
     assert_eq!(read(port, "GET order"), "1");
 }

@@ -64,14 +64,14 @@ impl Secured {
         feed(command.args(self.ports.map(|port| format!("127.0.0.1:{port}"))), "")
     }
 
-    fn stranger(&self, node: usize) -> Command {
+    fn foreign_node(&self, node: usize) -> Command {
         let mut command = redis_cli(self.ports[node]);
         command.args(["--tls", "--cacert"]).arg(self.path("client/authority.crt"));
         command
     }
 
     pub fn redis(&self, node: usize, words: &str) -> String {
-        let mut command = self.stranger(node);
+        let mut command = self.foreign_node(node);
         command.env("REDISCLI_AUTH", self.file("client/password"));
         text(&feed(command.args(words.split(' ')), ""))
     }
@@ -99,7 +99,7 @@ fn only_a_client_with_tls_and_the_password_is_served() {
     assert_eq!(cluster.redis(3, "-3 MGET long secret"), format!("{long}\n42"));
     assert!(cluster.operate(&["status"]).status.success());
 
-    let say = |lines: &str| text(&feed(&mut cluster.stranger(1), lines));
+    let say = |lines: &str| text(&feed(&mut cluster.foreign_node(1), lines));
     for command in ["GET secret", "DEL secret", "INFO", "PING", "HELLO 3", "CHAINKV RECOVER 1"] {
         assert!(say(&format!("{command}\n")).starts_with("NOAUTH"), "{command}");
     }
@@ -136,7 +136,7 @@ fn a_node_from_another_authority_is_kept_out() {
     copy(&cluster.path("node4"), &forged.path("node4"), &["authority.crt", "password"]);
     let _forger = forged.start(4);
     cluster.await_logged(0, "TLS failed: invalid peer certificate");
-    let mut ask = forged.stranger(4);
+    let mut ask = forged.foreign_node(4);
     let status = feed(ask.args(["-a", &cluster.file("client/password"), "INFO"]), "");
     assert!(text(&status).contains("serving:0"), "{}", text(&status));
 }

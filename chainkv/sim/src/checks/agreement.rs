@@ -7,7 +7,7 @@
 use super::Chains;
 use super::rising_map::RisingMap;
 use crate::describe;
-use crate::record::Moment;
+use crate::record::EventTime;
 use bytes::Bytes;
 use chainkv_core::{Recovered, RequestId};
 use reprise::plan::Violation;
@@ -33,7 +33,7 @@ struct Execution {
     node: NodeId,
     request: RequestId,
     reply_hash: u64,
-    moment: Moment,
+    moment: EventTime,
 }
 
 impl Agreement {
@@ -66,14 +66,14 @@ impl Agreement {
             None => match self.lane(request).add(request.sequence, index) {
                 Some(&earlier) => ("request executed twice", earlier),
                 None => {
-                    let moment = Moment::of(world);
+                    let moment = EventTime::of(world);
                     self.executed_at = moment.at;
                     self.by_index.add(index, Execution { node, request, reply_hash, moment });
                     return Ok(());
                 }
             },
         };
-        let again = Execution { node, request, reply_hash, moment: Moment::of(world) };
+        let again = Execution { node, request, reply_hash, moment: EventTime::of(world) };
         let first = *self.by_index.get(earlier_index).expect("it was executed");
         let both = [(earlier_index, first), (index, again)];
         let line = |(index, Execution { node, request, reply_hash, moment }): (u64, Execution)| {
@@ -100,9 +100,10 @@ pub fn check_contents(
 ) -> Result<Option<(NodeId, Contents)>, Violation> {
     let epoch = chains.current().map(|(chain, _)| chain.epoch);
     let newest_checkpoint = disks.iter().map(|(_, disk)| disk.checkpoint.index).max().unwrap_or(0);
-    disks
-        .retain(|(_, disk)| Some(disk.rank.epoch) == epoch && disk.rank.index >= newest_checkpoint);
-    let index = disks.iter().map(|(_, disk)| disk.rank.index).min().unwrap_or(0);
+    disks.retain(|(_, disk)| {
+        Some(disk.last_position.epoch) == epoch && disk.last_position.index >= newest_checkpoint
+    });
+    let index = disks.iter().map(|(_, disk)| disk.last_position.index).min().unwrap_or(0);
     let mut agreed: Option<(NodeId, Contents)> = None;
     for (node, disk) in disks {
         let contents = match disk.contents_at(index) {

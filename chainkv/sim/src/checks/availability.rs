@@ -1,6 +1,6 @@
 //! Verifies that writes go on while one or two nodes stay down, paused, cut off or without their
 //! disks: if nothing else happens for long enough, and the rest are a quorum, some write succeeds.
-//! On disks that are merely slow, clients may lose patience, but some write must still be executed.
+//! On disks that are merely slow, clients may time out, but some write must still be executed.
 //!
 //! It leaves alone time in which nodes copy from each other, and how many of the writes succeed.
 
@@ -69,7 +69,7 @@ impl Availability {
     /// To be called every second or so.
     pub fn check(&mut self, view: &View<'_>) -> Result<(), Violation> {
         let now = view.world.now();
-        let quiet_since = self.progress_at.max(view.chains.upheaval_at());
+        let quiet_since = self.progress_at.max(view.chains.boot_or_exit_at());
         let mut outage = self.longest + Span::secs(1);
         if now < quiet_since + outage || view.world.survival() != Survival::Everything {
             return Ok(());

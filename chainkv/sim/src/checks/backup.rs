@@ -4,7 +4,7 @@
 use super::durability::PROPERTY;
 use chainkv_core::{BackupError, Config, back_up, recover, restore};
 use reprise::plan::Violation;
-use reprise::{Dice, Disk, DiskError, Inspector};
+use reprise::{Disk, DiskError, Inspector, Rng};
 use std::sync::Arc;
 
 pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {
@@ -29,7 +29,7 @@ pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {
     if contents(restored) != contents(world.durable_copy(node)) {
         return Err(broken("backup restores other data", &"its keys differ from the replica's"));
     }
-    let name = damage(&*backup, Dice::new(world.event_number())).expect("a copy has no faults");
+    let name = damage(&*backup, Rng::new(world.event_number())).expect("a copy has no faults");
     if restore(&*backup, spare.clone(), config).is_ok() || spare.list() != Ok(Vec::new()) {
         return Err(broken("damaged backup restored", &format!("{name} was damaged")));
     }
@@ -37,15 +37,15 @@ pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {
 }
 
 /// Damages one file, and gives its name.
-fn damage(backup: &dyn Disk, mut dice: Dice) -> Result<String, DiskError> {
+fn damage(backup: &dyn Disk, mut rng: Rng) -> Result<String, DiskError> {
     let mut names = backup.list()?;
-    let name = names.swap_remove(dice.below(names.len() as u64) as usize);
+    let name = names.swap_remove(rng.below(names.len() as u64) as usize);
     let file = backup.open(&name)?;
     let (size, mut byte) = (file.size()?, [0]);
-    let at = dice.below(size.max(1));
+    let at = rng.below(size.max(1));
     if size == 0 {
         backup.remove(&name)?;
-    } else if dice.below(2) == 0 {
+    } else if rng.below(2) == 0 {
         file.resize(at)?;
     } else {
         file.read(at, &mut byte)?;

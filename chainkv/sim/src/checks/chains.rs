@@ -4,16 +4,16 @@
 //! member is intact follows from injected damage and never from what its disk holds, or a missing
 //! sync would excuse itself.
 
-use crate::record::Moment;
-use chainkv_core::{BootId, Chain, Epoch, Fact, Member, NODES};
+use crate::record::EventTime;
+use chainkv_core::{BootId, Chain, CheckEvent, Epoch, Member, NODES};
 use reprise::{Damage, DamageKind, Inspector, NodeId, Span};
 
 #[derive(Default)]
 pub struct Chains {
     /// In order of epoch, each with its creation.
-    started: Vec<(Chain, Moment)>,
+    started: Vec<(Chain, EventTime)>,
     machines: [Machine; NODES],
-    upheaval_at: Span,
+    boot_or_exit_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
 }
@@ -34,7 +34,7 @@ struct Machine {
 }
 
 impl Chains {
-    pub fn current(&self) -> Option<&(Chain, Moment)> {
+    pub fn current(&self) -> Option<&(Chain, EventTime)> {
         self.started.last()
     }
 
@@ -43,7 +43,7 @@ impl Chains {
     }
 
     /// The chain of the highest epoch below this one.
-    pub fn before(&self, epoch: Epoch) -> Option<&(Chain, Moment)> {
+    pub fn before(&self, epoch: Epoch) -> Option<&(Chain, EventTime)> {
         self.started.iter().rev().find(|(chain, _)| chain.epoch < epoch)
     }
 
@@ -53,17 +53,17 @@ impl Chains {
     }
 
     /// When a process last booted or ended.
-    pub fn upheaval_at(&self) -> Span {
-        self.upheaval_at
+    pub fn boot_or_exit_at(&self) -> Span {
+        self.boot_or_exit_at
     }
 
     /// The chains of higher epochs.
-    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &(Chain, Moment)> {
+    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &(Chain, EventTime)> {
         self.started.iter().rev().take_while(move |(chain, _)| chain.epoch > epoch)
     }
 
     /// The creation of each chain from this time on.
-    pub fn created_since(&self, time: Span) -> impl Iterator<Item = &Moment> {
+    pub fn created_since(&self, time: Span) -> impl Iterator<Item = &EventTime> {
         self.started.iter().map(|(_, created)| created).filter(move |created| created.at >= time)
     }
 
@@ -87,13 +87,13 @@ impl Chains {
     }
 
     /// The nodes with no running process in the current chain.
-    pub fn outsiders(&self) -> impl Iterator<Item = NodeId> {
+    pub fn non_members(&self) -> impl Iterator<Item = NodeId> {
         let is_inside = |node| self.members().iter().any(|&m| m.node == node && self.is_running(m));
         (0..NODES as u8).map(NodeId).filter(move |&node| !is_inside(node))
     }
 
     pub fn is_whole(&self) -> bool {
-        self.outsiders().next().is_none()
+        self.non_members().next().is_none()
     }
 
     pub fn may_be_corrupt(&self, node: NodeId) -> bool {
@@ -110,20 +110,20 @@ impl Chains {
         })
     }
 
-    pub(super) fn announced(&mut self, world: &dyn Inspector, node: NodeId, fact: &Fact) {
+    pub(super) fn emitted(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
         let machine = &mut self.machines[node.index()];
-        match fact {
-            Fact::ChainStarted(chain) => {
+        match event {
+            CheckEvent::ChainStarted(chain) => {
                 let place = self.started.partition_point(|(old, _)| old.epoch <= chain.epoch);
-                self.started.insert(place, (chain.clone(), Moment::of(world)));
+                self.started.insert(place, (chain.clone(), EventTime::of(world)));
             }
-            Fact::Stopping => {
+            CheckEvent::Stopping => {
                 machine.stopping = machine.running;
-                (self.upheaval_at, self.has_had_planned_stop) = (world.now(), true);
+                (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
-            Fact::DamageFound => machine.found_damage = true,
-            Fact::Booted(boot) => {
-                self.upheaval_at = self.upheaval_at.max(world.now());
+            CheckEvent::DamageFound => machine.found_damage = true,
+            CheckEvent::Booted(boot) => {
+                self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
                 machine.running = Some(*boot);
                 machine.corrupt &= !machine.found_damage;
                 if !machine.corrupt {
@@ -135,7 +135,7 @@ impl Chains {
     }
 
     pub(super) fn down(&mut self, now: Span, node: NodeId) {
-        self.upheaval_at = self.upheaval_at.max(now);
+        self.boot_or_exit_at = self.boot_or_exit_at.max(now);
         let machine = &mut self.machines[node.index()];
         (machine.running, machine.found_damage) = (None, false);
     }

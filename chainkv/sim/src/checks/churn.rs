@@ -12,7 +12,7 @@ use reprise::Span;
 use reprise::plan::Violation;
 
 /// Of each kind, in one run.
-const ACCIDENTS_MAX: usize = 3;
+const TOLERATED_MAX: usize = 3;
 
 /// Beyond its timeouts, the store may need this long to get over a fault.
 const SETTLING: Span = Span::secs(5);
@@ -41,7 +41,7 @@ impl Churn {
     fn is_used_to_slow_disks(&self, View { world, chains, .. }: &View<'_>) -> bool {
         steady_slowness(*world, world.now()).is_some_and(|by| {
             let since = world.now().saturating_sub(self.settling + by * SETTLING_SYNCS);
-            chains.upheaval_at() < since && steady_slowness(*world, since).is_some()
+            chains.boot_or_exit_at() < since && steady_slowness(*world, since).is_some()
         })
     }
 
@@ -50,7 +50,7 @@ impl Churn {
         let Some((old, created)) = chains.before(new.epoch) else { return Ok(()) };
         let lately = world.now().saturating_sub(self.settling);
         let steady =
-            |since| steadily_untouched(world, since).filter(|_| chains.upheaval_at() < since);
+            |since| steadily_untouched(world, since).filter(|_| chains.boot_or_exit_at() < since);
         let are_among = |members: &[Member], nodes: [bool; _]| {
             members.iter().all(|&member| nodes[member.node.index()] && chains.is_staying(member))
         };
@@ -75,9 +75,9 @@ impl Churn {
             self.shortened.push(world.event_number());
         }
 
-        let (symptom, events, what) = if self.needless.len() > ACCIDENTS_MAX {
+        let (symptom, events, what) = if self.needless.len() > TOLERATED_MAX {
             ("the chain changes for no reason", &self.needless, "had nothing to mend or to add")
-        } else if self.shortened.len() > ACCIDENTS_MAX {
+        } else if self.shortened.len() > TOLERATED_MAX {
             ("sound members are left out", &self.shortened, "left out a node that no fault touched")
         } else {
             return Ok(());

@@ -13,7 +13,7 @@ use crate::record::{Hint, Record};
 use chainkv_core::{Config, NODES, Recovered};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{Dice, Inspector, NodeId, Span};
+use reprise::{Inspector, NodeId, Rng, Span};
 
 pub const PROPERTY: (&str, &str) =
     ("durability", "An acknowledged write is in the synced bytes of every intact replica.");
@@ -23,7 +23,7 @@ pub const PROPERTY: (&str, &str) =
 const ENDS_PER_SAMPLE: u64 = 4;
 const SAMPLE_PERIOD: Span = Span::secs(200);
 
-pub struct Scene<'a> {
+pub struct Context<'a> {
     pub world: &'a dyn Inspector,
     pub record: &'a Record,
     pub chains: &'a Chains,
@@ -70,30 +70,30 @@ impl Durability {
         &self.logs
     }
 
-    pub fn acknowledged(&mut self, scene: &Scene<'_>, op: OpId) -> Result<(), Violation> {
-        let Some((index, request)) = self.find(scene, op) else {
-            return self.acknowledged_without_hint(scene, op);
+    pub fn acknowledged(&mut self, context: &Context<'_>, op: OpId) -> Result<(), Violation> {
+        let Some((index, request)) = self.find(context, op) else {
+            return self.acknowledged_without_hint(context, op);
         };
-        for node in scene.chains.intact() {
-            if !self.holds(scene, node, index, request)? {
-                return Err(self.lacks(scene, node, (index, op), Occasion::Acknowledgement));
+        for node in context.chains.intact() {
+            if !self.holds(context, node, index, request)? {
+                return Err(self.lacks(context, node, (index, op), Occasion::Acknowledgement));
             }
         }
         if self.acknowledged.len() as u64 <= index {
             self.acknowledged.resize(index as usize + 1, None);
-            self.floors.extend(scene.record.history.ids().next_back().map(|last| (last, index)));
+            self.floors.extend(context.record.history.ids().next_back().map(|last| (last, index)));
         }
         self.acknowledged[index as usize].get_or_insert((request, op));
         Ok(())
     }
 
     /// The entry that the hint points to, if it really holds the operation's command.
-    fn find(&mut self, scene: &Scene<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
-        let Some(Hint::Written { index, offset }) = scene.record.details(op).hint else {
+    fn find(&mut self, context: &Context<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
+        let Some(Hint::Written { index, offset }) = context.record.details(op).hint else {
             return None;
         };
-        let command = Some(scene.record.logged(op));
-        let mut nodes = scene.chains.intact().chain((0..NODES as u8).map(NodeId));
+        let command = Some(context.record.logged(op));
+        let mut nodes = context.chains.intact().chain((0..NODES as u8).map(NodeId));
         nodes.find_map(|node| {
             let look = |logs: &DurableLogs| {
                 let request = logs.ever_at(node, index)?;
@@ -101,25 +101,29 @@ impl Durability {
                     .then_some((index, request))
             };
             look(&self.logs).or_else(|| {
-                self.logs.follow(scene.world, node);
+                self.logs.follow(context.world, node);
                 look(&self.logs)
             })
         })
     }
 
     /// Any entry with the same command will do, unless it was acknowledged before the call.
-    fn acknowledged_without_hint(&mut self, scene: &Scene<'_>, op: OpId) -> Result<(), Violation> {
+    fn acknowledged_without_hint(
+        &mut self,
+        context: &Context<'_>,
+        op: OpId,
+    ) -> Result<(), Violation> {
         let earlier = self.floors.partition_point(|&(last_called, _)| last_called < op);
         let floor = self.floors[..earlier].last().map_or(0, |&(_, index)| index);
-        (0..NODES as u8).for_each(|node| self.logs.follow(scene.world, NodeId(node)));
-        let command = &scene.record.logged(op);
+        (0..NODES as u8).for_each(|node| self.logs.follow(context.world, NodeId(node)));
+        let command = &context.record.logged(op);
         let mut shortfall = None;
         'entries: for (index, request) in self.logs.seen().holding(command) {
             if index <= floor {
                 break;
             }
-            for node in scene.chains.intact() {
-                if !self.holds(scene, node, index, request)? {
+            for node in context.chains.intact() {
+                if !self.holds(context, node, index, request)? {
                     shortfall.get_or_insert((node, index));
                     continue 'entries;
                 }
@@ -127,53 +131,55 @@ impl Durability {
             return Ok(());
         }
         if let Some((node, index)) = shortfall {
-            return Err(self.lacks(scene, node, (index, op), Occasion::Acknowledgement));
+            return Err(self.lacks(context, node, (index, op), Occasion::Acknowledgement));
         }
-        if scene.chains.intact().next().is_none() {
+        if context.chains.intact().next().is_none() {
             return Ok(());
         }
         let summary = format!("{command} was acknowledged, but no node has ever synced it");
         let broken = Violation::new(PROPERTY.0, "acknowledged but on no disk", summary);
-        let mut broken = scene.record.cite(&[op], broken);
-        broken.evidence.extend(scene.chains.intact().next().map(|node| durable_files(scene, node)));
+        let mut broken = context.record.cite(&[op], broken);
+        broken
+            .evidence
+            .extend(context.chains.intact().next().map(|node| durable_files(context, node)));
         Err(broken)
     }
 
     fn holds(
         &mut self,
-        scene: &Scene<'_>,
+        context: &Context<'_>,
         node: NodeId,
         index: u64,
         request: Fingerprint,
     ) -> Result<bool, Violation> {
-        self.logs.follow(scene.world, node);
-        self.has(scene, node, index, request)
+        self.logs.follow(context.world, node);
+        self.has(context, node, index, request)
     }
 
     /// As [`Durability::holds`], for a log that has just been followed.
     fn has(
         &mut self,
-        scene: &Scene<'_>,
+        context: &Context<'_>,
         node: NodeId,
         index: u64,
         request: Fingerprint,
     ) -> Result<bool, Violation> {
         Ok(self.logs.entry(node, index) == Some(request)
             || index <= self.checkpoints[node.index()]
-            || index <= self.recover(scene, node)?.checkpoint.index)
+            || index <= self.recover(context, node)?.checkpoint.index)
     }
 
     /// Compares an intact node's log with all that was acknowledged or rewritten since last time.
     pub fn audit(
         &mut self,
-        scene: &Scene<'_>,
+        context: &Context<'_>,
         node: NodeId,
         occasion: Occasion,
     ) -> Result<(), Violation> {
-        if !scene.chains.intact().any(|intact| intact == node) {
+        if !context.chains.intact().any(|intact| intact == node) {
             return Ok(());
         }
-        self.logs.follow(scene.world, node);
+        self.logs.follow(context.world, node);
         let rewritten = self.logs.take_rewritten(node).unwrap_or(u64::MAX);
         let end = self.acknowledged.len() as u64;
         let from = std::mem::replace(&mut self.unaudited[node.index()], end).min(rewritten);
@@ -181,34 +187,38 @@ impl Durability {
             let Some((request, op)) = self.acknowledged[index as usize] else { continue };
             // What was seen to be trimmed in the ordinary way is left to the sample.
             let trimmed = self.logs.ever_at(node, index) == Some(request);
-            if !trimmed && !self.has(scene, node, index, request)? {
-                return Err(self.lacks(scene, node, (index, op), occasion));
+            if !trimmed && !self.has(context, node, index, request)? {
+                return Err(self.lacks(context, node, (index, op), occasion));
             }
         }
         Ok(())
     }
 
-    pub fn audit_all(&mut self, scene: &Scene<'_>, occasion: Occasion) -> Result<(), Violation> {
-        scene.chains.intact().try_for_each(|node| self.audit(scene, node, occasion))
+    pub fn audit_all(
+        &mut self,
+        context: &Context<'_>,
+        occasion: Occasion,
+    ) -> Result<(), Violation> {
+        context.chains.intact().try_for_each(|node| self.audit(context, node, occasion))
     }
 
-    pub fn checkpointed(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
+    pub fn checkpointed(&mut self, context: &Context<'_>, node: NodeId) -> Result<(), Violation> {
         // A trim comes next, so this is the last chance to see some entries.
-        self.logs.follow(scene.world, node);
-        let period = scene.world.now().as_micros() / SAMPLE_PERIOD.as_micros();
+        self.logs.follow(context.world, node);
+        let period = context.world.now().as_micros() / SAMPLE_PERIOD.as_micros();
         if period > self.sampled_period {
             self.sampled_period = period;
-            self.sample(scene, node)?;
+            self.sample(context, node)?;
         }
         Ok(())
     }
 
-    pub fn down(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<(), Violation> {
-        self.audit(scene, node, Occasion::Later)?;
+    pub fn down(&mut self, context: &Context<'_>, node: NodeId) -> Result<(), Violation> {
+        self.audit(context, node, Occasion::Later)?;
         // Chosen by the time alone, so that deleting another fault does not change the choice.
-        let mut dice = Dice::new(scene.world.now().as_micros() << 4 | u64::from(node.0));
-        if dice.below(ENDS_PER_SAMPLE) == 0 {
-            self.sample(scene, node)?;
+        let mut rng = Rng::new(context.world.now().as_micros() << 4 | u64::from(node.0));
+        if rng.below(ENDS_PER_SAMPLE) == 0 {
+            self.sample(context, node)?;
         }
         Ok(())
     }
@@ -221,25 +231,31 @@ impl Durability {
     /// Checks every intact disk by real recovery, and returns every disk that recovers.
     pub fn recover_all(
         &mut self,
-        scene: &Scene<'_>,
+        context: &Context<'_>,
     ) -> Result<Vec<(NodeId, Recovered)>, Violation> {
-        self.audit_all(scene, Occasion::Later)?;
+        self.audit_all(context, Occasion::Later)?;
         let mut disks = Vec::new();
         for node in (0..NODES as u8).map(NodeId) {
-            let sampled = self.sample(scene, node)?;
+            let sampled = self.sample(context, node)?;
             disks.extend(
-                sampled.or_else(|| self.recover(scene, node).ok()).map(|disk| (node, disk)),
+                sampled.or_else(|| self.recover(context, node).ok()).map(|disk| (node, disk)),
             );
         }
         Ok(disks)
     }
 
     /// If the node is intact, checks that real recovery finds every acknowledged write.
-    fn sample(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Option<Recovered>, Violation> {
-        if !scene.chains.intact().any(|intact| intact == node) || !scene.world.reports(PROPERTY.0) {
+    fn sample(
+        &mut self,
+        context: &Context<'_>,
+        node: NodeId,
+    ) -> Result<Option<Recovered>, Violation> {
+        if !context.chains.intact().any(|intact| intact == node)
+            || !context.world.reports(PROPERTY.0)
+        {
             return Ok(None);
         }
-        let disk = self.recover(scene, node)?;
+        let disk = self.recover(context, node)?;
         let first = disk.checkpoint.index + 1;
         for (nth, acknowledged) in self.acknowledged.iter().skip(first as usize).enumerate() {
             let (index, Some((request, op))) = (first + nth as u64, *acknowledged) else {
@@ -248,16 +264,16 @@ impl Durability {
             if disk.entries.get(nth).and_then(|entry| Fingerprint::of(index, entry))
                 != Some(request)
             {
-                return Err(self.lacks(scene, node, (index, op), Occasion::Recovery));
+                return Err(self.lacks(context, node, (index, op), Occasion::Recovery));
             }
         }
         Ok(Some(disk))
     }
 
-    fn recover(&mut self, scene: &Scene<'_>, node: NodeId) -> Result<Recovered, Violation> {
+    fn recover(&mut self, context: &Context<'_>, node: NodeId) -> Result<Recovered, Violation> {
         let config = Config { node, ..self.config.clone() };
         let disk =
-            chainkv_core::recover(scene.world.durable_copy(node), &config).map_err(|error| {
+            chainkv_core::recover(context.world.durable_copy(node), &config).map_err(|error| {
                 let summary =
                     format!("{node} is intact, but recovery fails on its synced bytes: {error}");
                 let broken = Violation::new(PROPERTY.0, "intact disk cannot be recovered", summary);
@@ -269,14 +285,14 @@ impl Durability {
 
     fn lacks(
         &self,
-        scene: &Scene<'_>,
+        context: &Context<'_>,
         node: NodeId,
         (index, op): (u64, OpId),
         occasion: Occasion,
     ) -> Violation {
         let (last, checkpoint) = (self.logs.last_index(node), self.checkpoints[node.index()]);
-        let (chain, created) = scene.chains.current().expect("an intact node is in a chain");
-        let is_new = created.at > scene.record.details(op).called.at;
+        let (chain, created) = context.chains.current().expect("an intact node is in a chain");
+        let is_new = created.at > context.record.details(op).called.at;
         let symptom = match occasion {
             Occasion::Acknowledgement if !is_new && last < index => {
                 "acknowledged before it was synced"
@@ -287,15 +303,15 @@ impl Durability {
             Occasion::Later => "acknowledged write erased",
             Occasion::Recovery => "recovery loses an acknowledged write",
         };
-        let command = scene.record.history.input(op);
+        let command = context.record.history.input(op);
         let summary =
             format!("{command} was acknowledged as entry #{index}, which intact {node} lacks");
         let broken =
             Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) };
-        let mut broken = scene.record.cite(&[op], broken);
+        let mut broken = context.record.cite(&[op], broken);
         broken.evidence.extend([
             format!("{node}'s synced log ends at #{last}, and its checkpoint at #{checkpoint}"),
-            durable_files(scene, node),
+            durable_files(context, node),
             format!("the chain is {chain}, of epoch {:?}, since {}", chain.epoch, created.at),
         ]);
         broken.events.extend(matches!(occasion, Occasion::NewChain).then_some(created.event));
@@ -304,8 +320,8 @@ impl Durability {
 }
 
 /// A file whose bytes are synced is lost all the same if its name is not.
-fn durable_files(scene: &Scene<'_>, node: NodeId) -> String {
-    let files = scene.world.durable_files(node);
+fn durable_files(context: &Context<'_>, node: NodeId) -> String {
+    let files = context.world.durable_files(node);
     let files = if files.is_empty() { "no files".into() } else { files.join(", ") };
     format!("{node}'s directory, as last synced, holds {files}")
 }

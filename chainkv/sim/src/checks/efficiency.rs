@@ -2,7 +2,7 @@
 //! without waiting for a timeout. Retries, resends and chain changes can make up for a broken
 //! ordinary path so well that no other check notices.
 //!
-//! Any one write may be unlucky, so only the best of many is judged. It leaves alone the store
+//! Any one write may be unlucky, so only the best of many is checked. It leaves alone the store
 //! under load, and networks and disks so slow that the store's timeouts are bound to go off.
 
 use super::Chains;
@@ -21,7 +21,7 @@ pub const PROPERTY: (&str, &str) = (
 const CHAIN_CHANGES_MAX: usize = 10;
 /// With fewer writes, even the best might have been unlucky.
 const WRITES_MIN: u32 = 16;
-/// Beyond this time for a typical pass, nothing is judged.
+/// Beyond this time for a typical pass, nothing is checked.
 const PASS_MAX: Span = Span::millis(100);
 /// Leaves a store room to batch, but is less than the shortest `retry_ms`.
 const SLACK: Span = Span::millis(50);

@@ -2,7 +2,7 @@
 
 use chainkv_core::{NODES, Settings};
 use reprise::plan::Action;
-use reprise::{Inspector, NodeId, Setup, Span, Strike};
+use reprise::{FiredFault, Inspector, NodeId, Setup, Span};
 
 /// Sites that change how something is done, but hold nothing up. Any other site excuses a delay.
 const HARMLESS_SITES: [&str; 14] = [
@@ -23,7 +23,7 @@ const HARMLESS_SITES: [&str; 14] = [
 ];
 
 /// A fault may land a little late, and what it held back is still on its way when it ends.
-const AFTERMATH: Span = Span::secs(1);
+const RESIDUAL_DELAY: Span = Span::secs(1);
 
 /// Which nodes something is true of.
 pub type Nodes = [bool; NODES];
@@ -54,15 +54,15 @@ pub fn fits_timeouts(setup: &Setup<'_>, settings: &Settings) -> bool {
 }
 
 /// The faults that could have held something up at some time from `since` on.
-pub fn faults_since(world: &dyn Inspector, since: Span) -> Vec<Strike<'_>> {
-    world.strikes().into_iter().filter(|strike| matters(strike, since)).collect()
+pub fn faults_since(world: &dyn Inspector, since: Span) -> Vec<FiredFault<'_>> {
+    world.fired_faults().into_iter().filter(|fired| matters(fired, since)).collect()
 }
 
 /// Whether a site has fired, on any node, from `since` on.
 pub fn has_fired(world: &dyn Inspector, name: &str, since: Span) -> bool {
-    world.strikes().iter().any(|strike| {
-        matches!(strike.action, Action::Buggify { site, .. } if site == name)
-            && strike.last_effect >= Some(since)
+    world.fired_faults().iter().any(|fired| {
+        matches!(fired.action, Action::Buggify { site, .. } if site == name)
+            && fired.last_effect >= Some(since)
     })
 }
 
@@ -70,15 +70,15 @@ pub fn has_fired(world: &dyn Inspector, name: &str, since: Span) -> bool {
 /// of that time did not cleanly take nodes away, since the store cannot route round such a one.
 pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
     let mut untouched = [true; NODES];
-    for strike in &faults_since(world, since) {
-        let taken: &[&[NodeId]] = match strike.action {
-            Action::Partition { clients, .. } if strike.far_side.len() < strike.nodes.len() => {
-                &[&strike.far_side, if *clients { strike.nodes } else { &[] }]
+    for fired in &faults_since(world, since) {
+        let taken: &[&[NodeId]] = match fired.action {
+            Action::Partition { clients, .. } if fired.far_side.len() < fired.nodes.len() => {
+                &[&fired.far_side, if *clients { fired.nodes } else { &[] }]
             }
             Action::Partition { .. } | Action::Pause | Action::Suspend | Action::DiskStall => {
-                &[strike.nodes]
+                &[fired.nodes]
             }
-            action if kills(action) => &[strike.nodes],
+            action if kills(action) => &[fired.nodes],
             _ => return None,
         };
         taken.iter().copied().flatten().for_each(|node| untouched[node.index()] = false);
@@ -88,7 +88,7 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 
 /// The same, but `None` too if any fault has begun or ended from `since` on.
 pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
-    faults_since(world, since).iter().all(|strike| is_steady(world, strike, since)).then_some(())?;
+    faults_since(world, since).iter().all(|fired| is_steady(world, fired, since)).then_some(())?;
     untouched(world, since)
 }
 
@@ -96,38 +96,39 @@ pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
 /// and nothing else has been wrong.
 pub fn steady_slowness(world: &dyn Inspector, since: Span) -> Option<Span> {
     match &faults_since(world, since)[..] {
-        [only @ Strike { action: Action::DiskSlow { by }, .. }] => {
+        [only @ FiredFault { action: Action::DiskSlow { by }, .. }] => {
             is_steady(world, only, since).then_some(*by)
         }
         _ => None,
     }
 }
 
-fn is_steady(world: &dyn Inspector, strike: &Strike<'_>, since: Span) -> bool {
-    strike.from < since && strike.until > world.now()
+fn is_steady(world: &dyn Inspector, fired: &FiredFault<'_>, since: Span) -> bool {
+    fired.from < since && fired.until > world.now()
 }
 
 /// Whether a fault that could delay running nodes has been in force from `since` on.
 pub fn is_disturbed(world: &dyn Inspector, since: Span) -> bool {
-    world.strikes().iter().any(|strike| matters(strike, since) && !kills(strike.action))
+    world.fired_faults().iter().any(|fired| matters(fired, since) && !kills(fired.action))
 }
 
 fn kills(action: &Action) -> bool {
     matches!(action, Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. })
 }
 
-fn matters(strike: &Strike<'_>, since: Span) -> bool {
-    let lingers = match strike.action {
+fn matters(fired: &FiredFault<'_>, since: Span) -> bool {
+    let lingers = match fired.action {
         Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
             return false;
         }
         Action::Buggify { site, .. } => {
             let is_harmless = HARMLESS_SITES.iter().any(|harmless| site.starts_with(harmless));
-            return !is_harmless && strike.last_effect.is_some_and(|at| at + AFTERMATH >= since);
+            return !is_harmless
+                && fired.last_effect.is_some_and(|at| at + RESIDUAL_DELAY >= since);
         }
         Action::Reorder { by, .. } => *by,
-        Action::Duplicate(_) => strike.until.saturating_sub(strike.from),
+        Action::Duplicate(_) => fired.until.saturating_sub(fired.from),
         _ => Span::ZERO,
     };
-    strike.until + lingers + AFTERMATH >= since
+    fired.until + lingers + RESIDUAL_DELAY >= since
 }

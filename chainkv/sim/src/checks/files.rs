@@ -157,7 +157,7 @@ impl Files {
         Err(violation(node, "too little log is kept", summary))
     }
 
-    /// A node that never checkpoints is judged by what its disk holds once the store is at rest.
+    /// A node that never checkpoints is checked by what its disk holds once the store is at rest.
     pub fn check_at_rest(&self, node: NodeId, disk: &Recovered) -> Result<(), Violation> {
         let size = |entry: &Entry| match entry {
             Entry::Request { commands, .. } => commands.len() as u64,

@@ -1,4 +1,4 @@
-//! Verifies that, once a node has booted, its handlers leave the disk to errands and jobs. One that
+//! Verifies that, once a node has booted, its handlers leave the disk to IO tasks and jobs. One that
 //! does not holds up all else for as long as the disk takes, which shows only when that stalls.
 //!
 //! It leaves alone workloads of values so long that one request may need megabytes of them.
@@ -11,11 +11,11 @@ use reprise::{Inspector, NodeId, Setup, Span};
 
 /// A process marks damage as it ends, and may look a key up itself as a last resort.
 const CALLS_MAX: u32 = 10;
-/// The 512 keys of a request then come to a megabyte, half of what an errand fetches.
+/// The 512 keys of a request then come to a megabyte, half of what an IO task fetches.
 const VALUE_BYTES_MAX: u32 = 2_048;
 
 pub struct Handlers {
-    is_judged: bool,
+    is_checked: bool,
     /// How many calls each running process made in booting.
     booted: [Option<u32>; NODES],
     /// It is reported last, since any silence or outage that comes of it says more.
@@ -24,13 +24,13 @@ pub struct Handlers {
 
 impl Handlers {
     pub fn new(setup: &Setup<'_>) -> Handlers {
-        let is_judged =
+        let is_checked =
             setup.workload.value_bytes_max <= VALUE_BYTES_MAX && setup.settings["long_values"] == 0;
-        Handlers { is_judged, booted: [None; NODES], violation: None }
+        Handlers { is_checked, booted: [None; NODES], violation: None }
     }
 
     pub fn booted(&mut self, world: &dyn Inspector, node: NodeId) {
-        self.booted[node.index()] = self.is_judged.then(|| world.disk_work(node).handler_calls);
+        self.booted[node.index()] = self.is_checked.then(|| world.disk_work(node).handler_calls);
     }
 
     pub fn heartbeat(&mut self, world: &dyn Inspector, node: NodeId) {

@@ -1,5 +1,5 @@
 //! Verifies that every read was entitled to its answer. The store says when it serves a read; the
-//! probe rounds are taken from the wire, and the times and skews from the true clocks.
+//! renewal rounds are taken from the wire, and the times and skews from the true clocks.
 //!
 //! - No chain starts while an earlier tail holds a lease, whether or not anyone reads by it.
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
@@ -10,7 +10,7 @@
 
 use super::Chains;
 use super::rising_map::RisingMap;
-use crate::record::{Hint, Moment, Record};
+use crate::record::{EventTime, Hint, Record};
 use chainkv_core::{Chain, Epoch, Message, NODES, ReadId, ReadMode};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
@@ -67,7 +67,7 @@ struct Round {
     number: u64,
     /// Counts the process's rounds from 1.
     ordinal: u64,
-    began: Moment,
+    began: EventTime,
     suspended_before: Span,
     /// A bit for each node that has answered.
     answered: u8,
@@ -81,8 +81,8 @@ impl Leases {
         self.tails[node.index()] = Tail::default();
     }
 
-    /// A node sent a probe.
-    pub fn probed(&mut self, world: &dyn Inspector, node: NodeId, epoch: Epoch, number: u64) {
+    /// A node sent a renewal request.
+    pub fn renewal_sent(&mut self, world: &dyn Inspector, node: NodeId, epoch: Epoch, number: u64) {
         let tail = &mut self.tails[node.index()];
         if tail.rounds.front().is_some_and(|last| (last.epoch, last.number) >= (epoch, number)) {
             return;
@@ -93,7 +93,7 @@ impl Leases {
             epoch,
             number,
             ordinal: tail.rounds_begun,
-            began: Moment::of(world),
+            began: EventTime::of(world),
             suspended_before: world.suspended_for(node),
             answered: 1 << node.0,
             complete: false,
@@ -101,7 +101,7 @@ impl Leases {
         });
     }
 
-    /// An answer to a probe reached a node.
+    /// An answer to a renewal request reached a node.
     pub fn answered(
         &mut self,
         world: &dyn Inspector,
@@ -237,7 +237,7 @@ impl Leases {
 }
 
 impl Tail {
-    /// Judged at the arrival of the read, since a pause after reading the clocks is harmless.
+    /// Checked at the arrival of the read, since a pause after reading the clocks is harmless.
     fn check_lease(
         &self,
         world: &dyn Inspector,

@@ -2,7 +2,7 @@
 //! one chain, and writes, clock-free reads and lease reads then succeed through each. Also that
 //! every command sent in that time is answered, if only by an error.
 //!
-//! It is judged only from what clients see: replies, and each node's `CHAINKV STATUS`. The deadline
+//! It is checked only from what clients see: replies, and each node's `CHAINKV STATUS`. The deadline
 //! is postponed while those show progress.
 //!
 //! It leaves alone progress while faults last, and after so many wipes that the store must stop.
@@ -45,7 +45,8 @@ pub fn check_recovered(
     chains: &Chains,
     workload: &Workload,
 ) -> Result<(), Violation> {
-    let Some(goal) = workload.prover.unmet().filter(|_| world.survival() == Survival::Everything)
+    let Some(goal) =
+        workload.recovery_client.unmet().filter(|_| world.survival() == Survival::Everything)
     else {
         return Ok(());
     };
@@ -53,7 +54,8 @@ pub fn check_recovered(
         (Goal::Read(_, mode), Goal::Read(_, other)) => mode == other,
         _ => discriminant(&goal) == discriminant(&other),
     };
-    let unmet: Vec<_> = workload.prover.goals().iter().filter(|(other, _)| alike(*other)).collect();
+    let unmet: Vec<_> =
+        workload.recovery_client.goals().iter().filter(|(other, _)| alike(*other)).collect();
     let through = if unmet.len() == NODES { "every node" } else { "some nodes" };
     let symptom = match goal {
         _ if !workload.has_begun() => "first boot never ends".into(),

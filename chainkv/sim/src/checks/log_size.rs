@@ -1,7 +1,7 @@
 //! Verifies that a checkpoint frees the log that it covers, beyond what the settings keep. Only a
 //! node that has heard of a rebuild may keep `log_pin_bytes` too, until that has ended.
 //!
-//! Removals need not be synced, so a checkpoint is judged only once a later log file has been
+//! Removals need not be synced, so a checkpoint is checked only once a later log file has been
 //! created, which syncs the directory. It leaves alone the engine's file, and a log cut too short.
 
 use super::View;
@@ -15,16 +15,16 @@ const PINNED_FOR: Span = Span::secs(180);
 
 pub struct LogSize {
     settings: Settings,
-    /// A checkpoint of each running process that has yet to be judged, its newest file then, and
+    /// A checkpoint of each running process that has yet to be checked, its newest file then, and
     /// what it could keep.
-    unjudged: [Option<(u64, u64, u64)>; NODES],
+    unchecked: [Option<(u64, u64, u64)>; NODES],
     /// When each last took part in a snapshot transfer.
     transfers: [Option<Span>; NODES],
 }
 
 impl LogSize {
     pub fn new(settings: &Settings) -> LogSize {
-        LogSize { settings: *settings, unjudged: [None; NODES], transfers: [None; NODES] }
+        LogSize { settings: *settings, unchecked: [None; NODES], transfers: [None; NODES] }
     }
 
     pub fn transferring(&mut self, node: NodeId, now: Span) {
@@ -32,7 +32,7 @@ impl LogSize {
     }
 
     pub fn down(&mut self, node: NodeId) {
-        self.unjudged[node.index()] = None;
+        self.unchecked[node.index()] = None;
     }
 
     /// The node's log must just have been followed.
@@ -42,15 +42,15 @@ impl LogSize {
         node: NodeId,
         index: u64,
     ) -> Result<(), Violation> {
-        let (newest, unjudged) = (logs.newest_file(node), &mut self.unjudged[node.index()]);
+        let (newest, unchecked) = (logs.newest_file(node), &mut self.unchecked[node.index()]);
         // One more file may have been on its way at the time.
-        let due = unjudged.take_if(|&mut (_, then, _)| newest > then + 1);
+        let due = unchecked.take_if(|&mut (_, then, _)| newest > then + 1);
         let transfer = self.transfers[node.index()].filter(|&at| {
             let whole = chains.current().filter(|_| chains.is_whole());
             whole.is_none_or(|(_, created)| world.now() < at.max(created.at) + PINNED_FOR)
         });
         let pinned = transfer.map_or(0, |_| self.settings.log_pin_bytes);
-        unjudged.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
+        unchecked.get_or_insert((index, newest, self.settings.log_retain_bytes + pinned));
         let Some((checkpoint, _, kept_max)) = due else { return Ok(()) };
         // The oldest file may stay if the rest alone would be too little.
         let kept: u64 = logs.sizes_before(node, checkpoint).skip(1).sum();

@@ -5,7 +5,7 @@
 //! It leaves alone who is chosen for a chain.
 
 use super::Chains;
-use crate::record::Moment;
+use crate::record::EventTime;
 use chainkv_core::{Epoch, NODES};
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId};
@@ -18,12 +18,12 @@ pub const PROPERTY: (&str, &str) = (
 #[derive(Default)]
 pub struct Membership {
     /// The latest promise that each running process has sent.
-    promises: [Option<(Epoch, Moment)>; NODES],
+    promises: [Option<(Epoch, EventTime)>; NODES],
 }
 
 impl Membership {
     pub fn sealed(&mut self, world: &dyn Inspector, node: NodeId, promised: Epoch) {
-        self.promises[node.index()] = Some((promised, Moment::of(world)));
+        self.promises[node.index()] = Some((promised, EventTime::of(world)));
     }
 
     pub fn down(&mut self, node: NodeId) {
@@ -42,7 +42,7 @@ impl Membership {
         Err(Violation { events: promise.iter().map(|(_, sent)| sent.event).collect(), ..broken })
     }
 
-    /// A node answered a probe, saying that it is still in `epoch`.
+    /// A node answered a renewal request, saying that it is still in `epoch`.
     pub fn vouched(&self, chains: &Chains, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
         let members = chains.of_epoch(epoch).map_or(&[][..], |chain| &chain.members);
         if !members.iter().any(|&member| member.node == node && chains.is_running(member)) {

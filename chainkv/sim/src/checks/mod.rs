@@ -39,9 +39,9 @@ use crate::record::Record;
 use crate::workload::{RESTING_CLIENTS, Workload};
 use agreement::Agreement;
 use availability::Availability;
-use chainkv_core::{Config, Fact, Message};
+use chainkv_core::{CheckEvent, Config, Message};
 use churn::Churn;
-use durability::{Durability, Occasion, Scene};
+use durability::{Context, Durability, Occasion};
 use durable_log::DurableLogs;
 use efficiency::Efficiency;
 use files::Files;
@@ -107,9 +107,9 @@ pub struct Checks {
 /// What a kind of message needs.
 #[derive(Clone, Copy, PartialEq)]
 enum Watched {
-    /// An answer to a probe, which is decoded when it arrives too.
-    Probed,
-    Probe,
+    /// An answer to a renewal request, which is decoded when it arrives too.
+    Renewed,
+    Renew,
     /// An answer to a proposer.
     Vote,
     ReadDone,
@@ -152,8 +152,8 @@ macro_rules! view {
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let watched = Message::KINDS.map(|kind| match kind {
-            "probed" => Watched::Probed,
-            "probe" => Watched::Probe,
+            "probed" => Watched::Renewed,
+            "probe" => Watched::Renew,
             "sealed" | "confirmed" => Watched::Vote,
             "read_done" => Watched::ReadDone,
             "heartbeat" => Watched::Heartbeat,
@@ -215,7 +215,7 @@ impl Checks {
             if record.details(op).client >= RESTING_CLIENTS {
                 self.efficiency.answered(world, record, op);
             }
-            self.durability.acknowledged(&Scene { world, record, chains: &self.chains }, op)?;
+            self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
             self.single_fault.acknowledged(world.now());
             self.availability.acknowledged(view!(self, world, record), op);
@@ -242,43 +242,43 @@ impl Checks {
         }
     }
 
-    pub fn announced(
+    pub fn emitted(
         &mut self,
         world: &dyn Inspector,
         record: &Record,
         node: NodeId,
-        fact: &Fact,
+        event: &CheckEvent,
     ) -> Result<(), Violation> {
-        self.chains.announced(world, node, fact);
+        self.chains.emitted(world, node, event);
         if !self.watches_nodes {
             return Ok(());
         }
-        let scene = &Scene { world, record, chains: &self.chains };
-        match *fact {
-            Fact::Applied { request, index, reply_hash, .. } => {
+        let context = &Context { world, record, chains: &self.chains };
+        match *event {
+            CheckEvent::Applied { request, index, reply_hash, .. } => {
                 self.agreement.applied(world, node, request, index, reply_hash)
             }
-            Fact::ReadArrived(read) => {
+            CheckEvent::ReadArrived(read) => {
                 self.leases.read_arrived(world, node, read);
                 Ok(())
             }
-            Fact::ReadServed { read, leased } => {
+            CheckEvent::ReadServed { read, leased } => {
                 self.leases.read_served(world, &self.chains, node, read, leased)
             }
-            Fact::LeaseGranted { round } => self.leases.granted(node, round),
-            Fact::DamageFound => {
+            CheckEvent::LeaseGranted { round } => self.leases.granted(node, round),
+            CheckEvent::DamageFound => {
                 // Its files will be set aside, and their names used again.
                 self.rebuilds.forget(node);
                 self.durability.damaged(node);
                 membership::check_damage_is_real(&self.chains, node)
             }
-            Fact::Booted(_) => {
-                self.durability.audit(scene, node, Occasion::Boot)?;
+            CheckEvent::Booted(_) => {
+                self.durability.audit(context, node, Occasion::Boot)?;
                 self.handlers.booted(world, node);
                 Ok(())
             }
-            Fact::ChainStarted(ref chain) => {
-                self.durability.audit_all(scene, Occasion::NewChain)?;
+            CheckEvent::ChainStarted(ref chain) => {
+                self.durability.audit_all(context, Occasion::NewChain)?;
                 if self.fits_timeouts && self.has_served {
                     self.defer(world, churn::check_has_cause(view!(self, world, record)));
                 }
@@ -288,8 +288,8 @@ impl Checks {
                 }
                 self.leases.chain_started(world, node, chain)
             }
-            Fact::Checkpointed { index } => {
-                self.durability.checkpointed(scene, node)?;
+            CheckEvent::Checkpointed { index } => {
+                self.durability.checkpointed(context, node)?;
                 let verdict = self.files.checkpointed(view!(self, world, record), node, index);
                 self.defer(world, verdict);
                 if self.chains.may_be_corrupt(node) {
@@ -297,20 +297,20 @@ impl Checks {
                 }
                 self.log_size.checkpointed(view!(self, world, record), node, index)
             }
-            Fact::LogTrimmed => {
+            CheckEvent::LogTrimmed => {
                 self.files.trimmed(view!(self, world, record), node);
                 Ok(())
             }
-            Fact::SnapshotSaved { bytes } => {
+            CheckEvent::SnapshotSaved { bytes } => {
                 let verdict = self.rebuilds.saved(world, &self.chains, node, bytes);
                 self.defer(world, verdict);
                 Ok(())
             }
-            Fact::SnapshotDiscarded => {
+            CheckEvent::SnapshotDiscarded => {
                 self.rebuilds.forget(node);
                 Ok(())
             }
-            Fact::SnapshotInstalled => {
+            CheckEvent::SnapshotInstalled => {
                 self.rebuilds.forget(node);
                 self.files.forget(node);
                 Ok(())
@@ -328,7 +328,7 @@ impl Checks {
         let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return Ok(()) };
         match self.watched[kind] {
             Watched::Nothing => return Ok(()),
-            Watched::Probed | Watched::Probe => return self.decode_sent(world, from, bytes),
+            Watched::Renewed | Watched::Renew => return self.decode_sent(world, from, bytes),
             Watched::ReadDone => return self.leases.answer_sent(from),
             Watched::Vote => self.decode_sent(world, from, bytes)?,
             // Each heartbeat goes to every peer, and is read once.
@@ -356,8 +356,10 @@ impl Checks {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         match Message::decode(bytes) {
-            Some(Message::Probe { epoch, round }) => self.leases.probed(world, from, epoch, round),
-            Some(Message::Probed { epoch, .. }) => {
+            Some(Message::Renew { epoch, round }) => {
+                self.leases.renewal_sent(world, from, epoch, round)
+            }
+            Some(Message::Renewed { epoch, .. }) => {
                 self.membership.vouched(&self.chains, from, epoch)?;
             }
             Some(Message::Sealed(status)) => {
@@ -374,8 +376,8 @@ impl Checks {
         let Some(kind) = Message::kind(bytes).filter(|_| self.watches_nodes) else { return };
         if self.watched[kind] == Watched::Snapshot {
             self.log_size.transferring(to, world.now());
-        } else if self.watched[kind] == Watched::Probed
-            && let Some(Message::Probed { epoch, round, .. }) = Message::decode(bytes)
+        } else if self.watched[kind] == Watched::Renewed
+            && let Some(Message::Renewed { epoch, round, .. }) = Message::decode(bytes)
         {
             self.leases.answered(world, &self.chains, (from, to), epoch, round);
         }
@@ -396,7 +398,7 @@ impl Checks {
         self.leases.down(node);
         self.membership.down(node);
         self.log_size.down(node);
-        self.durability.down(&Scene { world, record, chains: &self.chains }, node)
+        self.durability.down(&Context { world, record, chains: &self.chains }, node)
     }
 
     pub fn damaged(&mut self, damage: Damage) {
@@ -415,7 +417,7 @@ impl Checks {
         world.reported(linearizability::check(record))?;
         world.reported(self.check_disks(world, record, workload))?;
         world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
-        if let Some(rest) = workload.prover.rests_from().filter(|_| self.watches_nodes) {
+        if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }
         self.deferred.take().or(self.handlers.violation.take()).map_or(Ok(()), Err)
@@ -431,8 +433,9 @@ impl Checks {
         if !checked.iter().any(|(name, _)| world.reports(name)) {
             return Ok(());
         }
-        let disks = self.durability.recover_all(&Scene { world, record, chains: &self.chains })?;
-        let rest = workload.prover.rests_from();
+        let disks =
+            self.durability.recover_all(&Context { world, record, chains: &self.chains })?;
+        let rest = workload.recovery_client.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;
         for (node, disk) in disks.iter().filter(|_| is_at_rest) {
             self.defer(world, self.files.check_at_rest(*node, disk));

@@ -18,7 +18,7 @@ const PIN_BYTES_MIN: u64 = 1 << 30;
 const LOST_MIN: Span = Span::secs(3);
 
 pub struct Rebuilds {
-    is_judged: bool,
+    is_checked: bool,
     under_way: [Option<Rebuild>; NODES],
 }
 
@@ -31,7 +31,7 @@ struct Rebuild {
 
 impl Rebuilds {
     pub fn new(settings: &Settings) -> Rebuilds {
-        Rebuilds { is_judged: settings.log_pin_bytes >= PIN_BYTES_MIN, under_way: [None; NODES] }
+        Rebuilds { is_checked: settings.log_pin_bytes >= PIN_BYTES_MIN, under_way: [None; NODES] }
     }
 
     /// The node needs its partial snapshot no more, or a fault has damaged it.
@@ -49,8 +49,8 @@ impl Rebuilds {
         let (now, slot) = (world.now(), &mut self.under_way[node.index()]);
         let lost = slot.take_if(|rebuild| bytes < rebuild.bytes);
         *slot = Some(Rebuild { began: slot.map_or(now, |it| it.began), saved_at: now, bytes });
-        let is_judged = |lost: &Rebuild| self.is_judged && lost.saved_at >= lost.began + LOST_MIN;
-        let Some(lost) = lost.filter(is_judged) else { return Ok(()) };
+        let is_checked = |lost: &Rebuild| self.is_checked && lost.saved_at >= lost.began + LOST_MIN;
+        let Some(lost) = lost.filter(is_checked) else { return Ok(()) };
         let faults = faults_since(world, lost.began + LOST_MIN / 2);
         let struck = faults.iter().flat_map(|fault| fault.nodes).filter(|&&other| other != node);
         let only_stops = faults

@@ -42,16 +42,16 @@ impl<V> RisingMap<V> {
 #[cfg(test)]
 mod tests {
     use super::RisingMap;
-    use reprise::Dice;
+    use reprise::Rng;
     use std::collections::BTreeMap;
 
     #[test]
     fn it_answers_as_an_ordinary_map_does_whatever_the_order_of_keys() {
         let (mut map, mut expected) = (RisingMap::default(), BTreeMap::new());
-        let mut dice = Dice::new(1);
+        let mut rng = Rng::new(1);
         for turn in 0..5_000 {
             let key =
-                [turn + dice.below(40), dice.below(6_000), dice.roll()][turn as usize / 2_000];
+                [turn + rng.below(40), rng.below(6_000), rng.next_u64()][turn as usize / 2_000];
             assert_eq!(map.get(key), expected.get(&key));
             assert_eq!(map.add(key, turn), expected.get(&key));
             expected.entry(key).or_insert(turn);

@@ -7,7 +7,7 @@ use super::availability::PROPERTY;
 use super::excuses::has_fired;
 use chainkv_core::{NODES, Settings};
 use reprise::plan::{Action, Violation};
-use reprise::{Inspector, NodeId, Span, Strike};
+use reprise::{FiredFault, Inspector, NodeId, Span};
 
 /// Timers may be a little late.
 const SLACK: Span = Span::millis(250);
@@ -36,12 +36,12 @@ impl Silence {
         let now = world.now();
         let last = self.last_heartbeat[node.index()].replace(now);
         let Some(since) = last.filter(|&last| now > last + self.gap_max) else { return Ok(()) };
-        let stopped_it = |strike: &Strike<'_>| {
-            matches!(strike.action, Action::Pause | Action::Suspend)
-                && strike.nodes.contains(&node)
-                && strike.until + self.gap_max >= since
+        let stopped_it = |fired: &FiredFault<'_>| {
+            matches!(fired.action, Action::Pause | Action::Suspend)
+                && fired.nodes.contains(&node)
+                && fired.until + self.gap_max >= since
         };
-        if world.strikes().iter().any(stopped_it)
+        if world.fired_faults().iter().any(stopped_it)
             || EXCUSING_SITES.iter().any(|site| has_fired(world, site, since))
         {
             return Ok(());

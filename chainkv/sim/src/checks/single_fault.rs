@@ -10,7 +10,7 @@ use super::excuses::faults_since;
 use chainkv_core::{NODES, Settings};
 use reprise::linearizability::OpId;
 use reprise::plan::{Action, Chance, Pick, Violation};
-use reprise::{NodeId, Span, Strike};
+use reprise::{FiredFault, NodeId, Span};
 
 const STOP_MAX: Span = Span::secs(4);
 const EVICTION_MAX: Span = Span::secs(5);
@@ -79,7 +79,7 @@ impl SingleFault {
         &self,
         view: &View<'_>,
         node: NodeId,
-        fault: &Strike<'_>,
+        fault: &FiredFault<'_>,
     ) -> Result<(), Violation> {
         let (what, is_slow) = match *fault.action {
             Action::DiskSlow { by } => ("disk", by >= self.slow),
@@ -88,7 +88,7 @@ impl SingleFault {
             _ => return Ok(()),
         };
         let (now, limit) = (view.world.now(), EVICTION_MAX + self.extra);
-        let is_member = view.chains.outsiders().all(|outsider| outsider != node);
+        let is_member = view.chains.non_members().all(|non_member| non_member != node);
         if !is_slow || !is_member || !(fault.from + limit..fault.until).contains(&now) {
             return Ok(());
         }
@@ -109,10 +109,10 @@ impl SingleFault {
 
 /// The node and the time of the one failure that these faults amount to, if it struck a whole chain
 /// whose other members still run. A disk that slows by steps is one failure.
-fn only_victim(view: &View<'_>, faults: &[Strike<'_>]) -> Option<(NodeId, Span)> {
+fn only_victim(view: &View<'_>, faults: &[FiredFault<'_>]) -> Option<(NodeId, Span)> {
     let began = faults.iter().map(|fault| fault.from).min()?;
     let &[node] = faults[0].nodes else { return None };
-    let is_covered = |fault: &Strike<'_>| match fault.action {
+    let is_covered = |fault: &FiredFault<'_>| match fault.action {
         _ if fault.nodes != [node] => false,
         Action::DiskSlow { .. } => true,
         _ if faults.len() > 1 => false,

@@ -41,7 +41,7 @@ impl Key {
         Key(index * SPACES.len() as u32 + space as u32)
     }
 
-    /// Reads what [`Key::spell`] wrote.
+    /// Reads what [`Key::encode`] wrote.
     pub fn parse(bytes: &[u8]) -> Option<Key> {
         let (letter, digits) = bytes.split_first()?;
         let &(space, _) = SPACES.iter().find(|(_, own)| own == letter)?;
@@ -71,12 +71,12 @@ impl Key {
     }
 
     /// The length of its name.
-    pub fn spelled_length(self) -> usize {
-        1 + Value::Integer(self.index().into()).spelled_length()
+    pub fn encoded_length(self) -> usize {
+        1 + Value::Integer(self.index().into()).encoded_length()
     }
 
     /// Appends its name.
-    pub fn spell(self, into: &mut Vec<u8>) {
+    pub fn encode(self, into: &mut Vec<u8>) {
         into.push(SPACES[self.space() as usize].1);
         push_integer(self.index().into(), into);
     }

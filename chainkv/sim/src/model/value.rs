@@ -31,7 +31,7 @@ impl Value {
         Value::Text { tag: tag & !u32::MAX.unbounded_shr(4 * digits), length }
     }
 
-    /// Reads what [`Value::spell`] wrote. `None` means that no client wrote these bytes.
+    /// Reads what [`Value::encode`] wrote. `None` means that no client wrote these bytes.
     pub fn parse(bytes: &[u8]) -> Option<Value> {
         if bytes.first().is_some_and(|&first| first != b'v') {
             return parse_integer(bytes).map(Value::Integer);
@@ -49,8 +49,8 @@ impl Value {
         repeats.then_some(Value::Text { tag, length: bytes.len() as u32 })
     }
 
-    /// How many bytes [`Value::spell`] gives.
-    pub fn spelled_length(self) -> usize {
+    /// How many bytes [`Value::encode`] gives.
+    pub fn encoded_length(self) -> usize {
         match self {
             Value::Nil => 0,
             Value::Integer(number) => {
@@ -62,7 +62,7 @@ impl Value {
     }
 
     /// Appends its bytes.
-    pub fn spell(self, into: &mut Vec<u8>) {
+    pub fn encode(self, into: &mut Vec<u8>) {
         match self {
             Value::Nil => unreachable!("nil is the absence of a value"),
             Value::Integer(number) => push_integer(number, into),
@@ -140,7 +140,7 @@ mod tests {
 
     fn spelled(value: Value) -> Vec<u8> {
         let mut bytes = Vec::new();
-        value.spell(&mut bytes);
+        value.encode(&mut bytes);
         bytes
     }
 

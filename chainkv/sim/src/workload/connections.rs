@@ -1,10 +1,10 @@
 //! Pipelined connections that time out and move to another node.
 
-use super::Manners;
+use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{liveness, replies};
 use crate::model::Command;
-use crate::record::{Details, Moment, Record};
+use crate::record::{Details, EventTime, Record};
 use chainkv_core::{NODES, ReadMode};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
@@ -13,10 +13,10 @@ use rustc_hash::FxHashMap;
 
 /// A client moves to its next home this often, and forgets which nodes failed it. So a fault's
 /// effect on who talks to whom dies out, and deleting one leaves later traffic as it was.
-const STAY: Span = Span::secs(30);
+const MOVE_EVERY: Span = Span::secs(30);
 
 /// How long clients wait for an answer. Some give up before the store does.
-const PATIENCE: [Span; 3] = [Span::secs(8), Span::secs(2), Span::secs(4)];
+const TIMEOUTS: [Span; 3] = [Span::secs(8), Span::secs(2), Span::secs(4)];
 
 /// How long into the calm a connection must be opened, to be sure that no fault has touched it.
 const SETTLING: Span = Span::secs(1);
@@ -60,13 +60,13 @@ pub struct Connections {
     buffer: Vec<u8>,
     calm_at: Span,
     request_timeout: Span,
-    manners: Manners,
+    options: ClientOptions,
 }
 
 impl Connections {
-    pub fn new(calm_at: Span, request_timeout: Span, manners: Manners) -> Connections {
+    pub fn new(calm_at: Span, request_timeout: Span, options: ClientOptions) -> Connections {
         let (routes, open, buffer) = Default::default();
-        Connections { routes, open, buffer, calm_at, request_timeout, manners }
+        Connections { routes, open, buffer, calm_at, request_timeout, options }
     }
 
     pub fn send(
@@ -76,14 +76,14 @@ impl Connections {
         lane: Lane,
         command: Command,
     ) -> OpId {
-        let called = Moment::of(clients);
+        let called = EventTime::of(clients);
         self.buffer.clear();
         let conn = self.connect(clients, record, lane, called.at);
         let connection = self.open[conn.0 as usize].as_mut().expect("a route's connection is open");
         if connection.answered == record.commands(conn).len() {
             connection.waiting_since = called.at;
         }
-        let parts = command.parts().filter(|_| self.manners.transactions && lane.client % 4 == 3);
+        let parts = command.parts().filter(|_| self.options.transactions && lane.client % 4 == 3);
         let is_transaction = parts.is_some();
         if let Some(parts) = parts {
             resp::encode_text("MULTI", &mut self.buffer);
@@ -121,7 +121,7 @@ impl Connections {
         now: Span,
     ) -> ConnId {
         let route = self.routes.entry((lane.client, lane.second)).or_default();
-        let stay = (now + Span::secs(7) * lane.client.into()).as_micros() / STAY.as_micros();
+        let stay = (now + Span::secs(7) * lane.client.into()).as_micros() / MOVE_EVERY.as_micros();
         if route.stay != stay {
             (route.stay, route.failures) = (stay, 0);
         }
@@ -149,7 +149,7 @@ impl Connections {
             partial: Vec::new(),
             blamed: false,
         }));
-        if let Some(password) = self.manners.password {
+        if let Some(password) = self.options.password {
             resp::encode_text(&format!("AUTH {password}"), &mut self.buffer);
             record.count_command(conn, None);
         }
@@ -170,7 +170,7 @@ impl Connections {
         answered: &mut Vec<OpId>,
     ) -> Result<(), Violation> {
         let Some(Some(connection)) = self.open.get_mut(conn.0 as usize) else { return Ok(()) };
-        let (now, node) = (Moment::of(clients), connection.node);
+        let (now, node) = (EventTime::of(clients), connection.node);
         let mut pending = std::mem::take(&mut connection.partial);
         if !pending.is_empty() {
             pending.extend_from_slice(bytes);
@@ -213,7 +213,7 @@ impl Connections {
         let Some(connection) = self.open.get_mut(conn.0 as usize).and_then(Option::take) else {
             return;
         };
-        let now = Moment::of(clients);
+        let now = EventTime::of(clients);
         for nth in connection.answered..record.commands(conn).len() {
             if let Some(op) = record.commands(conn)[nth] {
                 record.end(op, Outcome::Unknown, now);
@@ -238,7 +238,7 @@ impl Connections {
             let waited = now.saturating_sub(connection.waiting_since);
             if connection.opened_at >= self.calm_at + SETTLING {
                 liveness::check_answered(record, oldest, waited, self.request_timeout)?;
-            } else if waited >= PATIENCE[connection.lane.client as usize % PATIENCE.len()] {
+            } else if waited >= TIMEOUTS[connection.lane.client as usize % TIMEOUTS.len()] {
                 clients.close(conn);
                 let before = record.in_flight;
                 self.lost(clients, record, conn);

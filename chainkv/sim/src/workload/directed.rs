@@ -6,7 +6,7 @@ use crate::model::{Command, Condition, GROUP, Key, Space};
 use crate::record::{FIRST_OWN_CLIENT, Record};
 use chainkv_core::ReadMode;
 use reprise::linearizability::OpId;
-use reprise::{Answer, Clients, Dice, Directed};
+use reprise::{Answer, Clients, Directed, Rng};
 use std::collections::BTreeMap;
 
 /// Each node has so many clients for these operations. They come after the recovery clients.
@@ -32,11 +32,11 @@ impl DirectedClients {
         record: &mut Record,
         (connections, generator): (&mut Connections, &mut Generator),
         directed: Directed,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) {
         let register = |key| Key::new(Space::Register, self.first_key + key);
         // Most reads ask for a lease, since those are refused at once and leave the connection free.
-        let (mode, offsets) = match (directed, dice.below(8)) {
+        let (mode, offsets) = match (directed, rng.below(8)) {
             (Directed::Write { .. }, _) => (ReadMode::Auto, 0..4),
             (Directed::ReadAll { .. }, _) => (ReadMode::Auto, 4..5),
             (Directed::Read { .. }, 0) => (ReadMode::Auto, 5..8),
@@ -46,7 +46,7 @@ impl DirectedClients {
         let (node, second) = (directed.node(), false);
         let first = FIRST_CLIENT + u32::from(node.0) * CLIENTS_PER_NODE;
         let lane = |nth| Lane { client: first + nth, second, mode, only: Some(node) };
-        let any = lane(offsets.start + dice.below(offsets.len() as u64) as u32);
+        let any = lane(offsets.start + rng.below(offsets.len() as u64) as u32);
         let idle = offsets.map(lane).find(|&lane| connections.busy(record, lane).is_none());
         let lane = idle.unwrap_or(any);
         if let Some(conn) = connections.busy(record, lane) {
@@ -56,7 +56,7 @@ impl DirectedClients {
 
         let commands = match directed {
             Directed::Write { key, .. } => {
-                vec![Command::Set(register(key), generator.value(dice), Condition::Always)]
+                vec![Command::Set(register(key), generator.value(rng), Condition::Always)]
             }
             Directed::Read { key, .. } => vec![Command::Get(register(key))],
             Directed::ReadAll { .. } => {

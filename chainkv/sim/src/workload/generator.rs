@@ -1,13 +1,13 @@
 //! Turns arrivals into commands.
 //!
-//! Keys and values come from the arrival's own dice, so dropping one arrival changes no other,
+//! Keys and values come from the arrival's own generator, so dropping one arrival changes no other,
 //! except for the value that a compare-and-set expects and the transfer that a client repeats.
 
 use crate::model::{
     Command, Condition, GROUP, Key, Keys, Reply, Space, TransferId, UNIQUE_BYTES, Value,
 };
 use reprise::plan::{PlanError, Span, Workload};
-use reprise::{Dice, KeyDistribution};
+use reprise::{KeyDistribution, Rng};
 
 /// The kinds of operation, as profiles name them.
 pub const OPERATIONS: &[&str] = &[
@@ -77,62 +77,62 @@ impl Generator {
     }
 
     /// The command for an arrival.
-    pub fn command(&mut self, operation: usize, dice: &mut Dice, now: Span) -> Command {
+    pub fn command(&mut self, operation: usize, rng: &mut Rng, now: Span) -> Command {
         self.now = now;
         // Arithmetic on registers now and then reaches the errors, which the next SET clears.
-        let stray = dice.below(64) == 0;
+        let stray = rng.below(64) == 0;
         match OPERATIONS[operation] {
             "get" => {
                 let space = [Space::Counter, Space::Counter, Space::Account];
-                let space = space.get(dice.below(10) as usize).unwrap_or(&Space::Register);
-                Command::Get(self.key(*space, dice))
+                let space = space.get(rng.below(10) as usize).unwrap_or(&Space::Register);
+                Command::Get(self.key(*space, rng))
             }
             "set" => {
                 let condition = [Condition::Present, Condition::Holds(Value::Nil)];
-                let condition = condition.get(dice.below(12) as usize);
-                let (key, value) = (self.key(Space::Register, dice), self.value(dice));
+                let condition = condition.get(rng.below(12) as usize);
+                let (key, value) = (self.key(Space::Register, rng), self.value(rng));
                 Command::Set(key, value, *condition.unwrap_or(&Condition::Always))
             }
             "compare_and_set" => {
-                let key = self.key(Space::Register, dice);
-                Command::Set(key, self.value(dice), Condition::Holds(self.latest(key)))
+                let key = self.key(Space::Register, rng);
+                Command::Set(key, self.value(rng), Condition::Holds(self.latest(key)))
             }
-            "increment" if stray => Command::Add(self.key(Space::Register, dice), i64::MAX),
+            "increment" if stray => Command::Add(self.key(Space::Register, rng), i64::MAX),
             "increment" => {
-                let amount = 2 + dice.below(1_000) as i64;
-                let amount = *[1, -amount].get(dice.below(8) as usize).unwrap_or(&amount);
-                Command::Add(self.key(Space::Counter, dice), amount)
+                let amount = 2 + rng.below(1_000) as i64;
+                let amount = *[1, -amount].get(rng.below(8) as usize).unwrap_or(&amount);
+                Command::Add(self.key(Space::Counter, rng), amount)
             }
             "transfer" => {
-                let from = self.key(if stray { Space::Register } else { Space::Account }, dice);
-                let steps = if dice.below(32) == 0 { 0 } else { 1 + dice.below(3) as u32 };
-                let (to, amount) = (from.neighbour(steps), 1 + dice.below(200) as i64);
-                if self.transfer_ids == 0 || dice.below(100) >= self.transfer_ids {
+                let from = self.key(if stray { Space::Register } else { Space::Account }, rng);
+                let steps = if rng.below(32) == 0 { 0 } else { 1 + rng.below(3) as u32 };
+                let (to, amount) = (from.neighbour(steps), 1 + rng.below(200) as i64);
+                if self.transfer_ids == 0 || rng.below(100) >= self.transfer_ids {
                     return Command::Transfer(from, to, amount, None);
                 }
-                self.repeated_transfer(dice).unwrap_or_else(|| {
-                    let id = TransferId::new(self.transfers.len() as u32, dice.roll() as u32);
+                self.repeated_transfer(rng).unwrap_or_else(|| {
+                    let id = TransferId::new(self.transfers.len() as u32, rng.next_u64() as u32);
                     let transfer = Command::Transfer(from, to, amount, Some(id));
                     self.transfers.push(transfer);
                     self.unanswered.push(transfer);
                     transfer
                 })
             }
-            "audit" => Command::GetMany(self.key(Space::Account, dice).group()),
-            "mget" => Command::GetMany(self.registers(2, dice)),
-            "mset" => Command::SetMany(self.registers(2, dice), self.value(dice)),
-            "exists" => Command::Exists(self.registers(1, dice)),
-            "delete" => Command::Delete(self.registers(1, dice)),
+            "audit" => Command::GetMany(self.key(Space::Account, rng).group()),
+            "mget" => Command::GetMany(self.registers(2, rng)),
+            "mset" => Command::SetMany(self.registers(2, rng), self.value(rng)),
+            "exists" => Command::Exists(self.registers(1, rng)),
+            "delete" => Command::Delete(self.registers(1, rng)),
             other => unreachable!("no operation is called {other}"),
         }
     }
 
     /// Now and then an earlier transfer to send again: one that is in doubt or still on its way, one
     /// of any age, or one whose ID is used by mistake for another amount.
-    fn repeated_transfer(&self, dice: &mut Dice) -> Option<Command> {
-        let kind = dice.below(32);
+    fn repeated_transfer(&self, rng: &mut Rng) -> Option<Command> {
+        let kind = rng.below(32);
         let earlier = if kind < 6 { &self.unanswered } else { &self.transfers };
-        match (kind, *earlier.get(dice.below(earlier.len().max(1) as u64) as usize)?) {
+        match (kind, *earlier.get(rng.below(earlier.len().max(1) as u64) as usize)?) {
             (0..10, transfer) => Some(transfer),
             (10, Command::Transfer(from, to, amount, id)) => {
                 Some(Command::Transfer(from, to, amount + 1, id))
@@ -204,7 +204,7 @@ impl Generator {
         self.latest[key.0 as usize] = Some(value);
     }
 
-    fn key(&self, space: Space, dice: &mut Dice) -> Key {
+    fn key(&self, space: Space, rng: &mut Rng) -> Key {
         // Accounts are few, so that money has time to spread within each group.
         let (counters, accounts) = (self.keys / 8, (self.keys / 8).min(64));
         let count = match space {
@@ -212,24 +212,24 @@ impl Generator {
             Space::Account => accounts,
             _ => self.keys - counters - accounts,
         };
-        Key::new(space, self.distribution.pick(dice, count, self.now))
+        Key::new(space, self.distribution.pick(rng, count, self.now))
     }
 
     /// At least `fewest` registers of one group, which now and then repeat.
-    fn registers(&self, fewest: u32, dice: &mut Dice) -> Keys {
-        let first = self.key(Space::Register, dice);
-        let count = fewest + dice.skewed(GROUP + 1 - fewest, 2);
-        let stride = if dice.below(16) == 0 { 2 } else { 1 };
+    fn registers(&self, fewest: u32, rng: &mut Rng) -> Keys {
+        let first = self.key(Space::Register, rng);
+        let count = fewest + rng.skewed(GROUP + 1 - fewest, 2);
+        let stride = if rng.below(16) == 0 { 2 } else { 1 };
         (0..count).map(|nth| first.neighbour(nth * stride)).collect()
     }
 
     /// Short values are the commoner, so that a few long ones do not make every run slow. But those
     /// too short to be unique are rare, since a repeated value can excuse a stale read.
-    pub fn value(&self, dice: &mut Dice) -> Value {
-        let is_long = self.long_values > 0 && dice.below(self.long_values) == 0;
+    pub fn value(&self, rng: &mut Rng) -> Value {
+        let is_long = self.long_values > 0 && rng.below(self.long_values) == 0;
         let (min, max) =
             if is_long { (VALUE_BYTES_MAX / 2, VALUE_BYTES_MAX) } else { self.value_bytes };
-        let min = if dice.below(32) == 0 { min } else { min.max(UNIQUE_BYTES.min(max)) };
-        Value::text(dice.roll() as u32, min + dice.skewed(max.saturating_sub(min) + 1, 3))
+        let min = if rng.below(32) == 0 { min } else { min.max(UNIQUE_BYTES.min(max)) };
+        Value::text(rng.next_u64() as u32, min + rng.skewed(max.saturating_sub(min) + 1, 3))
     }
 }

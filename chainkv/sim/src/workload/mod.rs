@@ -4,14 +4,14 @@ mod connections;
 mod directed;
 mod generator;
 mod operator;
-mod prover;
+mod recovery_client;
 pub mod resp;
 mod scanner;
-mod visitor;
+mod status_client;
 
 pub use generator::{FUNDS, OPERATIONS};
 pub use operator::OPERATOR_PASSWORD;
-pub use prover::{Goal, Prover, RESTING_CLIENTS};
+pub use recovery_client::{Goal, RESTING_CLIENTS, RecoveryClient};
 
 use crate::checks::{Chains, has_low_latency};
 use crate::record::Record;
@@ -24,7 +24,7 @@ use reprise::linearizability::OpId;
 use reprise::plan::{PlanError, Violation};
 use reprise::{Arrival, ClientEvent, Clients, Setup, Span};
 use scanner::Scanner;
-use visitor::Visitor;
+use status_client::StatusClient;
 
 /// The clients' timers. One sweep serves every timeout, so that operations need none of their own.
 pub const SWEEP: u64 = 0;
@@ -43,9 +43,9 @@ const REST_EVERY: Span = Span::secs(1);
 
 /// How clients speak to the store in one run.
 #[derive(Clone, Copy)]
-pub struct Manners {
+pub struct ClientOptions {
     pub password: Option<&'static str>,
-    /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`. That
+    /// Whether every fourth client load windows `MGET` and `MSET` out between `MULTI` and `EXEC`. That
     /// means the same only if transactions are atomic.
     pub transactions: bool,
 }
@@ -56,9 +56,9 @@ pub struct Workload {
     directed: DirectedClients,
     pub operator: Operator,
     /// None comes where delays alone could upset the chain at any moment.
-    visitor: Option<Visitor>,
+    status_client: Option<StatusClient>,
     password: Option<&'static str>,
-    pub prover: Prover,
+    pub recovery_client: RecoveryClient,
     scanner: Option<Scanner>,
     /// The time between two scans, and between two planned restarts. Zero stands for none.
     scan_every: Span,
@@ -74,7 +74,7 @@ impl Workload {
     pub fn new(
         setup: &Setup<'_>,
         settings: &Settings,
-        manners: Manners,
+        options: ClientOptions,
     ) -> Result<Workload, PlanError> {
         let request_timeout = Span::millis(settings.request_timeout_ms);
         Ok(Workload {
@@ -83,12 +83,13 @@ impl Workload {
                 setup.settings["long_values"],
                 setup.settings["transfer_ids"],
             )?,
-            connections: Connections::new(setup.calm_at, request_timeout, manners),
+            connections: Connections::new(setup.calm_at, request_timeout, options),
             directed: DirectedClients::new(setup.workload.keys),
             operator: Operator::default(),
-            visitor: has_low_latency(setup, settings).then(|| Visitor::new(manners.password)),
-            password: manners.password,
-            prover: Prover::new(),
+            status_client: has_low_latency(setup, settings)
+                .then(|| StatusClient::new(options.password)),
+            password: options.password,
+            recovery_client: RecoveryClient::new(),
             scanner: None,
             restart_every: Span::millis(setup.settings["restart_every_ms"]),
             scan_every: Span::millis(setup.settings["scan_every_ms"]),
@@ -105,7 +106,9 @@ impl Workload {
 
     /// When clients last saw the store move closer to recovery, unless it has recovered.
     pub fn last_progress(&self) -> Option<Span> {
-        self.prover.unmet().and(self.prover.progress_at.max(self.operator.progress_at))
+        self.recovery_client
+            .unmet()
+            .and(self.recovery_client.progress_at.max(self.operator.progress_at))
     }
 
     pub fn drive(
@@ -144,8 +147,9 @@ impl Workload {
                 if let Some(scanner) = self.scanner.as_mut().filter(|it| it.conn == conn) {
                     return scanner.received(clients, record, &self.generator, bytes);
                 }
-                if let Some(visitor) = self.visitor.as_mut().filter(|it| it.owns(conn)) {
-                    return visitor.received(chains, conn, bytes);
+                if let Some(status_client) = self.status_client.as_mut().filter(|it| it.owns(conn))
+                {
+                    return status_client.received(chains, conn, bytes);
                 }
                 self.connections.received(clients, record, conn, bytes, &mut self.answered)?;
                 for &op in &self.answered {
@@ -180,19 +184,21 @@ impl Workload {
             }
             ClientEvent::Calm | ClientEvent::Timer(_) => {
                 if self.has_begun() {
-                    let Workload { prover, connections, generator, operator, .. } = self;
+                    let Workload { recovery_client, connections, generator, operator, .. } = self;
                     let is_whole = operator.sees_whole_chain();
-                    prover.poll(clients, record, connections, generator, is_whole);
+                    recovery_client.poll(clients, record, connections, generator, is_whole);
                     if is_whole {
                         operator.hang_up(clients);
                     } else {
                         operator.poll(clients, self.password);
                     }
                 }
-                if self.prover.rests_from().is_some_and(|rest| clients.now() >= rest) {
-                    self.visitor.iter_mut().for_each(|visitor| visitor.visit(clients, chains));
+                if self.recovery_client.rests_from().is_some_and(|rest| clients.now() >= rest) {
+                    self.status_client
+                        .iter_mut()
+                        .for_each(|status_client| status_client.visit(clients, chains));
                 }
-                let is_proving = self.prover.unmet().is_some();
+                let is_proving = self.recovery_client.unmet().is_some();
                 clients.set_timer(PROVE, if is_proving { POLL_EVERY } else { REST_EVERY });
             }
         }
@@ -202,9 +208,9 @@ impl Workload {
     fn issue(&mut self, clients: &mut dyn Clients, record: &mut Record, mut arrival: Arrival) {
         if let Some(directed) = arrival.directed {
             let parts = (&mut self.connections, &mut self.generator);
-            return self.directed.issue(clients, record, parts, directed, &mut arrival.dice);
+            return self.directed.issue(clients, record, parts, directed, &mut arrival.rng);
         }
-        let command = self.generator.command(arrival.operation, &mut arrival.dice, clients.now());
+        let command = self.generator.command(arrival.operation, &mut arrival.rng, clients.now());
         let lane = lane_for(arrival.client, command.is_read());
         for command in self.generator.deposit_for(&command).into_iter().chain([command]) {
             self.generator.sent(&command);

@@ -12,8 +12,8 @@ pub fn encode(command: &Command, into: &mut Vec<u8>) {
         into[count_at] += 1;
         match word {
             Word::Plain(text) => bulk(text.len(), into, |into| into.extend(text.as_bytes())),
-            Word::Key(key) => bulk(key.spelled_length(), into, |into| key.spell(into)),
-            Word::Value(value) => bulk(value.spelled_length(), into, |into| value.spell(into)),
+            Word::Key(key) => bulk(key.encoded_length(), into, |into| key.encode(into)),
+            Word::Value(value) => bulk(value.encoded_length(), into, |into| value.encode(into)),
         }
     });
 }
@@ -33,12 +33,12 @@ pub fn say(clients: &mut dyn Clients, conn: ConnId, text: &str) {
     clients.write(conn, &bytes);
 }
 
-/// Appends a bulk string, whose `length` bytes `spell` supplies.
-fn bulk(length: usize, into: &mut Vec<u8>, spell: impl FnOnce(&mut Vec<u8>)) {
+/// Appends a bulk string, whose `length` bytes `encode` supplies.
+fn bulk(length: usize, into: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
     into.push(b'$');
     push_integer(length as i64, into);
     into.extend_from_slice(b"\r\n");
-    spell(into);
+    encode(into);
     into.extend_from_slice(b"\r\n");
 }
 

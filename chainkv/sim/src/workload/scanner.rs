@@ -8,7 +8,7 @@ use super::generator::Generator;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::replies;
 use crate::model::{Command, Key, Keys, Reply, parse_integer};
-use crate::record::{Details, FIRST_OWN_CLIENT, Moment, Record};
+use crate::record::{Details, EventTime, FIRST_OWN_CLIENT, Record};
 use chainkv_core::{NODES, ReadMode};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
@@ -42,7 +42,7 @@ impl Scanner {
         used.first()?;
         let lasting = used.iter().filter(|(_, key)| generator.lasts(*key));
         let lasting = lasting.map(|(name, _)| name.clone()).collect();
-        let node = NodeId(clients.dice(CLIENT).below(NODES as u64) as u8);
+        let node = NodeId(clients.rng(CLIENT).below(NODES as u64) as u8);
         let conn = clients.connect(CLIENT, node);
         if let Some(password) = password {
             resp::say(clients, conn, &format!("AUTH {password}"));
@@ -55,17 +55,17 @@ impl Scanner {
     }
 
     fn ask(&mut self, clients: &mut dyn Clients, record: &mut Record, cursor: i64) {
-        let mut dice = clients.dice(CLIENT);
-        let count = 1 + dice.below(2 + self.used.len() as u64 / 4);
+        let mut rng = clients.rng(CLIENT);
+        let count = 1 + rng.below(2 + self.used.len() as u64 / 4);
         let next = self.used.partition_point(|(name, _)| Some(name) <= self.listed.last());
-        let (name, key) = &self.used[(next + dice.below(count) as usize) % self.used.len()];
+        let (name, key) = &self.used[(next + rng.below(count) as usize) % self.used.len()];
         resp::say(clients, self.conn, &format!("SCAN {cursor} COUNT {count}"));
         let details = Details {
             client: CLIENT,
             node: self.node,
             mode: ReadMode::Auto,
             is_transaction: false,
-            called: Moment::of(clients),
+            called: EventTime::of(clients),
             ended: None,
             hint: None,
         };
@@ -117,7 +117,7 @@ impl Scanner {
         let is_on_page = (is_first || keys.first().is_some_and(|first| *first <= name))
             && (cursor == 0 || keys.last() >= Some(&name));
         let reply = Outcome::Returned(Reply::Integer(keys.contains(&name).into()));
-        record.end(op, if is_on_page { reply } else { Outcome::Refused }, Moment::of(clients));
+        record.end(op, if is_on_page { reply } else { Outcome::Refused }, EventTime::of(clients));
         for key in keys {
             if self.listed.last() >= Some(&key) || Key::parse(key.as_bytes()).is_none() {
                 return Err(self.broken("SCAN gives a wrong key", format!("listed {key:?}")));

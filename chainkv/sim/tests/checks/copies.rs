@@ -1,8 +1,8 @@
 //! A copy of a large state takes days, and must not be begun again without need.
 
-use crate::saboteur::{Sabotage, Sabotaged};
+use crate::injected_bug::{InjectedBug, WithBug};
 use crate::{run, slow_copies};
-use chainkv_core::Fact;
+use chainkv_core::CheckEvent;
 use reprise::{Disk, NodeId, Span};
 use serde_json::{Value, json};
 use std::sync::Mutex;
@@ -17,18 +17,18 @@ struct Follows {
     is_rebuilt: bool,
 }
 
-impl Sabotage for Follows {
+impl InjectedBug for Follows {
     fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
         self.is_rebuilt = me == NodeId(4);
     }
 
-    fn announce(&mut self, fact: Fact) -> Option<Fact> {
-        if let Fact::SnapshotSaved { bytes } = fact
+    fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+        if let CheckEvent::SnapshotSaved { bytes } = event
             && self.is_rebuilt
         {
             SAVED.lock().unwrap().push(bytes);
         }
-        Some(fact)
+        Some(event)
     }
 }
 
@@ -36,7 +36,7 @@ impl Sabotage for Follows {
 fn is_rebuilt_once(interruptions: &[Value]) {
     let _turn = TURN.lock().unwrap();
     let wipe = json!({ "at": "40s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
-    let outcome = run::<Sabotaged<Follows>>(&slow_copies(
+    let outcome = run::<WithBug<Follows>>(&slow_copies(
         [&[wipe], interruptions].concat().into(),
         Span::secs(70),
     ));

@@ -1,26 +1,26 @@
 //! Hints only make the checks faster. Wrong or missing ones change no verdict.
 
 use crate::firing::{CachesReads, SkipsSync};
-use crate::saboteur::{Sabotage, Sabotaged};
+use crate::injected_bug::{InjectedBug, WithBug};
 use crate::{plan, run};
-use chainkv_core::{Fact, Message};
+use chainkv_core::{CheckEvent, Message};
 use reprise::{Disk, File, Host, NodeId};
 use serde_json::json;
 use std::sync::Arc;
 
-/// Another sabotage, with hints that are wrong if `LIES`, and otherwise missing.
+/// Another injected bug, with hints that are wrong if `LIES`, and otherwise missing.
 #[derive(Default)]
 struct Misleads<S, const LIES: bool>(S);
 
-impl<S: Sabotage, const LIES: bool> Sabotage for Misleads<S, LIES> {
-    fn announce(&mut self, mut fact: Fact) -> Option<Fact> {
-        match &mut fact {
-            Fact::Submitted { .. } | Fact::ReadAnswered { .. } if !LIES => return None,
-            Fact::Submitted { request, .. } => request.sequence += 1,
-            Fact::ReadAnswered { index, .. } => *index = index.wrapping_mul(7_919) % 1_000,
+impl<S: InjectedBug, const LIES: bool> InjectedBug for Misleads<S, LIES> {
+    fn emit(&mut self, mut event: CheckEvent) -> Option<CheckEvent> {
+        match &mut event {
+            CheckEvent::Submitted { .. } | CheckEvent::ReadAnswered { .. } if !LIES => return None,
+            CheckEvent::Submitted { request, .. } => request.sequence += 1,
+            CheckEvent::ReadAnswered { index, .. } => *index = index.wrapping_mul(7_919) % 1_000,
             _ => {}
         }
-        Some(fact)
+        Some(event)
     }
 
     fn receive(
@@ -44,13 +44,13 @@ impl<S: Sabotage, const LIES: bool> Sabotage for Misleads<S, LIES> {
 #[derive(Default)]
 pub struct Honest;
 
-impl Sabotage for Honest {}
+impl InjectedBug for Honest {}
 
-fn broken_properties<S: Sabotage>() -> [Option<String>; 2] {
+fn broken_properties<S: InjectedBug>() -> [Option<String>; 2] {
     let plan = plan(
         json!([{ "at": "10s", "lasts": "4s", "target": { "role": "head" }, "do": "power_loss" }]),
     );
-    [run::<Sabotaged<Misleads<S, true>>>(&plan), run::<Sabotaged<Misleads<S, false>>>(&plan)]
+    [run::<WithBug<Misleads<S, true>>>(&plan), run::<WithBug<Misleads<S, false>>>(&plan)]
         .map(|outcome| outcome.violation.inspect(|found| println!("{found:#?}")))
         .map(|violation| violation.map(|found| found.property))
 }

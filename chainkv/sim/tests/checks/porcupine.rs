@@ -2,7 +2,7 @@
 
 use crate::firing::CachesReads;
 use crate::hints::Honest;
-use crate::saboteur::{Sabotage, Sabotaged};
+use crate::injected_bug::{InjectedBug, WithBug};
 use crate::{plan, run};
 use chainkv_core::Message;
 use chainkv_sim::ChainKv;
@@ -25,8 +25,8 @@ fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
         (plan.luck, plan.calm_at) = (Seed(luck), Span::secs(10));
         // Porcupine takes minutes once an outage piles dozens of operations on one group of keys.
         (plan.workload.rate, plan.workload.keys, plan.workload.key_skew) = (20, 64, 1);
-        assert_eq!(run::<Sabotaged<SecondOpinion<Honest>>>(&plan).violation, None);
-        let verdict = run::<Sabotaged<SecondOpinion<CachesReads>>>(&plan).violation;
+        assert_eq!(run::<WithBug<SecondOpinion<Honest>>>(&plan).violation, None);
+        let verdict = run::<WithBug<SecondOpinion<CachesReads>>>(&plan).violation;
         violations += u32::from(verdict.is_some());
     }
     assert!(violations >= 20, "only {violations} of the sabotaged histories were bad");
@@ -35,7 +35,7 @@ fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
 #[derive(Default)]
 struct SecondOpinion<S>(S);
 
-impl<S: Sabotage> Sabotage for SecondOpinion<S> {
+impl<S: InjectedBug> InjectedBug for SecondOpinion<S> {
     fn receive(
         &mut self,
         host: &mut dyn Host,

@@ -77,7 +77,7 @@ fn a_member_whose_disk_gets_slower_step_by_step_is_dropped_all_the_same() {
     is_dropped_once(&slowish.inject(2, slow_by(2_650)).wait("30s"), 5);
 }
 
-/// Its own clients still wait for the link, so throughput is not judged.
+/// Its own clients still wait for the link, so throughput is not checked.
 #[test]
 fn a_member_with_a_slow_link_is_dropped_and_stays_out_until_that_recovers() {
     let pick = Pick { per_million: Chance::CERTAIN, to: None, kind: None };

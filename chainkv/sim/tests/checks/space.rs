@@ -1,6 +1,6 @@
 //! A node that sends its state must not run out of disk for it.
 
-use crate::saboteur::{Sabotage, Sabotaged};
+use crate::injected_bug::{InjectedBug, WithBug};
 use crate::{run, slow_copies};
 use chainkv_core::Message;
 use reprise::{Host, NodeId};
@@ -14,7 +14,7 @@ static SIZES: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 #[derive(Default)]
 struct Weighs;
 
-impl Sabotage for Weighs {
+impl InjectedBug for Weighs {
     fn receive(
         &mut self,
         host: &mut dyn Host,
@@ -22,7 +22,7 @@ impl Sabotage for Weighs {
         message: Message,
     ) -> Vec<(NodeId, Message)> {
         if let Message::SnapshotFetch { .. } = message {
-            host.errand(Box::new(|host| {
+            host.spawn_io(Box::new(|host| {
                 let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
                 let _ = SIZES[0].compare_exchange(0, size, Relaxed, Relaxed);
                 SIZES[1].store(size, Relaxed);
@@ -37,7 +37,7 @@ impl Sabotage for Weighs {
 fn growth() -> u64 {
     let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
     let plan = slow_copies(json!([wipe]), reprise::Span::secs(120));
-    assert_eq!(run::<Sabotaged<Weighs>>(&plan).violation, None);
+    assert_eq!(run::<WithBug<Weighs>>(&plan).violation, None);
     let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
     println!("the sender's file went from {first} to {last} bytes");
     (last - first) * 100 / first

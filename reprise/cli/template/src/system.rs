@@ -22,7 +22,7 @@ pub struct Service {
 impl Service {
     fn ask(&mut self, clients: &mut dyn Clients, client: u32) {
         // All luck comes from the simulator, so that a run can be repeated.
-        let node = NodeId(clients.dice(client).below(NODES.into()) as u8);
+        let node = NodeId(clients.rng(client).below(NODES.into()) as u8);
         let request = encode(&Request::Next);
         self.calls.call(clients, client, node, &request, node);
     }

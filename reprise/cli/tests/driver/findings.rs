@@ -174,14 +174,14 @@ fn nondeterminism_that_needs_a_different_run_before_it_is_replayed_and_is_not_ca
 
 #[test]
 fn crashes_and_nondeterminism_are_findings_of_their_own_kinds() {
-    let mishaps = [
+    let defects = [
         ("die_by_abort", "crash"),
         ("die_by_standstill", "hang"),
         ("leak_heap_address", "nondeterminism"),
     ];
-    for (mishap, kind) in mishaps {
+    for (defect, kind) in defects {
         let workdir = Workdir::new();
-        workdir.profile("it.toml", &[mishap]);
+        workdir.profile("it.toml", &[defect]);
         let hunt =
             workdir.json(1, "hunt --build CLEAN --profile it.toml --seeds 0..2 -j2 --no-shrink");
         let finding = &hunt["findings"][0];

@@ -49,14 +49,14 @@ fn a_system_that_never_recovers_is_reported_with_the_whole_calm() {
 
 #[test]
 fn a_run_that_ends_the_searchs_process_leaves_its_plan_behind() {
-    let mishaps = [
+    let defects = [
         ("die_by_abort", "crash"),
         ("die_by_standstill", "hang"),
         ("leak_wall_clock", "nondeterminism"),
     ];
-    for (mishap, kind) in mishaps {
+    for (defect, kind) in defects {
         let workdir = Workdir::new();
-        workdir.profile("it.toml", &[mishap, "mishap_needs_restart"]);
+        workdir.profile("it.toml", &[defect, "defect_needs_restart"]);
         let words =
             "hunt --guided --build CLEAN --profile it.toml --seeds 0..1 --no-shrink --first";
         let finding = &workdir.json(1, words)["findings"][0];
@@ -125,7 +125,7 @@ fn a_plain_hunt_mixes_both_kinds_of_run_even_on_one_core() {
 
 #[test]
 fn a_failure_does_not_end_the_search() {
-    for switches in [&["bug_no_resend"][..], &["die_by_abort", "mishap_needs_restart"]] {
+    for switches in [&["bug_no_resend"][..], &["die_by_abort", "defect_needs_restart"]] {
         let workdir = Workdir::new();
         workdir.profile("it.toml", switches);
         let words = "hunt --guided --build CLEAN --profile it.toml --seeds 0..1 --no-shrink";

@@ -75,12 +75,12 @@ fn a_finding_keeps_to_its_own_build_unless_asked() {
 #[test]
 fn a_crash_is_the_same_whatever_signals_the_caller_has_blocked() {
     let workdir = Workdir::new();
-    for mishap in ["die_by_stack_overflow", "die_by_deadlock", "leak_wall_clock"] {
-        workdir.profile("mishap.toml", &[mishap]);
+    for defect in ["die_by_stack_overflow", "die_by_deadlock", "leak_wall_clock"] {
+        workdir.profile("defect.toml", &[defect]);
         let hunt =
-            workdir.json(1, "hunt --build CLEAN --profile mishap.toml --first --no-shrink -j1");
+            workdir.json(1, "hunt --build CLEAN --profile defect.toml --first --no-shrink -j1");
         let seed = text(&hunt["findings"][0]["example_seed"]);
-        let replay = format!("replay {seed} --build CLEAN --profile mishap.toml");
+        let replay = format!("replay {seed} --build CLEAN --profile defect.toml");
         let plain = workdir.json(1, &replay);
 
         // Children inherit the mask of the thread that starts them.
@@ -88,7 +88,7 @@ fn a_crash_is_the_same_whatever_signals_the_caller_has_blocked() {
         let masked = workdir.json(1, &replay);
         before.thread_set_mask().unwrap();
         for field in ["trace_hash", "violation"] {
-            assert_eq!(masked[field], plain[field], "{mishap}");
+            assert_eq!(masked[field], plain[field], "{defect}");
         }
     }
 }

@@ -105,11 +105,11 @@ fn ctrl_c_stops_a_hunt_as_it_does_a_local_one(cluster: Cluster) {
 fn crashes_and_nondeterminism_are_findings_on_a_farm_too(cluster: Cluster) {
     let _worker = cluster.work("east");
     for (switch, kind) in [("die_by_panic", "crash"), ("leak_static_counter", "nondeterminism")] {
-        cluster.workdir.profile("mishap.toml", &[switch]);
-        let summary = cluster.json(1, "hunt --build CLEAN --profile mishap.toml --first");
+        cluster.workdir.profile("defect.toml", &[switch]);
+        let summary = cluster.json(1, "hunt --build CLEAN --profile defect.toml --first");
         let finding = &summary["findings"][0];
         assert_eq!(finding["kind"], kind);
-        assert!(text(&finding["summary"]).contains("mishaps"), "{finding}");
+        assert!(text(&finding["summary"]).contains("defects"), "{finding}");
     }
 }
 

@@ -143,7 +143,7 @@ fn traces_are_byte_identical_inside_and_outside() {
 fn every_nondeterminism_and_crash_is_the_same_failure_inside_and_outside() {
     let source = Source {
         package: Some("reprise-testbed".into()),
-        patches: vec!["../driver/tests/patches/unsafe-mishaps.patch".into()],
+        patches: vec!["../driver/tests/patches/unsafe-defects.patch".into()],
         ..Source::new(".")
     };
     let cache = BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("driver"));

@@ -29,7 +29,7 @@ pub use terminal::Length;
 use experiments::Experiments;
 use gather::{Excerpt, Summary};
 use report::{Report, Selection};
-use reprise_plan::{Catalog, Failure, Odds, Outcome, Plan, TraceOptions};
+use reprise_plan::{Catalog, Failure, FailureProbability, Outcome, Plan, TraceOptions};
 
 /// A run to explain.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +101,7 @@ pub fn explain<R: Replayer>(
 
 impl Explanation {
     /// Adds the plot of when the failure became inevitable.
-    pub fn with_odds(mut self, odds: Option<Odds>) -> Explanation {
+    pub fn with_odds(mut self, odds: Option<FailureProbability>) -> Explanation {
         self.report.odds = odds;
         self
     }

@@ -6,7 +6,7 @@
 use crate::explain::report::{History, Report, Step, Tone};
 use crate::explain::words::{clock, count, join, printable, shortened};
 use anstyle::{AnsiColor, Style};
-use reprise_plan::{Fate, Odds, OddsAt};
+use reprise_plan::{FailureProbability, FailureProbabilityAt, Fate};
 use std::fmt::Write;
 
 pub const PLAIN: Style = Style::new();
@@ -127,7 +127,9 @@ fn faults(out: &mut Sheet, report: &Report) {
 
 fn odds(out: &mut Sheet, report: &Report) {
     const BARS: [&str; 9] = ["··", "▁▁", "▂▂", "▃▃", "▄▄", "▅▅", "▆▆", "▇▇", "██"];
-    let Some(Odds { branches, points, inevitable_from }) = &report.odds else { return };
+    let Some(FailureProbability { branches, points, inevitable_from }) = &report.odds else {
+        return;
+    };
     let (Some(first), Some(last)) = (points.first(), points.last()) else { return };
     out.heading("When it became inevitable");
     let from = clock(*inevitable_from);
@@ -136,7 +138,7 @@ fn odds(out: &mut Sheet, report: &Report) {
     let text =
         format!("Each bar: how many of {branches} reruns fail, given fresh luck from then on.");
     out.row("  ", DIM, &text, FULL_ONLY);
-    let mut plot = |name: &str, style: Style, count: fn(&OddsAt) -> u32| {
+    let mut plot = |name: &str, style: Style, count: fn(&FailureProbabilityAt) -> u32| {
         let bar = |point| BARS[(count(point) * 8).div_ceil(*branches).min(8) as usize];
         let bars: String = points.iter().map(bar).collect();
         out.push(format!("  {name:<14}{style}{bars}{style:#}\n"), FULL_ONLY);
@@ -147,7 +149,7 @@ fn odds(out: &mut Sheet, report: &Report) {
     // A fault is named under the first bar that it came before.
     let mut names = String::new();
     for fault in &report.faults {
-        let after = |point: &OddsAt| fault.at.is_some_and(|at| at < point.at);
+        let after = |point: &FailureProbabilityAt| fault.at.is_some_and(|at| at < point.at);
         match points.iter().position(after).map(|point| point * 2) {
             Some(column) if names.is_empty() || column > names.len() => {
                 names = format!("{names:column$}{}", fault.name);

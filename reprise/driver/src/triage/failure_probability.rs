@@ -7,7 +7,9 @@ use crate::triage::parallel::run_all;
 use crate::triage::timeline::TICK;
 use crate::triage::vary::KeyedRng;
 use crate::triage::{Oracle, TriageError};
-use reprise_plan::{FailureKind, LuckChange, Odds, OddsAt, Plan, Seed, Span};
+use reprise_plan::{
+    FailureKind, FailureProbability, FailureProbabilityAt, LuckChange, Plan, Seed, Span,
+};
 
 const POINTS: u64 = 32;
 const BRANCHES: u32 = 8;
@@ -22,7 +24,7 @@ pub fn failure_probability(
     oracle: &dyn Oracle,
     plan: &Plan,
     run: &Run,
-) -> Result<Option<Odds>, TriageError> {
+) -> Result<Option<FailureProbability>, TriageError> {
     let is_quick = |it: &FailedRun<'_>| {
         matches!(it.failure.kind, FailureKind::Violation | FailureKind::Crash)
             && run.events <= EVENTS_MAX
@@ -39,7 +41,7 @@ pub fn failure_probability(
     let moments = (0..POINTS).map(|point| start + (end - start) * point / (POINTS - 1));
     let points = moments.map(|at| {
         let [as_planned, left_alone] = branching.failures(at, [true, false])?;
-        Ok(OddsAt { at, as_planned, left_alone })
+        Ok(FailureProbabilityAt { at, as_planned, left_alone })
     });
     let points = points.collect::<Result<Vec<_>, TriageError>>()?;
 
@@ -59,7 +61,7 @@ pub fn failure_probability(
             _ => unsure = Some(middle),
         }
     }
-    Ok(Some(Odds { branches: BRANCHES, points, inevitable_from: sure }))
+    Ok(Some(FailureProbability { branches: BRANCHES, points, inevitable_from: sure }))
 }
 
 struct Branching<'a> {

@@ -7,12 +7,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
 
 /// Checks all that is promised of any crash, and returns the failure.
-fn dies(build: &Build, mishap: &str, kind: FailureKind, property: &str) -> Failure {
+fn dies(build: &Build, defect: &str, kind: FailureKind, property: &str) -> Failure {
     let mut runner = runner(build);
     let neighbours = |runner: &mut Runner| [1, 2, 3].map(|seed| check_seed(runner, seed).outcome);
     let before = neighbours(&mut runner);
 
-    let plan = plan_with(&mut runner, 7, mishap);
+    let plan = plan_with(&mut runner, 7, defect);
     let run = runner.check(&Input::Plan(&plan)).unwrap();
     let failure = run.failure.expect("a death is never a pass");
     assert_eq!((failure.kind, failure.property.as_str()), (kind, property), "{failure:#?}");
@@ -29,10 +29,10 @@ fn dies(build: &Build, mishap: &str, kind: FailureKind, property: &str) -> Failu
     failure
 }
 
-/// As [`dies`], for a crash that happens inside the mishap's own function.
-fn dies_on_the_spot(mishap: &str, kind: FailureKind, property: &str) -> Failure {
-    let failure = dies(&TESTBED, mishap, kind, property);
-    assert_points_into(&failure, mishap);
+/// As [`dies`], for a crash that happens inside the defect's own function.
+fn dies_on_the_spot(defect: &str, kind: FailureKind, property: &str) -> Failure {
+    let failure = dies(&TESTBED, defect, kind, property);
+    assert_points_into(&failure, defect);
     let handler = failure.handler.as_ref().unwrap();
     assert!(matches!(handler.actor, Actor::Node(_)) && handler.label == "Copy", "{handler}");
     failure

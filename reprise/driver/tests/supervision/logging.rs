@@ -24,7 +24,7 @@ fn lines_appear_in_order_in_their_nodes_event_and_change_nothing() {
 
     let first = events.iter().find(|event| lines(event).contains(&"between")).unwrap();
     assert!(matches!(first.actor, Actor::Node(_)) && first.at > Span::ZERO);
-    let (span, module) = (lines(first)[0].split(": ").next().unwrap(), "reprise_testbed::mishaps");
+    let (span, module) = (lines(first)[0].split(": ").next().unwrap(), "reprise_testbed::defects");
     let span = span.strip_prefix("DEBUG ").unwrap();
     assert!(span.starts_with("copy{ticket=") && span.ends_with(" late=false}"), "{span}");
     let expected = [

@@ -14,9 +14,9 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 static TESTBED: LazyLock<Build> = LazyLock::new(|| cache().make(&source(&[])).unwrap());
-/// The testbed, with the mishaps that need `unsafe`.
+/// The testbed, with the defects that need `unsafe`.
 static UNSAFE: LazyLock<Build> =
-    LazyLock::new(|| cache().make(&source(&["unsafe-mishaps"])).unwrap());
+    LazyLock::new(|| cache().make(&source(&["unsafe-defects"])).unwrap());
 
 fn cache() -> BuildCache {
     BuildCache::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("supervision"))
@@ -56,12 +56,12 @@ fn trace(runner: &mut Runner, plan: &Plan) -> (Run, Vec<TraceEvent>) {
     (run.unwrap(), events)
 }
 
-/// Asserts that a failure's summary points into the body of one of the testbed's mishaps.
+/// Asserts that a failure's summary points into the body of one of the testbed's defects.
 fn assert_points_into(failure: &Failure, function: &str) {
-    const FILE: &str = "tests/testbed/src/mishaps.rs";
+    const FILE: &str = "tests/testbed/src/defects.rs";
     let (_, after) = failure.summary.split_once(&format!("{FILE}:")).expect(&failure.summary);
     let line: usize = after.split([',', ' ', '.']).next().unwrap().parse().unwrap();
-    let source = include_str!("../../../../tests/testbed/src/mishaps.rs");
+    let source = include_str!("../../../../tests/testbed/src/defects.rs");
     let above: Vec<&str> = source.lines().take(line).collect();
     let enclosing = above.iter().rfind(|line| line.starts_with("fn ")).expect(&failure.summary);
     assert!(enclosing.starts_with(&format!("fn {function}(")), "{failure:#?}");

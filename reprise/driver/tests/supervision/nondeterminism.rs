@@ -3,12 +3,12 @@
 use super::*;
 use reprise_driver::runner::FailureKind;
 
-fn leak(runner: &mut Runner, mishap: &str) -> (Run, Failure) {
-    let plan = plan_with(runner, 7, mishap);
+fn leak(runner: &mut Runner, defect: &str) -> (Run, Failure) {
+    let plan = plan_with(runner, 7, defect);
     let run = runner.check(&Input::Plan(&plan)).unwrap();
-    let failure = run.failure.clone().unwrap_or_else(|| panic!("{mishap} went unnoticed"));
+    let failure = run.failure.clone().unwrap_or_else(|| panic!("{defect} went unnoticed"));
     assert_eq!(failure.kind, FailureKind::Nondeterminism, "{failure:#?}");
-    assert_eq!(failure.handler.as_ref().unwrap().label, "Copy", "{mishap}: {failure:#?}");
+    assert_eq!(failure.handler.as_ref().unwrap().label, "Copy", "{defect}: {failure:#?}");
     (run, failure)
 }
 
@@ -27,10 +27,10 @@ pub const TRAPPED: [(&str, &str); 9] = [
 #[test]
 fn an_os_call_for_the_real_world_is_trapped_at_its_line() {
     let mut runner = runner(&TESTBED);
-    for (mishap, property) in TRAPPED {
-        let (run, failure) = leak(&mut runner, mishap);
+    for (defect, property) in TRAPPED {
+        let (run, failure) = leak(&mut runner, defect);
         assert_eq!(failure.property, property, "{failure:#?}");
-        assert_points_into(&failure, mishap);
+        assert_points_into(&failure, defect);
         assert!(failure.evidence.iter().any(|line| line.contains("on_copy")), "{failure:#?}");
         assert!(run.replayed);
     }
@@ -46,17 +46,17 @@ fn a_logarithm_is_computed_portably_and_is_no_nondeterminism() {
 #[test]
 fn the_kernel_traps_what_bypasses_the_c_library() {
     let mut runner = runner(&UNSAFE);
-    for (mishap, property) in [("leak_raw_system_call", "entropy"), ("leak_cycle_counter", "clock")]
+    for (defect, property) in [("leak_raw_system_call", "entropy"), ("leak_cycle_counter", "clock")]
     {
-        let (_, failure) = leak(&mut runner, mishap);
+        let (_, failure) = leak(&mut runner, defect);
         assert_eq!(failure.property, property, "{failure:#?}");
-        assert!(failure.symptom.contains(mishap), "{failure:#?}");
+        assert!(failure.symptom.contains(defect), "{failure:#?}");
     }
 }
 
 /// Asserts that a lone check finds the mismatch, and shows the message that differed.
-fn shows_both_sides(runner: &mut Runner, mishap: &str) -> Failure {
-    let (run, failure) = leak(runner, mishap);
+fn shows_both_sides(runner: &mut Runner, defect: &str) -> Failure {
+    let (run, failure) = leak(runner, defect);
     assert_eq!(failure.property, "mismatch", "{failure:#?}");
     assert!(!run.replayed);
     let side = |name| failure.evidence.iter().find_map(|line| line.strip_prefix(name)).unwrap();
@@ -70,17 +70,17 @@ fn what_depends_on_memory_layout_or_surroundings_is_caught_by_comparison() {
     let (unknown, surroundings) =
         ("an unidentified source", "the process's environment or memory layout");
     let order = "the order of heap addresses";
-    for (build, mishap, source, reason) in [
+    for (build, defect, source, reason) in [
         (&TESTBED, "leak_heap_address", unknown, "a randomised address"),
         (&TESTBED, "leak_address_order", order, "follows the order of heap addresses"),
         (&TESTBED, "leak_stack_address", surroundings, "where its stack"),
         (&TESTBED, "leak_environment_list", surroundings, "follows the process's environment"),
         (&UNSAFE, "leak_processor_randomness", unknown, "the processor's randomness"),
     ] {
-        let failure = shows_both_sides(&mut runner(build), mishap);
+        let failure = shows_both_sides(&mut runner(build), defect);
         assert_eq!(failure.symptom, source);
         assert_eq!(failure.handler.as_ref().unwrap().name(), "node handler of message Copy");
-        assert!(failure.summary.contains(reason), "{mishap}: {failure:#?}");
+        assert!(failure.summary.contains(reason), "{defect}: {failure:#?}");
     }
 }
 
@@ -99,9 +99,9 @@ fn an_order_of_addresses_that_differed_only_by_history_is_shown_from_both_sides(
 
 #[test]
 fn uninitialised_memory_is_traced_to_its_allocation() {
-    for mishap in ["leak_fresh_memory", "leak_padding"] {
-        let failure = shows_both_sides(&mut runner(&UNSAFE), mishap);
-        let source = format!("uninitialised memory from {mishap} (tests/testbed/src/mishaps.rs)");
+    for defect in ["leak_fresh_memory", "leak_padding"] {
+        let failure = shows_both_sides(&mut runner(&UNSAFE), defect);
+        let source = format!("uninitialised memory from {defect} (tests/testbed/src/defects.rs)");
         assert_eq!(failure.symptom, source, "{failure:#?}");
     }
 }
@@ -117,7 +117,7 @@ fn bytes_that_no_description_mentions_are_shown() {
 
 #[test]
 fn what_an_earlier_run_left_is_traced_to_its_static() {
-    for (mishap, name) in [
+    for (defect, name) in [
         ("leak_static_counter", "leak_static_counter::NEXT"),
         ("leak_first_run", "IS_WARM"),
         ("leak_previous_run", "leak_previous_run::LAST"),
@@ -125,8 +125,8 @@ fn what_an_earlier_run_left_is_traced_to_its_static() {
         ("leak_among_logging", "leak_among_logging::LOGGED"),
     ] {
         let mut runner = runner(&TESTBED);
-        let failure = shows_both_sides(&mut runner, mishap);
-        assert_eq!(failure.symptom, format!("state left in reprise_testbed::mishaps::{name}"));
+        let failure = shows_both_sides(&mut runner, defect);
+        assert_eq!(failure.symptom, format!("state left in reprise_testbed::defects::{name}"));
         assert!(failure.summary.contains("an earlier run"), "{failure:#?}");
         assert_eq!(check_seed(&mut runner, 1).failure, None);
     }
@@ -134,10 +134,10 @@ fn what_an_earlier_run_left_is_traced_to_its_static() {
 
 #[test]
 fn a_static_on_a_rare_path_is_caught_the_first_time_that_the_path_is_taken() {
-    for mishap in ["leak_static_counter", "leak_first_run"] {
+    for defect in ["leak_static_counter", "leak_first_run"] {
         let mut runner = runner(&TESTBED);
         assert!((100..400).all(|seed| check_seed(&mut runner, seed).failure.is_none()));
-        leak(&mut runner, mishap);
+        leak(&mut runner, defect);
     }
 }
 
@@ -149,7 +149,7 @@ fn cached_luck(runner: &mut Runner, seed: u64) -> Option<String> {
 #[test]
 fn a_cache_of_the_first_run_is_caught_by_a_job_that_checks_only_one_seed() {
     let symptom = cached_luck(&mut runner(&TESTBED), 7).unwrap();
-    assert_eq!(symptom, "state left in reprise_testbed::mishaps::leak_cached_luck::FIRST");
+    assert_eq!(symptom, "state left in reprise_testbed::defects::leak_cached_luck::FIRST");
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn quiet_plan(runner: &mut Runner, switch: &str) -> Plan {
     Plan { faults: Vec::new(), ..plan_with(runner, 7, switch) }
 }
 
-/// The numbers that the mishap sent, with when.
+/// The numbers that the defect sent, with when.
 fn numbers(runner: &mut Runner, plan: &Plan) -> Vec<(u64, u64)> {
     let (run, events) = trace(runner, plan);
     assert_eq!(run.failure, None);

@@ -48,9 +48,9 @@ fn traces_and_failures_are_byte_identical_on_an_old_processor() {
     let mut there = Runner::new(&TESTBED).under(OLD_PROCESSOR);
     there.catalog().expect("this test needs qemu-x86_64, from the package qemu-user");
 
-    let mishaps = nondeterminism::TRAPPED.map(|(mishap, _)| mishap);
+    let defects = nondeterminism::TRAPPED.map(|(defect, _)| defect);
     let deaths = ["die_by_exit", "die_by_memory", "die_by_stack_overflow", "die_by_deadlock"];
-    let switches = ["bug_no_resend"; 12].into_iter().chain(mishaps).chain(deaths);
+    let switches = ["bug_no_resend"; 12].into_iter().chain(defects).chain(deaths);
     let mut kinds = std::collections::BTreeSet::new();
     for (seed, switch) in (0..).zip(switches) {
         let profile = format!("settings.{switch} = 1");

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const QUEUED_MAX: usize = 4_096;
 /// How long a process that is ending waits for its last lines.
-const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Order {
     Write(String),
@@ -63,7 +63,7 @@ impl Log {
     pub fn flush() {
         let (waiter, written) = channel();
         let _ = WRITER.try_send(Order::Acknowledge(waiter));
-        let _ = written.recv_timeout(FLUSH_PATIENCE);
+        let _ = written.recv_timeout(FLUSH_TIMEOUT);
     }
 
     /// A line with only a message.

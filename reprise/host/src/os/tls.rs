@@ -24,7 +24,7 @@ const RECORD_BYTES: usize = 16 << 10;
 pub const HEADROOM: usize = RECORD_BYTES + 512;
 
 /// The most input that may go by without yielding any plaintext, which bounds what rustls holds.
-const BARREN_BYTES_MAX: usize = 24 << 10;
+const OVERHEAD_BYTES_MAX: usize = 24 << 10;
 
 /// A node's certificate, and the authority that vouches for its peers.
 ///
@@ -172,7 +172,7 @@ impl Session {
                     self.barren_bytes = if is_barren { self.barren_bytes + step } else { 0 };
                     self.ended = step == 0
                         || state.peer_has_closed()
-                        || self.barren_bytes > BARREN_BYTES_MAX;
+                        || self.barren_bytes > OVERHEAD_BYTES_MAX;
                 }
                 Err(error) => (self.ended, self.failure) = (true, Some(error)),
             }

@@ -35,11 +35,10 @@ impl Running<'_> {
             self.machine().printed(&text);
         }
         let is_panic = stream == Stream::Stderr && text.contains(" panicked at ");
-        self.host.announce(&Report::Line { stream, text });
+        self.host.emit(&Report::Line { stream, text });
         if is_panic && self.threads.get(self.current).is_some() {
-            self.host.announce(&Report::Panicked {
-                stack: self.kernel.detailed_stack(self.kernel.current),
-            });
+            self.host
+                .emit(&Report::Panicked { stack: self.kernel.detailed_stack(self.kernel.current) });
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::{Command, Stack};
 
 /// Settings that a program gets unless its command has its own.
 const DEFAULT_ENVIRONMENT: [(&str, &str); 3] = [
-    // One arena, and few requests to the kernel, since mapping memory is the dearest part of a run.
+    // One arena, and few requests to the kernel, since mapping memory is the most expensive part of a run.
     (
         "GLIBC_TUNABLES",
         "glibc.malloc.arena_max=1:glibc.malloc.trim_threshold=0x4000000:glibc.malloc.mmap_threshold=0x400000",

@@ -267,7 +267,7 @@ impl Running<'_> {
     fn halt(&mut self, report: &Report) {
         self.flush_output();
         self.is_halted = true;
-        self.host.announce(report);
+        self.host.emit(report);
     }
 
     fn halt_as_unsupported(&mut self, call: String, stack: Stack) {

@@ -16,7 +16,7 @@ impl Running<'_> {
             return;
         }
         // Each of these is a step of some protocol: of recovery, say, or of a checkpoint.
-        let is_milestone = matches!(
+        let is_rare_call = matches!(
             call,
             fsync
                 | fdatasync
@@ -37,7 +37,7 @@ impl Running<'_> {
                 | fork
         );
         let current = self.current;
-        if is_milestone && interest.features {
+        if is_rare_call && interest.features {
             // Names, unlike addresses, mean the same in the next build.
             let site = self
                 .frames(current)
@@ -51,7 +51,7 @@ impl Running<'_> {
             call,
             write | writev | pwrite64 | pwritev | sendto | sendmsg | openat | close | accept4
         );
-        let line = if is_milestone && interest.trace {
+        let line = if is_rare_call && interest.trace {
             let stack = self.stack(current);
             format!("thread {} calls {} in {}", stack.thread, call.name(), stack.culprit())
         } else if is_visible

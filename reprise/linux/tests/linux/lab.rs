@@ -143,8 +143,8 @@ impl System for Lab {
     }
 
     fn observe(&mut self, _: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        let Observation::Announced { fact, .. } = seen else { return Ok(()) };
-        let report = fact.downcast_ref::<Report>().unwrap();
+        let Observation::Emitted { event, .. } = seen else { return Ok(()) };
+        let report = event.downcast_ref::<Report>().unwrap();
         REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
         match report {
             Report::Line { .. } => Ok(()),

@@ -65,7 +65,7 @@ impl Assertion {
 }
 
 /// Reports a broken assertion, or else gives the name of the probe that the line hits, if any.
-pub fn judge(world: &dyn Inspector, node: NodeId, line: &str) -> Result<Option<String>, Violation> {
+pub fn check(world: &dyn Inspector, node: NodeId, line: &str) -> Result<Option<String>, Violation> {
     let Some(assertion) = Assertion::parse(line) else { return Ok(None) };
     if !assertion.is_broken() {
         let is_true = assertion.condition || matches!(assertion.assert_type, Kind::Reachability);

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 /// One line for each assumption behind the disk faults that have made a difference in this run.
 pub fn assumptions(world: &dyn Inspector, settings: &BTreeMap<String, u64>) -> Vec<String> {
     let is_set = |name| settings.get(name).is_some_and(|&value| value > 0);
-    let strikes = world.strikes();
+    let fired_faults = world.fired_faults();
     let took_effect =
-        |action| strikes.iter().any(|it| *it.action == action && it.last_effect.is_some());
+        |action| fired_faults.iter().any(|it| *it.action == action && it.last_effect.is_some());
     let mut lines = Vec::new();
     if took_effect(Action::PowerLoss) {
         lines.push(

@@ -115,7 +115,7 @@ impl Exits {
         Err(panic)
     }
 
-    pub fn judge(
+    pub fn check(
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
@@ -221,12 +221,12 @@ impl Exits {
     fn met_disk_error(&self, world: &dyn Inspector, node: NodeId) -> bool {
         let booted_at = self.machines[node.index()].booted_at;
         is_damaged(world, node)
-            || world.strikes().iter().any(|strike| {
+            || world.fired_faults().iter().any(|fired| {
                 matches!(
-                    strike.action,
+                    fired.action,
                     Action::SyncFailure | Action::ReadError | Action::WriteError | Action::DiskFull
-                ) && strike.nodes.contains(&node)
-                    && strike.last_effect.is_some_and(|at| at >= booted_at)
+                ) && fired.nodes.contains(&node)
+                    && fired.last_effect.is_some_and(|at| at >= booted_at)
             })
     }
 }

@@ -1,4 +1,4 @@
-//! Judging programs by what they print and how they end.
+//! Checking programs by what they print and how they end.
 
 pub mod assertions;
 pub mod disk_model;

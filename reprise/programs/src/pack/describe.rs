@@ -13,7 +13,7 @@ use std::path::Path;
 use toml::{Table, Value};
 
 const NO_LOAD: &str =
-    "workload.rate = 0\nworkload.essential = []\nbursts.count = 0\nspells.percent = 0";
+    "workload.rate = 0\nworkload.essential = []\nbursts.count = 0\nload_windows.percent = 0";
 const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 

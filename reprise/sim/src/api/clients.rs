@@ -35,7 +35,7 @@ pub struct Arrival {
     /// Its index in [`Spec::operations`](crate::Spec::operations).
     pub operation: usize,
     /// Luck for its keys and values, untouched by anything else in the run.
-    pub dice: Dice,
+    pub rng: Rng,
     /// Present if the simulator wants one particular operation in place of `operation`; see
     /// [`ReadAfterWrite`](reprise_plan::ReadAfterWrite). Clients that ignore this merely get more
     /// load around each fault, and find fewer stale reads.
@@ -94,7 +94,7 @@ pub trait Clients: Inspector {
     fn set_timer(&mut self, token: u64, after: Span);
 
     /// Luck for one client's decision at this moment.
-    fn dice(&mut self, client: u32) -> Dice;
+    fn rng(&mut self, client: u32) -> Rng;
 
     /// Says that an operation has succeeded. Reads through every node follow a directed write, and
     /// guided search measures from all answers how near a run came to a stale read or a lost write.
@@ -106,17 +106,17 @@ pub trait Clients: Inspector {
 
 /// A private stream of random numbers (SplitMix64).
 #[derive(Clone, Debug)]
-pub struct Dice(u64);
+pub struct Rng(u64);
 
-impl Dice {
+impl Rng {
     /// The stream with this key.
-    pub fn new(key: u64) -> Dice {
-        Dice(key)
+    pub fn new(key: u64) -> Rng {
+        Rng(key)
     }
 
     /// 64 random bits.
     #[inline]
-    pub fn roll(&mut self) -> u64 {
+    pub fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -126,13 +126,13 @@ impl Dice {
     /// A uniform number in `0..limit`, or zero if that is empty.
     #[inline]
     pub fn below(&mut self, limit: u64) -> u64 {
-        ((u128::from(self.roll()) * u128::from(limit)) >> 64) as u64
+        ((u128::from(self.next_u64()) * u128::from(limit)) >> 64) as u64
     }
 
     /// A number in `0..limit` that leans towards zero, as
     /// [`Workload::key_skew`](reprise_plan::Workload::key_skew) describes.
     pub fn skewed(&mut self, limit: u32, skew: u32) -> u32 {
-        let fraction = self.roll() >> 32;
+        let fraction = self.next_u64() >> 32;
         let power = (1..skew).fold(fraction, |power, _| (power * fraction) >> 32);
         ((power * u64::from(limit)) >> 32) as u32
     }

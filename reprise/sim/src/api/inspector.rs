@@ -44,7 +44,7 @@ pub trait Inspector {
     fn disk_work(&self, node: NodeId) -> DiskWork;
 
     /// The faults that have struck so far, for checks that excuse what a fault can explain.
-    fn strikes(&self) -> Vec<Strike<'_>>;
+    fn fired_faults(&self) -> Vec<FiredFault<'_>>;
 
     /// All damage injected so far, in order of time.
     fn damage(&self) -> &[Damage];
@@ -107,12 +107,12 @@ pub enum Observation<'a> {
         /// The message, perhaps corrupted.
         bytes: &'a [u8],
     },
-    /// A node used `announce!`. This is the system's own word, to be verified and not trusted.
-    Announced {
+    /// A node used `emit!`. This is the system's own word, to be verified and not trusted.
+    Emitted {
         /// Who.
         node: NodeId,
         /// What.
-        fact: &'a dyn Any,
+        event: &'a dyn Any,
     },
 }
 
@@ -121,10 +121,10 @@ pub enum Observation<'a> {
 pub struct DiskWork {
     /// The calls that its boot and its handlers have made themselves, and so waited for.
     pub handler_calls: u32,
-    /// The errands that it has sent.
-    pub errands: u32,
+    /// The IO tasks that it has sent.
+    pub io_tasks: u32,
     /// Those of them that it has not been told the end of.
-    pub errands_under_way: u32,
+    pub io_tasks_under_way: u32,
     /// The background syncs that it has been told the end of.
     pub syncs: u32,
     /// When it began the latest, unless it has been told of an end since.
@@ -134,15 +134,15 @@ pub struct DiskWork {
 }
 
 impl DiskWork {
-    /// Whether it waits for neither an errand nor a sync.
+    /// Whether it waits for neither an IO task nor a sync.
     pub fn is_idle(&self) -> bool {
-        self.errands_under_way == 0 && self.syncing_since.is_none()
+        self.io_tasks_under_way == 0 && self.syncing_since.is_none()
     }
 }
 
 /// A fault that has struck.
 #[derive(Clone, Debug)]
-pub struct Strike<'a> {
+pub struct FiredFault<'a> {
     /// What it does.
     pub action: &'a Action,
     /// Whom it struck.

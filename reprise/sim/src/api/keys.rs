@@ -1,6 +1,6 @@
 //! Which key an operation is for.
 
-use crate::Dice;
+use crate::Rng;
 use crate::luck::mix;
 use reprise_plan::{Span, Workload};
 
@@ -20,8 +20,8 @@ impl KeyDistribution {
     }
 
     /// One of `count` keys, for an operation that arrives at `now`.
-    pub fn pick(&self, dice: &mut Dice, count: u32, now: Span) -> u32 {
-        let rank = if self.zipf { zipf(dice, count) } else { dice.skewed(count, self.skew) };
+    pub fn pick(&self, rng: &mut Rng, count: u32, now: Span) -> u32 {
+        let rank = if self.zipf { zipf(rng, count) } else { rng.skewed(count, self.skew) };
         match now.as_micros().checked_div(self.moves_every.as_micros()) {
             Some(moves @ 1..) if count > 0 => {
                 ((u64::from(rank) + (mix(moves, 1) >> 1)) % u64::from(count)) as u32
@@ -33,12 +33,12 @@ impl KeyDistribution {
 
 /// A rank from zero, with a chance in proportion to `1 / (rank + 1)`. Each power of two is as likely
 /// as another, and a draw within one is kept with the chance that makes the proportion exact.
-fn zipf(dice: &mut Dice, count: u32) -> u32 {
+fn zipf(rng: &mut Rng, count: u32) -> u32 {
     let count = u64::from(count.max(1));
     loop {
-        let low = 1 << dice.below(u64::from(count.ilog2()) + 1);
-        let place = low + dice.below(low);
-        if place <= count && dice.below(place) < low {
+        let low = 1 << rng.below(u64::from(count.ilog2()) + 1);
+        let place = low + rng.below(low);
+        if place <= count && rng.below(place) < low {
             return place as u32 - 1;
         }
     }
@@ -49,8 +49,8 @@ mod tests {
     use super::*;
 
     fn counts(keys: KeyDistribution, now: Span) -> Vec<u32> {
-        let (mut dice, mut counts) = (Dice::new(1), vec![0; 100]);
-        (0..100_000).for_each(|_| counts[keys.pick(&mut dice, 100, now) as usize] += 1);
+        let (mut rng, mut counts) = (Rng::new(1), vec![0; 100]);
+        (0..100_000).for_each(|_| counts[keys.pick(&mut rng, 100, now) as usize] += 1);
         counts
     }
 

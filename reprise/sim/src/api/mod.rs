@@ -4,14 +4,14 @@ mod clients;
 mod inspector;
 mod keys;
 mod machines;
-mod reaches;
+mod os_calls;
 mod system;
 mod watcher;
 
-pub use clients::{Answer, Arrival, ClientEvent, Clients, Dice, Directed};
-pub use inspector::{Damage, DamageKind, DiskWork, Inspector, Observation, Strike};
+pub use clients::{Answer, Arrival, ClientEvent, Clients, Directed, Rng};
+pub use inspector::{Damage, DamageKind, DiskWork, FiredFault, Inspector, Observation};
 pub use keys::KeyDistribution;
 pub use machines::{InitialEntry, Machines};
-pub use reaches::{Drawn, Reaches, StandIn};
+pub use os_calls::{EntropyUsed, OsCalls, OsShim};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

@@ -1,17 +1,17 @@
 //! A system under test.
 
-use crate::{ClientEvent, Clients, Damage, Inspector, Machines, Observation, Reaches};
+use crate::{ClientEvent, Clients, Damage, Inspector, Machines, Observation, OsCalls};
 use reprise_host::{Host, Node, NodeId, TimerId};
 use reprise_plan::{PlanError, Setting, Violation, Workload};
 use std::collections::BTreeMap;
 
-/// Nodes, the clients that drive them, and the checks that judge them. One value lives for one run.
+/// Nodes, the clients that drive them, and the checks that check them. One value lives for one run.
 pub trait System: Sized {
     /// One process.
     type Node: Node;
 
     /// What happens when its code, or a dependency's, asks the real world for entropy or the time.
-    const REACHES: Reaches = Reaches::Trapped;
+    const OS_CALLS: OsCalls = OsCalls::Forbidden;
 
     /// The names that plans and profiles may use.
     fn spec() -> Spec;

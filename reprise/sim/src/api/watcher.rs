@@ -1,6 +1,6 @@
 //! How whoever starts a run follows it.
 
-use crate::{Answer, StandIn, Survival};
+use crate::{Answer, OsShim, Survival};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind, TraceEvent, TraceHash, TraceOptions};
 
@@ -12,7 +12,7 @@ pub trait Watcher {
     }
 
     /// Who can answer a system's reaches for the real world, asked once at the start.
-    fn stand_in(&self) -> Option<&'static dyn StandIn> {
+    fn os_shim(&self) -> Option<&'static dyn OsShim> {
         None
     }
 
@@ -33,12 +33,12 @@ pub trait Watcher {
     fn traced(&mut self, _event: TraceEvent) {}
 
     /// Whether to call the methods below, asked once at the start.
-    fn surveys(&self) -> bool {
+    fn wants_samples(&self) -> bool {
         false
     }
 
     /// Called when a node hits the probe with this place in the catalog. Answering `true` asks for
-    /// a survey as soon as the handler returns.
+    /// a sample as soon as the handler returns.
     fn probed(&mut self, _node: NodeId, _probe: usize) -> bool {
         false
     }
@@ -55,7 +55,7 @@ pub trait Watcher {
     }
 
     /// Called between handlers: after each fault and boot, and otherwise now and then.
-    fn surveyed(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
+    fn sampled(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
 
     /// Called when a node with unsynced changes reaches a point at which a power loss could strike.
     fn reached(&mut self, _node: NodeId, _point: DiskPoint) {}
@@ -72,7 +72,7 @@ pub trait Watcher {
 pub struct DiskPoint {
     /// When it is. For a call, that is when its handler or job began.
     pub at: Span,
-    /// The call, as [`CrashPoint::before`](reprise_plan::CrashPoint::before) spells it. `None` at
+    /// The call, as [`CrashPoint::before`](reprise_plan::CrashPoint::before) load windows it. `None` at
     /// the end of a background sync.
     pub call: Option<String>,
     /// Whether it is a sync.
@@ -95,7 +95,7 @@ pub struct Condition {
     /// A partition or a swizzle has singled it out.
     pub cut_off: bool,
     /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
-    pub scar: u32,
+    pub torn_write_kind: u32,
 }
 
 impl Condition {

@@ -8,13 +8,13 @@
 //! its watchdog. Whatever stops a run early ends the process too, after it has said why.
 
 mod channel;
-mod death;
+mod crash_report;
 mod logging;
 mod observer;
+mod os_shim;
 mod output;
 mod recorder;
 mod serve;
-mod stand_in;
 mod standalone;
 mod sys;
 mod system_calls;

@@ -1,9 +1,9 @@
 //! Follows a run: notes each handler, sends the trace, and stops a run whose events never end.
 
-use crate::build::death::{self, die};
+use crate::build::crash_report::{self, die};
 use crate::build::recorder::Recorder;
 use crate::build::{channel, logging, watchdog};
-use crate::{Handler, LogSource, StackSource, StandIn, Watcher};
+use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 
@@ -69,12 +69,12 @@ impl Watcher for Observer<'_> {
         }
     }
 
-    fn stand_in(&self) -> Option<&'static dyn StandIn> {
-        crate::build::stand_in::get()
+    fn os_shim(&self) -> Option<&'static dyn OsShim> {
+        crate::build::os_shim::get()
     }
 
     fn entering(&mut self, handler: &Handler) {
-        watchdog::beat();
+        watchdog::note_progress();
         self.recorder.note(handler);
         if handler.at != self.now {
             (self.now, self.first_of_now) = (handler.at, handler.number);
@@ -85,7 +85,7 @@ impl Watcher for Observer<'_> {
         }
         if handler.number == self.stop_at {
             if self.stop_at < self.events_max {
-                death::end_trial();
+                crash_report::end_trial();
             }
             let detail = format_args!("the run had not ended after {} events", self.events_max);
             die(Cause::Storm, detail);
@@ -103,9 +103,9 @@ impl Watcher for Observer<'_> {
     fn traced(&mut self, event: TraceEvent) {
         if let Tracing::Send(_) = self.tracing {
             // Waiting for a slow reader is neither a leak nor a hang.
-            death::set_armed(false);
+            crash_report::set_armed(false);
             channel::send_event(&event);
-            death::set_armed(true);
+            crash_report::set_armed(true);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the system prints. It is counted, and its end is kept to explain a death.
 
-use crate::build::death::die;
+use crate::build::crash_report::die;
 use crate::build::watchdog;
 use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
@@ -34,8 +34,8 @@ pub fn absorb(bytes: &[u8]) {
         let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];
         output.tail.copy_within(kept.len().., 0);
         output.tail[TAIL_BYTES - kept.len()..].copy_from_slice(kept);
-        if output.handler.0 != watchdog::beats() {
-            output.handler = (watchdog::beats(), output.written);
+        if output.handler.0 != watchdog::progress() {
+            output.handler = (watchdog::progress(), output.written);
         }
         output.written += bytes.len() as u64;
         let in_handler = (output.written - output.handler.1, output.limit / HANDLER_SHARE);

@@ -3,7 +3,7 @@
 use crate::build::observer::Observer;
 use crate::build::recorder::Recorder;
 use crate::build::sys::{self, Statics};
-use crate::build::{Status, channel, death, output, system_calls, watchdog};
+use crate::build::{Status, channel, crash_report, output, system_calls, watchdog};
 use crate::{Attempt, Profile, Search, System};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
 use reprise_plan::{Plan, PlanError, SearchStep};
@@ -32,7 +32,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     builder.spawn(move || {
         introduce.send(sys::Thread::current()).expect("the watchdog is waiting");
         channel::open(socket);
-        death::catch_panics();
+        crash_report::catch_panics();
         sys::catch_signals(STACK_BYTES);
         sys::vary_heap(variant);
         sys::find_generators();
@@ -103,7 +103,7 @@ impl Server {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, Some(trial), &[])
             }
-            Request::Residue(variables) => Ok(Reply::Residue(
+            Request::LeakedStatics(variables) => Ok(Reply::LeakedStatics(
                 variables.iter().map(|variable| self.statics.has_changed(variable)).collect(),
             )),
             Request::RunWithout(subject, limits, variables) => {
@@ -165,9 +165,9 @@ impl Server {
             sys::begin_trial(trial);
         }
         let run = || supervised(limits, || crate::run::<S>(plan, &mut observer));
-        let outcome = self.statics.as_at_first(set_back, run)?;
-        let left_residue = self.statics.any_newly_changed();
-        Ok(Reply::Finished { outcome, left_residue, cpu_micros: sys::process_cpu_micros() })
+        let outcome = self.statics.with_initial_values(set_back, run)?;
+        let leaked_statics = self.statics.any_newly_changed();
+        Ok(Reply::Finished { outcome, leaked_statics, cpu_micros: sys::process_cpu_micros() })
     }
 }
 
@@ -176,9 +176,9 @@ fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
     output::allow(limits.output_bytes);
     watchdog::allow(limits);
     sys::allow_memory(Some(limits.memory_bytes));
-    death::set_armed(true);
+    crash_report::set_armed(true);
     let result = work();
-    death::set_armed(false);
+    crash_report::set_armed(false);
     sys::allow_memory(None);
     result
 }

@@ -1,8 +1,8 @@
 //! Running a plan file by hand or under a debugger.
 
 use crate::build::serve::STACK_BYTES;
-use crate::build::{Status, stand_in, sys, system_calls};
-use crate::{Handler, Reaches, StandIn, System, Watcher};
+use crate::build::{Status, os_shim, sys, system_calls};
+use crate::{Handler, OsCalls, OsShim, System, Watcher};
 use reprise_host::Node;
 use reprise_plan::Plan;
 use std::path::Path;
@@ -17,9 +17,9 @@ pub fn run<S: System + 'static>(path: &Path, stop_at: Option<&str>) -> Status {
     // A served run has the process's second thread, and some generators seed themselves from that.
     let thread = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
     let running = thread.spawn(move || {
-        if S::REACHES == Reaches::Answered {
+        if S::OS_CALLS == OsCalls::Simulated {
             sys::find_generators();
-            system_calls::trap_answerable();
+            system_calls::trap_shimmed();
         }
         crate::run::<S>(&plan, &mut stop)
     })?;
@@ -34,8 +34,8 @@ struct StopAt {
 }
 
 impl Watcher for StopAt {
-    fn stand_in(&self) -> Option<&'static dyn StandIn> {
-        stand_in::get()
+    fn os_shim(&self) -> Option<&'static dyn OsShim> {
+        os_shim::get()
     }
 
     fn entering(&mut self, handler: &Handler) {

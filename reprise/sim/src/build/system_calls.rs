@@ -1,7 +1,7 @@
 //! The kernel's trap: a seccomp filter that stops every system call that a simulation has no need
 //! of, however it was made.
 
-use crate::build::death::die;
+use crate::build::crash_report::die;
 use crate::build::sys;
 use reprise_plan::protocol::{Cause, Leak};
 use seccompiler::{
@@ -37,8 +37,8 @@ pub fn trap(socket: RawFd) {
     let _ = seccompiler::apply_filter(&program);
 }
 
-/// For a run that has no traps, stops only the calls that the stand-in answers.
-pub fn trap_answerable() {
+/// For a run that has no traps, stops only the calls that the OS shim answers.
+pub fn trap_shimmed() {
     let calls = [libc::SYS_getrandom, libc::SYS_clock_gettime].map(|call| (call, Vec::new()));
     let program = std::env::consts::ARCH.try_into().and_then(|architecture| {
         SeccompFilter::new(calls.into(), SeccompAction::Allow, SeccompAction::Trap, architecture)?

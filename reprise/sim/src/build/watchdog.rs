@@ -13,20 +13,20 @@ const BLOCKED_TICKS_MAX: u32 = 10;
 /// How often to interrupt a thread before concluding that it cannot report its own death.
 const INTERRUPTS_MAX: u32 = 50;
 
-static BEATS: AtomicU64 = AtomicU64::new(0);
+static PROGRESS: AtomicU64 = AtomicU64::new(0);
 static WATCHING: AtomicBool = AtomicBool::new(false);
 static RESIDENT_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 static HANDLER_CPU_MS: AtomicU64 = AtomicU64::new(0);
 
 /// Marks progress. Only the simulation thread calls this, so it needs no locked instruction.
 #[inline]
-pub fn beat() {
-    BEATS.store(beats() + 1, Relaxed);
+pub fn note_progress() {
+    PROGRESS.store(progress() + 1, Relaxed);
 }
 
 #[inline]
-pub fn beats() -> u64 {
-    BEATS.load(Relaxed)
+pub fn progress() -> u64 {
+    PROGRESS.load(Relaxed)
 }
 
 pub fn allow(limits: Limits) {
@@ -37,7 +37,7 @@ pub fn allow(limits: Limits) {
 }
 
 pub fn set_watching(watching: bool) {
-    beat();
+    note_progress();
     WATCHING.store(watching, Relaxed);
 }
 
@@ -51,14 +51,14 @@ struct Silence {
 
 /// Watches `thread` until the driver closes `socket` or dies, and then exits.
 pub fn watch(thread: &Thread, socket: &File) -> ! {
-    let (mut beats, mut cpu_micros, mut silence) = (0, 0, Silence::default());
+    let (mut progress, mut cpu_micros, mut silence) = (0, 0, Silence::default());
     while !sys::wait_for_hangup(socket, TICK_MS) && silence.interrupts < INTERRUPTS_MAX {
         if sys::resident_bytes() > RESIDENT_BYTES_MAX.load(Relaxed) {
-            thread.interrupt(sys::BLOATED);
+            thread.interrupt(sys::MEMORY_EXCEEDED);
         }
-        let beats_before = std::mem::replace(&mut beats, BEATS.load(Relaxed));
+        let progress_before = std::mem::replace(&mut progress, PROGRESS.load(Relaxed));
         let cpu_before = std::mem::replace(&mut cpu_micros, thread.cpu_micros());
-        if beats != beats_before || !WATCHING.load(Relaxed) {
+        if progress != progress_before || !WATCHING.load(Relaxed) {
             silence = Silence::default();
             continue;
         }

@@ -20,22 +20,24 @@ pub(crate) struct AwaitedCall {
 
 impl Drive {
     pub fn await_call(&mut self, fault: usize, call: &str, skip: u32) {
-        self.orders.awaited_call = Some(AwaitedCall { fault, call: call.into(), skip });
+        self.instructions.awaited_call = Some(AwaitedCall { fault, call: call.into(), skip });
     }
 
     /// Comes before a sync or a change of names. The process may die here. Says whether there is
     /// anything to report.
     #[inline]
     pub(super) fn reach_call(&mut self, describe: &dyn Fn() -> String) -> bool {
-        let is_wanted = self.condition.reports_points || self.orders.awaited_call.is_some();
+        let is_wanted = self.condition.reports_points || self.instructions.awaited_call.is_some();
         is_wanted && !self.is_cut() && self.reach_named_call(without_numbers(&describe()))
     }
 
     fn reach_named_call(&mut self, call: String) -> bool {
         let matches = |it: &mut AwaitedCall| it.call == call || it.call == CrashPoint::ANY_CALL;
-        if let Some(awaited) = self.orders.awaited_call.take_if(matches) {
+        if let Some(awaited) = self.instructions.awaited_call.take_if(matches) {
             match awaited.skip.checked_sub(1) {
-                Some(skip) => self.orders.awaited_call = Some(AwaitedCall { skip, ..awaited }),
+                Some(skip) => {
+                    self.instructions.awaited_call = Some(AwaitedCall { skip, ..awaited })
+                }
                 None => {
                     self.report.reached_crash_point = Some(awaited.fault);
                     self.cut();

@@ -21,9 +21,9 @@ pub(crate) struct Drive {
     /// The truth.
     pub files: FileSystem,
     /// Once the process is dead, the copy on which its last handler and its destructors run on.
-    doomed: Option<FileSystem>,
+    scratch_copy: Option<FileSystem>,
     pub condition: Condition,
-    pub orders: Orders,
+    pub instructions: Instructions,
     pub report: Report,
 }
 
@@ -68,13 +68,13 @@ pub(crate) struct Full {
 }
 
 #[derive(Default)]
-pub(crate) struct Orders {
+pub(crate) struct Instructions {
     /// Present if calls are to be traced.
     pub tracing: Option<Annotator>,
     /// The process dies after this many more calls.
     pub calls_left: Option<u32>,
     /// The process dies after this many more calls of at least this gravity.
-    pub dies_within: Option<(Gravity, u32)>,
+    pub dies_within: Option<(Impact, u32)>,
     /// The process will be killed at this time, so a call that blocks until then never returns.
     pub killed_at: Option<u64>,
     pub awaited_call: Option<super::crash_points::AwaitedCall>,
@@ -96,11 +96,11 @@ pub(crate) struct Report {
 
 /// How much a call changes.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) enum Gravity {
+pub(crate) enum Impact {
     Read,
     Write,
     /// A sync, or a change of name.
-    Milestone,
+    SyncOrRename,
 }
 
 /// The changes that a sync covers: to one file's data or, for a directory, to names.
@@ -123,11 +123,11 @@ impl Drive {
 
     /// From here on, nothing that the process does reaches the real disk.
     pub fn cut(&mut self) {
-        self.doomed.get_or_insert_with(|| self.files.clone());
+        self.scratch_copy.get_or_insert_with(|| self.files.clone());
     }
 
     pub fn is_cut(&self) -> bool {
-        self.doomed.is_some()
+        self.scratch_copy.is_some()
     }
 
     /// Cuts the process off, and returns the drive that the next one will find.
@@ -141,17 +141,18 @@ impl Drive {
 
     /// The files as the process sees them.
     pub(super) fn view(&mut self) -> &mut FileSystem {
-        self.doomed.as_mut().unwrap_or(&mut self.files)
+        self.scratch_copy.as_mut().unwrap_or(&mut self.files)
     }
 
     /// Counts a call that is about to be made. The process may die here.
-    pub(super) fn admit(&mut self, gravity: Gravity) {
-        if let Some(annotator) = self.orders.tracing.as_ref().filter(|_| !self.is_cut()) {
+    pub(super) fn admit(&mut self, impact: Impact) {
+        if let Some(annotator) = self.instructions.tracing.as_ref().filter(|_| !self.is_cut()) {
             self.report.traced.extend((annotator.log_source)());
         }
         let spent = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_none();
-        let dies_within = self.orders.dies_within.as_mut().filter(|(least, _)| gravity >= *least);
-        if self.orders.calls_left.as_mut().is_some_and(spent)
+        let dies_within =
+            self.instructions.dies_within.as_mut().filter(|(least, _)| impact >= *least);
+        if self.instructions.calls_left.as_mut().is_some_and(spent)
             || dies_within.is_some_and(|(_, left)| spent(left))
         {
             self.cut();
@@ -162,7 +163,7 @@ impl Drive {
     /// Notes which followed texts a read or a write carries.
     #[inline]
     pub(super) fn note_bytes(&mut self, bytes: &[u8]) {
-        if let Some(annotator) = &self.orders.tracing {
+        if let Some(annotator) = &self.instructions.tracing {
             self.report.carried = annotator.carries(bytes).map(Box::new);
         }
     }
@@ -179,7 +180,7 @@ impl Drive {
     /// How much longer than usual a sync takes that begins now, and which fault is to blame. The
     /// worst slowdown alone counts, and holds nothing up beyond its own end.
     #[inline]
-    pub fn drag(&self, now: u64) -> Option<(u64, usize)> {
+    pub fn sync_slowdown(&self, now: u64) -> Option<(u64, usize)> {
         let in_force = self.condition.slowdowns.iter().filter(|it| now < it.until);
         in_force.map(|it| (it.by.min(it.until - now), it.fault)).max()
     }
@@ -187,7 +188,7 @@ impl Drive {
     /// On some disks a stall holds up even a change that only goes to the cache, as when a file
     /// system is frozen or its journal is full. Returns the time afterwards.
     #[inline]
-    pub(super) fn sit_out_stall(&mut self, now: u64) -> u64 {
+    pub(super) fn wait_out_stall(&mut self, now: u64) -> u64 {
         let is_held_up = self.condition.stalls_block_writes && self.stall(now).is_some();
         if is_held_up && !self.is_cut() { self.wait(now, 0, "a write stalled") } else { now }
     }
@@ -199,7 +200,7 @@ impl Drive {
         }
         let Condition { luck, latency, draws, .. } = &mut self.condition;
         let mut takes = latency.draw(draws.next(*luck, now));
-        if let Some((longer, fault)) = self.drag(now) {
+        if let Some((longer, fault)) = self.sync_slowdown(now) {
             takes += longer;
             self.report.effects.push((fault, "a sync was slow"));
         }
@@ -221,7 +222,7 @@ impl Drive {
         let stall = self.stall(now);
         self.report.effects.extend(stall.map(|(fault, _)| (fault, if_stalled)));
         let done = stall.map_or(now, |(_, until)| until) + takes;
-        if self.orders.killed_at.is_some_and(|killed_at| killed_at <= done) {
+        if self.instructions.killed_at.is_some_and(|killed_at| killed_at <= done) {
             self.cut();
             return now;
         }

@@ -20,8 +20,8 @@ pub(crate) struct FileSystem {
     pub(super) name_changes: u64,
     /// See [`Inspector::durable_generation`](crate::Inspector::durable_generation).
     pub(super) generation: u64,
-    /// See [`Condition::scar`](crate::Condition::scar).
-    pub scar: u32,
+    /// See [`Condition::torn_write_kind`](crate::Condition::torn_write_kind).
+    pub torn_write_kind: u32,
 }
 
 impl FileSystem {

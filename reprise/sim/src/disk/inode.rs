@@ -210,7 +210,7 @@ impl Inode {
     }
 
     /// Replaces bytes in the past, present and future of the file, as damage to the medium does.
-    pub fn deface(&mut self, offset: usize, bytes: &[u8]) {
+    pub fn corrupt_bytes(&mut self, offset: usize, bytes: &[u8]) {
         for image in std::iter::once(&mut self.cache).chain(&mut self.device) {
             image.overwrite(offset, bytes);
         }

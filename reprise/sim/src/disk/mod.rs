@@ -22,7 +22,7 @@ mod tree_tests;
 
 pub(crate) use contents::Holders;
 pub(crate) use damage::StrayWrite;
-pub(crate) use drive::{Drive, Gravity, Report, SyncPoint, sync_error};
+pub(crate) use drive::{Drive, Impact, Report, SyncPoint, sync_error};
 pub(crate) use filesystem::FileSystem;
 pub(crate) use mount::Mount;
 pub(crate) use power_loss::{DiskPromises, PowerCut};

@@ -6,7 +6,7 @@
 use super::filesystem::Ino;
 use super::inode::InodeKind;
 use super::tree_mount::TreeMount;
-use super::{Drive, Gravity, SyncPoint};
+use super::{Drive, Impact, SyncPoint};
 use crate::digest::{Digest, hash_bytes};
 use fragile::Fragile;
 use reprise_host::{Disk, DiskError, File, FileTree};
@@ -28,7 +28,7 @@ pub(crate) struct Mount {
     /// The hash of the calls that the world has not yet collected; zero if there are none.
     digest: AtomicU64,
     /// Whether there is more to collect than that.
-    eventful: AtomicBool,
+    has_report: AtomicBool,
     /// Set while [`Mount::begin_sync`] asks a handle which file it is.
     asking: AtomicBool,
     /// Set during [`Mount::unstalled`].
@@ -45,7 +45,7 @@ impl Mount {
             calls: AtomicU64::new(0),
             now: AtomicU64::new(0),
             digest: AtomicU64::new(0),
-            eventful: AtomicBool::new(false),
+            has_report: AtomicBool::new(false),
             asking: AtomicBool::new(false),
             unstalled: AtomicBool::new(false),
             answer: Default::default(),
@@ -102,15 +102,15 @@ impl Mount {
 
     /// The hash of the calls made since last time, if any, and whether the drive has more to tell.
     #[inline]
-    pub fn take_news(&self) -> Option<(u64, bool)> {
+    pub fn take_digest(&self) -> Option<(u64, bool)> {
         let digest = self.digest.load(Relaxed);
         if digest == 0 {
             return None;
         }
-        let eventful = self.eventful.load(Relaxed);
+        let has_report = self.has_report.load(Relaxed);
         self.digest.store(0, Relaxed);
-        self.eventful.store(false, Relaxed);
-        Some((digest, eventful))
+        self.has_report.store(false, Relaxed);
+        Some((digest, has_report))
     }
 
     /// Notes what a background sync of `file` must cover, and holds the file open for it.
@@ -135,28 +135,28 @@ impl Mount {
     #[inline]
     pub(super) fn call<T, E: Display>(
         &self,
-        gravity: Gravity,
+        impact: Impact,
         describe: impl Fn() -> String,
         work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, E>,
     ) -> Result<T, E> {
         let mut drive = self.drive();
         let before = self.now();
-        drive.admit(gravity);
-        if gravity == Gravity::Milestone && drive.reach_call(&describe) {
-            self.eventful.store(true, Relaxed);
+        drive.admit(impact);
+        if impact == Impact::SyncOrRename && drive.reach_call(&describe) {
+            self.has_report.store(true, Relaxed);
         }
         let waits = !self.unstalled.load(Relaxed);
         self.calls.store(self.calls.load(Relaxed) + u64::from(waits), Relaxed);
-        if gravity > Gravity::Read && waits {
-            self.set_now(drive.sit_out_stall(before));
+        if impact > Impact::Read && waits {
+            self.set_now(drive.wait_out_stall(before));
         }
-        let mut content = Digest(gravity as u64);
+        let mut content = Digest(impact as u64);
         let result = work(&mut drive, &mut content);
 
         let mut digest = Digest(self.digest.load(Relaxed));
         if !drive.is_cut() {
             digest.add(content.0 ^ u64::from(result.is_ok()));
-            if let Some(annotator) = &drive.orders.tracing {
+            if let Some(annotator) = &drive.instructions.tracing {
                 let stack = annotator.stack();
                 let failure = result.as_ref().err().map(|error| format!(": {error}"));
                 let line = format!("{} #{:08x}", describe(), content.0 >> 32);
@@ -169,7 +169,7 @@ impl Mount {
         let report = &drive.report;
         if drive.is_cut() || self.now() != before || result.is_err() || report.stray_write.is_some()
         {
-            self.eventful.store(true, Relaxed);
+            self.has_report.store(true, Relaxed);
         }
         result
     }
@@ -180,7 +180,7 @@ struct Directory(Arc<Mount>);
 impl Disk for Directory {
     fn create(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
         self.0.call(
-            Gravity::Milestone,
+            Impact::SyncOrRename,
             || format!("create {name}"),
             |drive, content| {
                 content.add(hash_bytes(name.as_bytes()));
@@ -193,7 +193,7 @@ impl Disk for Directory {
 
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
         self.0.call(
-            Gravity::Read,
+            Impact::Read,
             || format!("open {name}"),
             |drive, content| {
                 content.add(hash_bytes(name.as_bytes()));
@@ -205,7 +205,7 @@ impl Disk for Directory {
 
     fn list(&self) -> Result<Vec<String>, DiskError> {
         self.0.call(
-            Gravity::Read,
+            Impact::Read,
             || "list".into(),
             |drive, content| {
                 let names = drive.view().names.list();
@@ -217,7 +217,7 @@ impl Disk for Directory {
 
     fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
         self.0.call(
-            Gravity::Milestone,
+            Impact::SyncOrRename,
             || format!("rename {from} to {to}"),
             |drive, content| {
                 content.add(hash_bytes(from.as_bytes()));
@@ -230,7 +230,7 @@ impl Disk for Directory {
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
         self.0.call(
-            Gravity::Milestone,
+            Impact::SyncOrRename,
             || format!("remove {name}"),
             |drive, content| {
                 content.add(!hash_bytes(name.as_bytes()));
@@ -242,7 +242,7 @@ impl Disk for Directory {
 
     fn sync(&self) -> Result<(), DiskError> {
         self.0.call(
-            Gravity::Milestone,
+            Impact::SyncOrRename,
             || "sync the directory".into(),
             |drive, _| {
                 self.0.set_now(drive.block(self.0.now()));
@@ -277,7 +277,7 @@ impl Handle {
 impl File for Handle {
     fn size(&self) -> Result<u64, DiskError> {
         self.mount.call(
-            Gravity::Read,
+            Impact::Read,
             || format!("measure {}", self.name),
             |drive, content| {
                 let size = drive.view().inode(self.ino).cache().len() as u64;
@@ -294,7 +294,7 @@ impl File for Handle {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         let len = buffer.len() as u64;
         let describe = || format!("read {len} bytes of {} at {offset}", self.name);
-        self.mount.call(Gravity::Read, describe, |drive, content| {
+        self.mount.call(Impact::Read, describe, |drive, content| {
             content.add(self.key ^ offset);
             drive.fail_once(|it| &mut it.failing_read, "a read failed")?;
             let cache = drive.view().inode(self.ino).cache();
@@ -312,7 +312,7 @@ impl File for Handle {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
         let describe = || format!("write {} bytes to {} at {offset}", bytes.len(), self.name);
-        self.mount.call(Gravity::Write, describe, |drive, content| {
+        self.mount.call(Impact::Write, describe, |drive, content| {
             content.add(self.key ^ offset);
             content.add(hash_bytes(bytes));
             drive.note_bytes(bytes);
@@ -322,7 +322,7 @@ impl File for Handle {
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
         let describe = || format!("resize {} to {size}", self.name);
-        self.mount.call(Gravity::Write, describe, |drive, content| {
+        self.mount.call(Impact::Write, describe, |drive, content| {
             content.add(self.key ^ size);
             drive.resize(self.ino, size, self.mount.now())
         })
@@ -338,7 +338,7 @@ impl File for Handle {
             return Ok(());
         }
         mount.call(
-            Gravity::Milestone,
+            Impact::SyncOrRename,
             || format!("sync {}", self.name),
             |drive, content| {
                 content.add(self.key);
@@ -351,7 +351,7 @@ impl File for Handle {
 
     fn drop_cache(&self) -> Result<(), DiskError> {
         let describe = || format!("drop the cache of {}", self.name);
-        self.mount.call(Gravity::Read, describe, |drive, content| {
+        self.mount.call(Impact::Read, describe, |drive, content| {
             content.add(!self.key);
             drive.drop_cache(self.ino);
             Ok(())

@@ -4,7 +4,7 @@ use super::FileSystem;
 use super::image::Image;
 use super::inode::{Change, Inode};
 use super::names::{NameChange, Names};
-use crate::Dice;
+use crate::Rng;
 use reprise_plan::Fate;
 use std::rc::Rc;
 
@@ -13,15 +13,15 @@ pub(super) const HEADER_SECTORS: usize = 32;
 
 /// The fates of a run of changes. Tidy outcomes are drawn on purpose, since independent draws
 /// would almost never give them.
-fn fates(count: usize, dice: &mut Dice) -> Vec<Fate> {
-    let (style, cut) = (dice.below(10), dice.below(count as u64) as usize);
+fn fates(count: usize, rng: &mut Rng) -> Vec<Fate> {
+    let (style, cut) = (rng.below(10), rng.below(count as u64) as usize);
     let fate = |index: usize| match style {
         0 => Fate::Kept,
         1 | 2 => Fate::Dropped,
         3..=5 if index == cut => Fate::Torn,
         3 if index > cut => Fate::Dropped,
         3..=5 => Fate::Kept,
-        _ => [Fate::Kept, Fate::Dropped, Fate::Torn][dice.below(3) as usize],
+        _ => [Fate::Kept, Fate::Dropped, Fate::Torn][rng.below(3) as usize],
     };
     (0..count).map(fate).collect()
 }
@@ -87,15 +87,15 @@ fn describe_change(path: String, change: &Change) -> (String, String) {
 impl FileSystem {
     /// Drops, reorders and tears unsynced changes, and empties the cache. Returns how many changes
     /// did not survive whole.
-    pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, dice: &mut Dice) -> usize {
+    pub fn lose_power(&mut self, cut: &mut PowerCut<'_>, rng: &mut Rng) -> usize {
         let (chosen, promises) = (cut.chosen, cut.promises);
         let mut rest = chosen.iter().chain(chosen.last().into_iter().cycle()).copied();
-        let mut fates = |count, dice: &mut Dice| match chosen {
-            [] => fates(count, dice),
+        let mut fates = |count, rng: &mut Rng| match chosen {
+            [] => fates(count, rng),
             _ => rest.by_ref().take(count).collect(),
         };
-        let (mut harmed, mut scar) = (0, 0);
-        for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), dice)) {
+        let (mut harmed, mut torn_write_kind) = (0, 0);
+        for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), rng)) {
             let fate = if fate == Fate::Torn { Fate::Dropped } else { fate };
             match cut.settle(fate, || describe_name_change(&self.names, change)) {
                 Fate::Kept => drop(self.durable_names.apply(change)),
@@ -115,7 +115,7 @@ impl FileSystem {
             };
             let (mut device, changes) = inode.unwind();
             let (durable_len, mut has_lost_growth) = (device.len(), false);
-            for (change, fate) in changes.iter().zip(fates(changes.len(), dice)) {
+            for (change, fate) in changes.iter().zip(fates(changes.len(), rng)) {
                 let drawn = match change {
                     // Nor may a later write leave a hole where an earlier one was dropped.
                     Change::Write { offset, bytes }
@@ -133,16 +133,17 @@ impl FileSystem {
                     (change, drawn, fate)
                 {
                     // The later changes must meet the luck that they would have met.
-                    tear(&mut device.clone(), *offset, bytes, promises, dice);
+                    tear(&mut device.clone(), *offset, bytes, promises, rng);
                 }
                 harmed += usize::from(fate != Fate::Kept);
                 if let (Change::Write { offset, .. }, Fate::Dropped | Fate::Torn) = (change, fate) {
-                    scar = scar.max(scar_of(*offset, durable_len, fate));
+                    torn_write_kind =
+                        torn_write_kind.max(torn_write_kind_of(*offset, durable_len, fate));
                 }
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
                     (Change::Write { offset, bytes }, Fate::Torn) => {
-                        tear(&mut device, *offset, bytes, promises, dice);
+                        tear(&mut device, *offset, bytes, promises, rng);
                     }
                     _ => {}
                 }
@@ -151,10 +152,10 @@ impl FileSystem {
             if device.len() > durable_len
                 && chosen.is_empty()
                 && !promises.atomic_length
-                && dice.percent(10)
+                && rng.percent(10)
             {
                 let (whole, short) =
-                    (device.len(), dice.between(durable_len as u64, device.len() as u64));
+                    (device.len(), rng.between(durable_len as u64, device.len() as u64));
                 let short = short
                     - (short % promises.tear_bytes.max(1) as u64).min(short - durable_len as u64);
                 let describe =
@@ -169,14 +170,14 @@ impl FileSystem {
         }
         self.generation += 1;
         if harmed > 0 {
-            self.scar = scar << 2 | harmed.min(3) as u32;
+            self.torn_write_kind = torn_write_kind << 2 | harmed.min(3) as u32;
         }
         harmed
     }
 }
 
 /// Ranks a harmed write. Files keep their headers at the start, so places there are told apart.
-fn scar_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
+fn torn_write_kind_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
     let place = match offset {
         _ if offset >= durable_len => 0,
         _ if offset.is_multiple_of(SECTOR) => 1 + HEADER_SECTORS.saturating_sub(offset / SECTOR),
@@ -186,13 +187,13 @@ fn scar_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
 }
 
 /// Makes part of a write. Nothing outside its range is touched.
-fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises, dice: &mut Dice) {
+fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises, rng: &mut Rng) {
     if promises.tear_bytes > 1 {
         let mut start = 0;
         while start < bytes.len() {
             let end = ((offset + start + 1).next_multiple_of(promises.tear_bytes) - offset)
                 .min(bytes.len());
-            if dice.percent(50) {
+            if rng.percent(50) {
                 device.write(offset + start, &bytes[start..end]);
             }
             start = end;
@@ -200,17 +201,17 @@ fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises,
         return;
     }
     // The length may have reached the device without the data.
-    if dice.percent(50) {
+    if rng.percent(50) {
         device.resize(device.len().max(offset + bytes.len()));
     }
-    if dice.percent(30) {
-        return device.write(offset, &bytes[..dice.below(bytes.len() as u64) as usize]);
+    if rng.percent(30) {
+        return device.write(offset, &bytes[..rng.below(bytes.len() as u64) as usize]);
     }
     let mut start = 0;
     while start < bytes.len() {
         let end = (start + SECTOR - (offset + start) % SECTOR).min(bytes.len());
-        let split = dice.between(start as u64, end as u64 - 1) as usize;
-        match dice.below(8) {
+        let split = rng.between(start as u64, end as u64 - 1) as usize;
+        match rng.below(8) {
             0..=2 => device.write(offset + start, &bytes[start..end]),
             3 | 4 => {}
             5 => device.write(offset + start, &bytes[start..split]),
@@ -218,7 +219,7 @@ fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises,
             _ if promises.no_garbage => {}
             _ => {
                 let mut sector = bytes[start..end].to_vec();
-                sector[split - start..].fill_with(|| dice.roll() as u8);
+                sector[split - start..].fill_with(|| rng.next_u64() as u8);
                 device.write(offset + start, &sector);
             }
         }

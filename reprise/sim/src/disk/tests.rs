@@ -1,7 +1,7 @@
 //! The disk's rules, with no world around it.
 
 use super::{Drive, Mount};
-use crate::Dice;
+use crate::Rng;
 use reprise_host::{Disk, File};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ fn possible<T: Ord>(mount: &Mount, look: impl Fn(&dyn Disk) -> T) -> BTreeSet<T>
     let after_power_loss = |luck| {
         let mut files = mount.drive().files.clone();
         files.close_all();
-        files.lose_power(&mut super::PowerCut::default(), &mut Dice::new(luck));
+        files.lose_power(&mut super::PowerCut::default(), &mut Rng::new(luck));
         look(&*Mount::new(Drive::holding(files)).directory())
     };
     (0..300).map(after_power_loss).collect()
@@ -119,11 +119,11 @@ fn the_undo_records_agree_with_keeping_two_plain_copies() {
     let (mount, file) = disk_with(b"");
     let (mut cached, mut durable) = (Vec::new(), Vec::new());
     let mut syncs = std::collections::VecDeque::new();
-    let mut dice = Dice::new(1);
+    let mut rng = Rng::new(1);
     for _ in 0..3_000 {
         let (before, generation) = (durable.clone(), mount.drive().files.generation());
-        let offset = if dice.percent(50) { cached.len() } else { dice.below(12_000) as usize };
-        match dice.below(10) {
+        let offset = if rng.percent(50) { cached.len() } else { rng.below(12_000) as usize };
+        match rng.below(10) {
             0 => {
                 file.resize(offset as u64).unwrap();
                 cached.resize(offset, 0);
@@ -135,7 +135,7 @@ fn the_undo_records_agree_with_keeping_two_plain_copies() {
                 durable = covered;
             }
             _ => {
-                let bytes = vec![dice.roll() as u8; dice.log_uniform(1, 9_000) as usize];
+                let bytes = vec![rng.next_u64() as u8; rng.log_uniform(1, 9_000) as usize];
                 file.write(offset as u64, &bytes).unwrap();
                 cached.resize(cached.len().max(offset + bytes.len()), 0);
                 cached[offset..offset + bytes.len()].copy_from_slice(&bytes);

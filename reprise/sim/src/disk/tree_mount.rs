@@ -2,7 +2,7 @@
 //! the same way as a call on the flat directory.
 
 use super::inode::{Inode, InodeKind};
-use super::{Drive, Gravity, Mount};
+use super::{Drive, Impact, Mount};
 use crate::digest::hash_bytes;
 use reprise_host::{File, FileTree, Metadata, PathError};
 use std::sync::Arc;
@@ -12,13 +12,13 @@ pub(super) struct TreeMount(pub Arc<Mount>);
 impl TreeMount {
     fn call<T>(
         &self,
-        gravity: Gravity,
+        impact: Impact,
         verb: &str,
         paths: &[&str],
         work: impl FnOnce(&mut Drive) -> Result<T, PathError>,
     ) -> Result<T, PathError> {
         let describe = || format!("{verb} {}", paths.join(" to "));
-        self.0.call(gravity, describe, |drive, content| {
+        self.0.call(impact, describe, |drive, content| {
             paths.iter().chain([&verb]).for_each(|word| content.add(hash_bytes(word.as_bytes())));
             work(drive)
         })
@@ -35,53 +35,55 @@ impl TreeMount {
 
 impl FileTree for TreeMount {
     fn stat(&self, path: &str) -> Result<Metadata, PathError> {
-        self.call(Gravity::Read, "look up", &[path], |drive| {
+        self.call(Impact::Read, "look up", &[path], |drive| {
             let files = drive.view();
             files.resolve(path).map(|ino| files.metadata(ino))
         })
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
-        self.call(Gravity::Read, "open", &[path], |drive| {
+        self.call(Impact::Read, "open", &[path], |drive| {
             let ino = drive.view().resolve(path)?;
             Ok(self.0.handle(drive, ino, path))
         })
     }
 
     fn create(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
-        self.call(Gravity::Milestone, "create", &[path], |drive| {
+        self.call(Impact::SyncOrRename, "create", &[path], |drive| {
             let ino = self.add(drive, path, Inode::default())?;
             Ok(self.0.handle(drive, ino, path))
         })
     }
 
     fn make_directory(&self, path: &str) -> Result<(), PathError> {
-        self.call(Gravity::Milestone, "make the directory", &[path], |drive| {
+        self.call(Impact::SyncOrRename, "make the directory", &[path], |drive| {
             self.add(drive, path, Inode::of_kind(InodeKind::Directory)).map(drop)
         })
     }
 
     fn remove_file(&self, path: &str) -> Result<(), PathError> {
-        self.call(Gravity::Milestone, "remove", &[path], |drive| {
+        self.call(Impact::SyncOrRename, "remove", &[path], |drive| {
             drive.view().remove_at(path, false)
         })
     }
 
     fn remove_directory(&self, path: &str) -> Result<(), PathError> {
-        self.call(Gravity::Milestone, "remove the directory", &[path], |drive| {
+        self.call(Impact::SyncOrRename, "remove the directory", &[path], |drive| {
             drive.view().remove_at(path, true)
         })
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), PathError> {
-        self.call(Gravity::Milestone, "rename", &[from, to], |drive| drive.view().rename(from, to))
+        self.call(Impact::SyncOrRename, "rename", &[from, to], |drive| {
+            drive.view().rename(from, to)
+        })
     }
 
     fn link(&self, from: &str, to: &str) -> Result<(), PathError> {
-        self.call(Gravity::Milestone, "link", &[from, to], |drive| drive.view().link(from, to))
+        self.call(Impact::SyncOrRename, "link", &[from, to], |drive| drive.view().link(from, to))
     }
 
     fn list(&self, path: &str) -> Result<Vec<(String, Metadata)>, PathError> {
-        self.call(Gravity::Read, "list", &[path], |drive| drive.view().list(path))
+        self.call(Impact::Read, "list", &[path], |drive| drive.view().list(path))
     }
 }

@@ -1,5 +1,5 @@
 use super::{Drive, FileSystem, Mount};
-use crate::{Dice, InitialEntry};
+use crate::{InitialEntry, Rng};
 use reprise_host::{FileTree, PathError};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ fn after_power_loss(mount: &Mount) -> BTreeSet<String> {
     let outcome = |seed| {
         let mut files = mount.drive().files.clone();
         files.close_all();
-        files.lose_power(&mut super::PowerCut::default(), &mut Dice::new(seed));
+        files.lose_power(&mut super::PowerCut::default(), &mut Rng::new(seed));
         let copy = Mount::new(Drive::holding(files.durable_copy())).tree();
         let found = paths(&*Mount::new(Drive::holding(files)).tree(), "");
         assert_eq!(paths(&*copy, ""), found);

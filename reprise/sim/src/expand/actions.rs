@@ -1,7 +1,7 @@
 //! The particulars of each kind of fault.
 
 use super::Expansion;
-use crate::Dice;
+use crate::Rng;
 use crate::profile::{FaultRule, Range};
 use reprise_plan::{Action, Chance, NodeId, Pick, Span, Target};
 
@@ -12,35 +12,35 @@ impl Expansion<'_> {
         kind: &str,
         rule: &FaultRule,
         victim: Target,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> (Target, Action) {
         let (everyone_percent, action) = match kind {
-            "partition" => return self.partition(victim, dice),
-            "loss" => return self.on_messages(rule, victim, dice, Action::Loss),
-            "duplicate" => return self.on_messages(rule, victim, dice, Action::Duplicate),
-            "corrupt" => return self.on_messages(rule, victim, dice, Action::Corrupt),
-            "clog" => return self.on_messages(rule, victim, dice, Action::Clog),
+            "partition" => return self.partition(victim, rng),
+            "loss" => return self.on_messages(rule, victim, rng, Action::Loss),
+            "duplicate" => return self.on_messages(rule, victim, rng, Action::Duplicate),
+            "corrupt" => return self.on_messages(rule, victim, rng, Action::Corrupt),
+            "clog" => return self.on_messages(rule, victim, rng, Action::Clog),
             "reorder" => {
-                let by = rule.by.log_uniform(dice);
-                return self.on_messages(rule, victim, dice, |pick| Action::Reorder { pick, by });
+                let by = rule.by.log_uniform(rng);
+                return self.on_messages(rule, victim, rng, |pick| Action::Reorder { pick, by });
             }
-            "swizzle" if dice.percent(50) => {
-                return (self.with_others(victim, dice), Action::Swizzle);
+            "swizzle" if rng.percent(50) => {
+                return (self.with_others(victim, rng), Action::Swizzle);
             }
             "swizzle" => (100, Action::Swizzle),
             "crash" => (4, Action::Crash),
             "power_loss" => (15, Action::PowerLoss),
             "terminate" => (4, Action::Terminate),
             "preempt" => {
-                (60, Action::Preempt { per_million: Chance(rule.per_million.often_high(10, dice)) })
+                (60, Action::Preempt { per_million: Chance(rule.per_million.often_high(10, rng)) })
             }
             "thread_stall" => {
-                let per_million = Chance(rule.per_million.often_high(10, dice));
+                let per_million = Chance(rule.per_million.often_high(10, rng));
                 (
                     40,
                     Action::ThreadStall {
                         per_million,
-                        by: super::rounded(rule.by.log_uniform(dice)),
+                        by: super::rounded(rule.by.log_uniform(rng)),
                     },
                 )
             }
@@ -50,7 +50,7 @@ impl Expansion<'_> {
             "suspend" => (2, Action::Suspend),
             "break_connections" => (20, Action::BreakConnections),
             "disk_stall" => (5, Action::DiskStall),
-            "disk_slow" => (35, slow_disk(rule, dice)),
+            "disk_slow" => (35, slow_disk(rule, rng)),
             "job_stall" => (15, Action::JobStall),
             "sync_failure" => (5, Action::SyncFailure),
             "read_error" => (5, Action::ReadError),
@@ -59,26 +59,26 @@ impl Expansion<'_> {
             "bit_rot" => (2, Action::BitRot),
             "misdirected_write" => (0, Action::MisdirectedWrite),
             "wipe" => (2, Action::Wipe),
-            "rollback" => (2, Action::Rollback { by: super::rounded(rule.by.log_uniform(dice)) }),
+            "rollback" => (2, Action::Rollback { by: super::rounded(rule.by.log_uniform(rng)) }),
             // Half of clock faults sit at the edge: just inside the bound, or just beyond it.
             "clock_offset" => {
                 let edge = Range { low: rule.by.low.max(rule.by.high * 9 / 10), ..rule.by };
-                (0, Action::ClockOffset { micros: clock_error(rule.by, edge, dice) })
+                (0, Action::ClockOffset { micros: clock_error(rule.by, edge, rng) })
             }
             "clock_break" => {
                 let edge = Range { high: rule.by.high.min(rule.by.low * 6 / 5), ..rule.by };
-                (3, Action::ClockBreak { micros: clock_error(rule.by, edge, dice) })
+                (3, Action::ClockBreak { micros: clock_error(rule.by, edge, rng) })
             }
             "clock_drift" => {
-                let size = rule.per_million.often_high(50, dice) as i32;
-                (0, Action::ClockDrift { per_million: if dice.percent(50) { size } else { -size } })
+                let size = rule.per_million.often_high(50, rng) as i32;
+                (0, Action::ClockDrift { per_million: if rng.percent(50) { size } else { -size } })
             }
             _ => unreachable!("a profile has only the kinds in its defaults, not {kind}"),
         };
-        let target = if dice.percent(everyone_percent) {
+        let target = if rng.percent(everyone_percent) {
             Target::All
-        } else if dice.percent(12) {
-            self.with_others(victim, dice)
+        } else if rng.percent(12) {
+            self.with_others(victim, rng)
         } else {
             victim
         };
@@ -86,10 +86,10 @@ impl Expansion<'_> {
     }
 
     /// The victim and, most often, one more node.
-    fn with_others(&self, victim: Target, dice: &mut Dice) -> Target {
+    fn with_others(&self, victim: Target, rng: &mut Rng) -> Target {
         let mut nodes: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();
-        dice.shuffle(&mut nodes);
-        nodes.truncate(dice.log_uniform(1, nodes.len().saturating_sub(2).max(1) as u64) as usize);
+        rng.shuffle(&mut nodes);
+        nodes.truncate(rng.log_uniform(1, nodes.len().saturating_sub(2).max(1) as u64) as usize);
         if let Target::Nodes(victims) = &victim {
             nodes.extend(victims);
         }
@@ -101,21 +101,21 @@ impl Expansion<'_> {
         }
     }
 
-    pub(super) fn partition(&self, victim: Target, dice: &mut Dice) -> (Target, Action) {
-        let (mut side, mut from) = match dice.below(10) {
+    pub(super) fn partition(&self, victim: Target, rng: &mut Rng) -> (Target, Action) {
+        let (mut side, mut from) = match rng.below(10) {
             0..=4 => (victim, None),
-            5 | 6 => (self.with_others(victim, dice), None),
-            7 | 8 => (victim, Some(self.one_node(dice))),
-            _ => (victim, Some(self.with_others(self.one_node(dice), dice))),
+            5 | 6 => (self.with_others(victim, rng), None),
+            7 | 8 => (victim, Some(self.one_node(rng))),
+            _ => (victim, Some(self.with_others(self.one_node(rng), rng))),
         };
-        let one_way = dice.percent(35);
-        let deaf = one_way && dice.percent(50);
-        if deaf {
+        let one_way = rng.percent(35);
+        let blocks_inbound = one_way && rng.percent(50);
+        if blocks_inbound {
             let others = from.unwrap_or_else(|| Target::AllBut(Box::new(side.clone())));
             (side, from) = (others, Some(side));
         }
         // A node that its clients still reach is the one that can give a stale answer.
-        (side, Action::Partition { from, one_way, clients: !deaf && dice.percent(20) })
+        (side, Action::Partition { from, one_way, clients: !blocks_inbound && rng.percent(20) })
     }
 
     /// Singling out one kind of message holds a protocol in one phase while all else goes on.
@@ -123,26 +123,26 @@ impl Expansion<'_> {
         &self,
         rule: &FaultRule,
         victim: Target,
-        dice: &mut Dice,
+        rng: &mut Rng,
         action: impl FnOnce(Pick) -> Action,
     ) -> (Target, Action) {
-        let kind = dice.pick(&self.catalog.message_kinds).filter(|_| dice.percent(50)).cloned();
-        let chance = rule.per_million.often_high(if kind.is_some() { 60 } else { 10 }, dice);
-        let (from, to) = match dice.below(10) {
+        let kind = rng.pick(&self.catalog.message_kinds).filter(|_| rng.percent(50)).cloned();
+        let chance = rule.per_million.often_high(if kind.is_some() { 60 } else { 10 }, rng);
+        let (from, to) = match rng.below(10) {
             0..=2 => (victim, None),
             3..=5 => (Target::All, Some(victim)),
-            6 => (victim, Some(self.one_node(dice))),
+            6 => (victim, Some(self.one_node(rng))),
             _ => (Target::All, None),
         };
         (from, action(Pick { per_million: Chance(chance), to, kind }))
     }
 }
 
-pub(super) fn slow_disk(rule: &FaultRule, dice: &mut Dice) -> Action {
-    Action::DiskSlow { by: super::rounded(rule.by.log_uniform(dice)) }
+pub(super) fn slow_disk(rule: &FaultRule, rng: &mut Rng) -> Action {
+    Action::DiskSlow { by: super::rounded(rule.by.log_uniform(rng)) }
 }
 
-fn clock_error(any: Range<Span>, edge: Range<Span>, dice: &mut Dice) -> i64 {
-    let size = if dice.percent(50) { edge.often_high(10, dice) } else { any.log_uniform(dice) };
-    size.as_micros() as i64 * if dice.percent(50) { 1 } else { -1 }
+fn clock_error(any: Range<Span>, edge: Range<Span>, rng: &mut Rng) -> i64 {
+    let size = if rng.percent(50) { edge.often_high(10, rng) } else { any.log_uniform(rng) };
+    size.as_micros() as i64 * if rng.percent(50) { 1 } else { -1 }
 }

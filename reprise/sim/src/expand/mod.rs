@@ -5,17 +5,17 @@
 
 mod actions;
 mod load;
+mod long_fault;
 mod mutate;
 mod rolling_upgrade;
 mod schedule;
-mod siege;
 
 pub(crate) use mutate::{Moment, Mutator, is_event, reaction_time};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
-use crate::{Dice, Profile, System, catalog};
+use crate::{Profile, Rng, System, catalog};
 use reprise_plan::{Action, Catalog, Chance, Fault, Plan, Seed, Span, Target};
 use std::collections::BTreeMap;
 
@@ -52,33 +52,33 @@ impl Expansion<'_> {
             faults,
         };
         self.add_patterns(&mut plan);
-        self.add_siege(&mut plan);
+        self.add_long_fault(&mut plan);
         plan.faults.sort_by_key(|fault| fault.at);
         plan
     }
 
-    /// Each topic has its own dice, so that a new setting or site leaves the others' draws alone.
-    fn dice(&self, topic: &str, name: &str) -> Dice {
+    /// Each topic has its own generator, so that a new setting or site leaves the others' draws alone.
+    fn rng(&self, topic: &str, name: &str) -> Rng {
         let key = mix(hash_bytes(topic.as_bytes()), hash_bytes(name.as_bytes()));
-        Dice::new(mix(self.seed.0, Purpose::Expansion.of(key)))
+        Rng::new(mix(self.seed.0, Purpose::Expansion.of(key)))
     }
 
     /// Whether this seed uses a kind of fault that `percent` of seeds do.
     fn uses(&self, kind: &str, percent: u32) -> bool {
         match &self.rules.only_faults {
             Some(kinds) => kinds.iter().any(|only| only == kind),
-            None => self.dice("uses", kind).percent(percent),
+            None => self.rng("uses", kind).percent(percent),
         }
     }
 
     fn settings(&self) -> BTreeMap<String, u64> {
         let vary = |setting: &reprise_plan::Setting| {
             let rule = self.rules.settings.get(&setting.name)?;
-            let mut dice = self.dice("setting", &setting.name);
-            let varied = dice.percent(rule.percent.unwrap_or(100));
+            let mut rng = self.rng("setting", &setting.name);
+            let varied = rng.percent(rule.percent.unwrap_or(100));
             // Limits are where off-by-one errors live.
             let value =
-                if dice.percent(8) { rule.range.low } else { rule.range.often_high(8, &mut dice) };
+                if rng.percent(8) { rule.range.low } else { rule.range.often_high(8, &mut rng) };
             (varied && value != setting.default).then(|| (setting.name.clone(), value))
         };
         self.catalog.settings.iter().filter_map(vary).collect()
@@ -90,16 +90,16 @@ impl Expansion<'_> {
             return Vec::new();
         }
         let enable = |site: &reprise_plan::SiteInfo| {
-            let mut dice = self.dice("buggify", &site.name);
-            let enabled = dice.percent(rules.sites_percent);
+            let mut rng = self.rng("buggify", &site.name);
+            let enabled = rng.percent(rules.sites_percent);
             let chance =
-                rules.sites.get(&site.name).unwrap_or(&rules.per_million).often_high(20, &mut dice);
-            let (at, lasts) = if dice.percent(rules.whole_run_percent) {
+                rules.sites.get(&site.name).unwrap_or(&rules.per_million).often_high(20, &mut rng);
+            let (at, lasts) = if rng.percent(rules.whole_run_percent) {
                 (Span::ZERO, duration)
             } else {
-                let lasts = rounded(rules.lasts.log_uniform(&mut dice));
+                let lasts = rounded(rules.lasts.log_uniform(&mut rng));
                 (
-                    rounded(Span::micros(dice.below(duration.saturating_sub(lasts).as_micros()))),
+                    rounded(Span::micros(rng.below(duration.saturating_sub(lasts).as_micros()))),
                     lasts,
                 )
             };

@@ -11,15 +11,15 @@ const ROLLING_PERCENT: u32 = 60;
 
 impl Expansion<'_> {
     pub(super) fn roll_first_upgrade(&self, faults: &mut Vec<Fault>) {
-        let mut dice = self.dice("rolling_upgrade", "");
+        let mut rng = self.rng("rolling_upgrade", "");
         let first = faults.iter().position(|fault| fault.action == Action::Upgrade);
-        let Some(first) = first.filter(|_| dice.percent(ROLLING_PERCENT)) else { return };
+        let Some(first) = first.filter(|_| rng.percent(ROLLING_PERCENT)) else { return };
         let first = faults.remove(first);
         let mut nodes: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();
-        dice.shuffle(&mut nodes);
+        rng.shuffle(&mut nodes);
         let start = first.at.min(self.rules.duration / 2);
         let longest_gap = (self.rules.duration - start).as_micros() / nodes.len() as u64;
-        let gap = rounded(Span::micros(dice.between(longest_gap / 4, longest_gap)));
+        let gap = rounded(Span::micros(rng.between(longest_gap / 4, longest_gap)));
         faults.extend((0..).zip(nodes).map(|(turn, node)| Fault {
             at: start + gap * turn,
             on: None,

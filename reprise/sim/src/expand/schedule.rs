@@ -5,7 +5,7 @@
 //! earlier one, often on the same node, or waits for a probe that the earlier one may set off.
 
 use super::{Expansion, rounded};
-use crate::Dice;
+use crate::Rng;
 use crate::profile::Range;
 use reprise_plan::{Fault, NodeId, Span, Target, Trigger};
 
@@ -18,7 +18,7 @@ const AFTER_END_PERCENT: u32 = 35;
 const PROBER_PERCENT: u32 = 70;
 
 /// What later faults of an episode need to know of an earlier one.
-struct Precedent {
+struct EarlierFault {
     at: Span,
     lasts: Span,
     victim: Target,
@@ -26,37 +26,37 @@ struct Precedent {
 
 impl Expansion<'_> {
     pub(super) fn schedule(&self) -> Vec<Fault> {
-        let (aim, mut dice) = (&self.rules.aim, self.dice("schedule", ""));
+        let (aim, mut rng) = (&self.rules.aim, self.rng("schedule", ""));
         let mut kinds = self.kinds();
-        dice.shuffle(&mut kinds);
+        rng.shuffle(&mut kinds);
 
         let mut faults: Vec<Fault> = Vec::new();
-        let mut episode: Vec<Precedent> = Vec::new();
+        let mut episode: Vec<EarlierFault> = Vec::new();
         while !kinds.is_empty() {
-            if !dice.percent(aim.episode_percent) {
+            if !rng.percent(aim.episode_percent) {
                 episode.clear();
             }
             let last_kind = faults.last().map(|fault| fault.action.kind());
             let again = kinds.iter().position(|&kind| Some(kind) == last_kind);
-            let again = again.filter(|_| !episode.is_empty() && dice.percent(SAME_KIND_PERCENT));
+            let again = again.filter(|_| !episode.is_empty() && rng.percent(SAME_KIND_PERCENT));
             let kind = kinds.remove(again.unwrap_or(kinds.len() - 1));
 
-            let precedent = if dice.percent(70) { episode.last() } else { dice.pick(&episode) };
-            let on = if dice.percent(aim.probe_percent) { self.trigger(&mut dice) } else { None };
-            let at = self.moment(precedent, on.is_some(), &mut dice);
-            let victim = match precedent {
-                Some(precedent) if dice.percent(SAME_VICTIM_PERCENT) => precedent.victim.clone(),
-                _ => self.one_node(&mut dice),
+            let earlier = if rng.percent(70) { episode.last() } else { rng.pick(&episode) };
+            let on = if rng.percent(aim.probe_percent) { self.trigger(&mut rng) } else { None };
+            let at = self.moment(earlier, on.is_some(), &mut rng);
+            let victim = match earlier {
+                Some(earlier) if rng.percent(SAME_VICTIM_PERCENT) => earlier.victim.clone(),
+                _ => self.one_node(&mut rng),
             };
             let aimed_at = match on {
-                Some(_) if dice.percent(PROBER_PERCENT) => Target::Prober,
+                Some(_) if rng.percent(PROBER_PERCENT) => Target::Prober,
                 _ => victim.clone(),
             };
 
             let rule = &self.rules.faults[kind];
-            let lasts = rounded(self.length(rule.lasts, &mut dice));
-            let (target, action) = self.action(kind, rule, aimed_at, &mut dice);
-            episode.push(Precedent { at, lasts, victim });
+            let lasts = rounded(self.length(rule.lasts, &mut rng));
+            let (target, action) = self.action(kind, rule, aimed_at, &mut rng);
+            episode.push(EarlierFault { at, lasts, victim });
             faults.push(Fault {
                 crash_point: None,
                 keeps: Vec::new(),
@@ -65,7 +65,7 @@ impl Expansion<'_> {
                 lasts,
                 target,
                 action,
-                salt: 1 + dice.below(9_999) as u32,
+                salt: 1 + rng.below(9_999) as u32,
             });
         }
         faults
@@ -75,53 +75,53 @@ impl Expansion<'_> {
     fn kinds(&self) -> Vec<&str> {
         let used = self.rules.faults.iter().filter(|(kind, rule)| self.uses(kind, rule.percent));
         used.flat_map(|(kind, rule)| {
-            let mut dice = self.dice("count", kind);
-            let every = rule.every.log_uniform(&mut dice).as_micros();
-            let count = (self.rules.duration.as_micros() + dice.below(every)) / every;
+            let mut rng = self.rng("count", kind);
+            let every = rule.every.log_uniform(&mut rng).as_micros();
+            let count = (self.rules.duration.as_micros() + rng.below(every)) / every;
             std::iter::repeat_n(kind.as_str(), count as usize)
         })
         .collect()
     }
 
-    fn moment(&self, precedent: Option<&Precedent>, triggered: bool, dice: &mut Dice) -> Span {
+    fn moment(&self, earlier: Option<&EarlierFault>, triggered: bool, rng: &mut Rng) -> Span {
         let last = self.rules.duration.as_micros() - 1;
-        let follow = |precedent: &Precedent| {
-            let wait = if dice.percent(AFTER_END_PERCENT) { precedent.lasts } else { Span::ZERO };
+        let follow = |earlier: &EarlierFault| {
+            let wait = if rng.percent(AFTER_END_PERCENT) { earlier.lasts } else { Span::ZERO };
             // A trigger must be in place before the system reacts to the earlier fault.
             let gap =
-                if triggered { Span::ZERO } else { self.length(self.rules.aim.episode_gap, dice) };
-            precedent.at + wait + rounded(gap)
+                if triggered { Span::ZERO } else { self.length(self.rules.aim.episode_gap, rng) };
+            earlier.at + wait + rounded(gap)
         };
-        match precedent.map(follow) {
+        match earlier.map(follow) {
             Some(at) if at.as_micros() <= last => at,
             // The very first start is a state that never comes back.
-            _ if dice.percent(3) => {
-                rounded(Span::micros(dice.log_uniform(last / 10_000, last / 100)))
+            _ if rng.percent(3) => {
+                rounded(Span::micros(rng.log_uniform(last / 10_000, last / 100)))
             }
-            _ => rounded(Span::micros(dice.between(last / 100, last))),
+            _ => rounded(Span::micros(rng.between(last / 100, last))),
         }
     }
 
     /// Log-uniform draws alone would mostly be too short to outlast any timeout, so some come from
     /// the top thirtyfold of the range.
-    pub(super) fn length(&self, range: Range<Span>, dice: &mut Dice) -> Span {
-        let low = if dice.percent(50) { range.low } else { range.low.max(range.high / 30) };
-        Range { low, ..range }.log_uniform(dice)
+    pub(super) fn length(&self, range: Range<Span>, rng: &mut Rng) -> Span {
+        let low = if rng.percent(50) { range.low } else { range.low.max(range.high / 30) };
+        Range { low, ..range }.log_uniform(rng)
     }
 
-    pub(super) fn trigger(&self, dice: &mut Dice) -> Option<Trigger> {
-        let probe = dice.pick(&self.catalog.probes)?.name.clone();
-        let after_calls = if dice.percent(25) { 0 } else { dice.log_uniform(1, 40) as u32 };
-        let delay = if dice.percent(75) { 0 } else { dice.log_uniform(100, 500_000) };
+    pub(super) fn trigger(&self, rng: &mut Rng) -> Option<Trigger> {
+        let probe = rng.pick(&self.catalog.probes)?.name.clone();
+        let after_calls = if rng.percent(25) { 0 } else { rng.log_uniform(1, 40) as u32 };
+        let delay = if rng.percent(75) { 0 } else { rng.log_uniform(100, 500_000) };
         Some(Trigger { probe, role: None, after_calls, delay: rounded(Span::micros(delay)) })
     }
 
     /// A node, by role or by number.
-    pub(super) fn one_node(&self, dice: &mut Dice) -> Target {
+    pub(super) fn one_node(&self, rng: &mut Rng) -> Target {
         let chosen = &self.rules.aim.roles;
-        match dice.pick(if chosen.is_empty() { &self.catalog.roles } else { chosen }) {
-            Some(role) if dice.percent(self.rules.aim.role_percent) => Target::Role(role.clone()),
-            _ => Target::Nodes(vec![NodeId(dice.below(self.catalog.nodes.into()) as u8)]),
+        match rng.pick(if chosen.is_empty() { &self.catalog.roles } else { chosen }) {
+            Some(role) if rng.percent(self.rules.aim.role_percent) => Target::Role(role.clone()),
+            _ => Target::Nodes(vec![NodeId(rng.below(self.catalog.nodes.into()) as u8)]),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Every feature that this search has seen, each with a plan that shows it.
 
 use super::features::{Detail, Hit};
-use crate::Dice;
+use crate::Rng;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
@@ -45,7 +45,7 @@ fn id(signal: Signal, feature: u64) -> u64 {
 
 impl FeatureMap {
     /// Takes the distinct features of one run. Returns those that were new, with their IDs.
-    pub fn add(&mut self, plan: Plan, hits: Vec<Hit>, dice: &mut Dice) -> Vec<(Signal, u64)> {
+    pub fn add(&mut self, plan: Plan, hits: Vec<Hit>, rng: &mut Rng) -> Vec<(Signal, u64)> {
         let (plan, mut new) = (Rc::new(plan), Vec::new());
         for Hit { signal, feature, moment, detail, events } in hits {
             let (id, entries) = (id(signal, feature), self.entries.entry(signal).or_default());
@@ -55,7 +55,7 @@ impl FeatureMap {
                 // A quicker plan always wins. A slower one sometimes does, or the first settings
                 // and workload to get there would be the only ones ever tried.
                 let known = entry.events;
-                if events < known || dice.below(2 * events * events) < known * known {
+                if events < known || rng.below(2 * events * events) < known * known {
                     *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
                 }
             } else if entries.len() < ENTRIES_MAX {
@@ -77,19 +77,19 @@ impl FeatureMap {
     }
 
     /// Of `draws` features drawn at random, the one that is rarest and cheapest to get back to.
-    pub fn rare(&mut self, signal: Signal, draws: usize, dice: &mut Dice) -> Option<Entry> {
-        self.least(signal, draws, dice, |it| (it.runs + it.mutations) * (OVERHEAD + it.events))
+    pub fn rare(&mut self, signal: Signal, draws: usize, rng: &mut Rng) -> Option<Entry> {
+        self.least(signal, draws, rng, |it| (it.runs + it.mutations) * (OVERHEAD + it.events))
     }
 
     /// Of `draws` features drawn at random, the one that has been mutated least, however common.
-    pub fn least_tried(&mut self, signal: Signal, draws: usize, dice: &mut Dice) -> Option<Entry> {
-        self.least(signal, draws, dice, |it| (1 + it.mutations) * (OVERHEAD + it.events))
+    pub fn least_tried(&mut self, signal: Signal, draws: usize, rng: &mut Rng) -> Option<Entry> {
+        self.least(signal, draws, rng, |it| (1 + it.mutations) * (OVERHEAD + it.events))
     }
 
     /// One of the closest near misses by some measure. Each is half as likely as the one before.
-    pub fn near_miss(&mut self, dice: &mut Dice) -> Option<Entry> {
-        let measure = self.margins.values().nth(dice.below(self.margins.len() as u64) as usize)?;
-        let rank = dice.roll().trailing_zeros() as usize % measure.len();
+    pub fn near_miss(&mut self, rng: &mut Rng) -> Option<Entry> {
+        let measure = self.margins.values().nth(rng.below(self.margins.len() as u64) as usize)?;
+        let rank = rng.next_u64().trailing_zeros() as usize % measure.len();
         let place = *measure.values().nth(rank)?;
         self.take(Signal::Margins, place)
     }
@@ -98,11 +98,11 @@ impl FeatureMap {
         &mut self,
         signal: Signal,
         draws: usize,
-        dice: &mut Dice,
+        rng: &mut Rng,
         cost: impl Fn(&Entry) -> u64,
     ) -> Option<Entry> {
         let entries = self.entries.get(&signal)?;
-        let drawn = (0..draws).map(|_| dice.below(entries.len() as u64) as usize);
+        let drawn = (0..draws).map(|_| rng.below(entries.len() as u64) as usize);
         let place = drawn.min_by_key(|&place| cost(&entries[place]))?;
         self.take(signal, place)
     }

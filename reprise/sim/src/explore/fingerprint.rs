@@ -1,6 +1,6 @@
 //! Takes a run's [`Fingerprint`], and notes where it first differs from an earlier one.
 
-use crate::{Handler, StandIn, Watcher};
+use crate::{Handler, OsShim, Watcher};
 use reprise_plan::{Actor, Fingerprint, NodeId, RunPoint};
 
 /// The events between two samples, and so the precision with which a difference is located.
@@ -33,8 +33,8 @@ impl<'a> Fingerprinter<'a> {
 }
 
 impl Watcher for Fingerprinter<'_> {
-    fn stand_in(&self) -> Option<&'static dyn StandIn> {
-        self.supervisor.stand_in()
+    fn os_shim(&self) -> Option<&'static dyn OsShim> {
+        self.supervisor.os_shim()
     }
 
     fn entering(&mut self, handler: &Handler) {

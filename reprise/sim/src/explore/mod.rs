@@ -16,7 +16,7 @@ pub(crate) use specialists::SPECIALISTS;
 
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
-use crate::{Dice, Profile, System, Watcher, catalog};
+use crate::{Profile, Rng, System, Watcher, catalog};
 use fingerprint::Fingerprinter;
 use repair::repair;
 use reprise_plan::{
@@ -37,7 +37,7 @@ const RUNS_PER_SHARES_REPORT: u64 = 256;
 pub struct Search {
     rules: Rules,
     catalog: Catalog,
-    dice: Dice,
+    rng: Rng,
     strategy: Strategy,
     runs: u64,
     /// How long a run is at first given to recover. The profile's calm is generous, and would be
@@ -71,11 +71,11 @@ impl PreparedRun {
 impl Search {
     /// A search that knows nothing but the shares with which an earlier one ended.
     pub fn new<S: System>(Profile(rules): Profile, seed: Seed, shares: &Shares) -> Search {
-        let mut dice = Dice::new(mix(seed.0, Purpose::Expansion.of(0)));
+        let mut rng = Rng::new(mix(seed.0, Purpose::Expansion.of(0)));
         let catalog = catalog::<S>();
-        let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(dice.roll()));
+        let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(rng.next_u64()));
         strategy.set_shares(shares);
-        Search { short_calm: rules.calm / 8, rules, catalog, dice, strategy, runs: 0 }
+        Search { short_calm: rules.calm / 8, rules, catalog, rng, strategy, runs: 0 }
     }
 
     /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
@@ -97,7 +97,7 @@ impl Search {
             }
             SearchStep::Propose => self.strategy.propose(),
         };
-        let is_whole = self.dice.below(RUNS_PER_WHOLE_CALM) == 0;
+        let is_whole = self.rng.below(RUNS_PER_WHOLE_CALM) == 0;
         candidate.plan.calm_for = if is_whole { self.rules.calm } else { self.short_calm };
         Ok(PreparedRun { candidate, earlier: Fingerprint::default(), repaired: false })
     }

@@ -10,7 +10,7 @@ use super::specialists::{Context, SPECIALISTS};
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
-use crate::{Dice, System, Watcher};
+use crate::{Rng, System, Watcher};
 use reprise_plan::{Catalog, NodeId, Outcome, Plan, PlanError, Seed, Span};
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ const RUNS_BEFORE_MUTATIONS: u64 = 40;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns after
 /// this many runs, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 200;
-/// Describing nodes is dear, so only some runs compare counters, and none of the first do.
+/// Describing nodes is expensive, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
 const RUNS_BEFORE_COUNTER_ORDER: u64 = 1_000;
 
@@ -37,7 +37,7 @@ pub(super) struct Observation(Vec<Hit>);
 pub(super) struct Strategy {
     rules: Rules,
     catalog: Catalog,
-    dice: Dice,
+    rng: Rng,
     features: FeatureMap,
     shares: Shares,
     runs: u64,
@@ -45,18 +45,18 @@ pub(super) struct Strategy {
 
 impl Strategy {
     pub fn new(rules: Rules, catalog: Catalog, seed: Seed) -> Strategy {
-        let (dice, shares) = (Dice::new(seed.0), Shares::new(&rules.guided));
-        Strategy { rules, catalog, dice, features: FeatureMap::default(), shares, runs: 0 }
+        let (rng, shares) = (Rng::new(seed.0), Shares::new(&rules.guided));
+        Strategy { rules, catalog, rng, features: FeatureMap::default(), shares, runs: 0 }
     }
 
     /// A plan from the specialist whose turn it is. If that has nothing to work on, the turn is
     /// spent on a random plan, which may give it something.
     pub fn propose(&mut self) -> Candidate {
-        let Strategy { rules, catalog, dice, features, shares, runs } = self;
+        let Strategy { rules, catalog, rng, features, shares, runs } = self;
         let early = u64::from(RUNS_AT_HALF_RANDOM);
-        let is_random = *runs < RUNS_BEFORE_MUTATIONS || dice.below(early + *runs) < early;
+        let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + *runs) < early;
         let specialist = shares.next().filter(|_| !is_random);
-        let mut context = Context { rules, catalog, features, dice };
+        let mut context = Context { rules, catalog, features, rng };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
         // Charged now, so that a specialist whose runs end in a panic does not keep the turn.
@@ -67,16 +67,16 @@ impl Strategy {
     /// A plan from the corpus, to be run as it is. It is valid for this build.
     pub fn adopt(&mut self, plan: Plan) -> Candidate {
         let compares_counters =
-            self.runs >= RUNS_BEFORE_COUNTER_ORDER && self.dice.percent(COUNTER_ORDER_PERCENT);
+            self.runs >= RUNS_BEFORE_COUNTER_ORDER && self.rng.percent(COUNTER_ORDER_PERCENT);
         Candidate { plan, specialist: None, compares_counters }
     }
 
     /// A mutation of `parent` around something that happened on `node` at time `at`.
     pub fn branch(&mut self, parent: &Plan, at: Span, node: NodeId) -> Candidate {
         let mut mutator =
-            Mutator::new(&self.rules, &self.catalog, Seed(self.dice.roll()), Some(parent));
+            Mutator::new(&self.rules, &self.catalog, Seed(self.rng.next_u64()), Some(parent));
         mutator.read_after_write_from(at);
-        let plan = match self.dice.percent(20) {
+        let plan = match self.rng.percent(20) {
             true => mutator.small_mutation(&Moment::plain(at, node)),
             false => mutator.large_mutation(&Moment::plain(at, node)),
         };
@@ -103,7 +103,7 @@ impl Strategy {
     /// keeps a plan for the sake of these, so each must mean the same in every build.
     pub fn learn(&mut self, candidate: Candidate, seen: Observation, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
-        let new = self.features.add(candidate.plan, seen.0, &mut self.dice);
+        let new = self.features.add(candidate.plan, seen.0, &mut self.rng);
         if let Some(specialist) = candidate.specialist {
             // A new feature is worth less the more of its kind there are.
             let worth =

@@ -9,7 +9,7 @@ use std::fmt::Debug;
 
 /// Checks that all who answer a question, such as "who leads term 3?", answer alike.
 ///
-/// A node says `announce!(host, Leads { term })`, and the system hears it in `observe`:
+/// A node says `emit!(host, Leads { term })`, and the system hears it in `observe`:
 ///
 /// ```
 /// use reprise::{Agreement, Inspector, NodeId, Observation, Violation};
@@ -22,7 +22,7 @@ use std::fmt::Debug;
 ///
 /// fn observe(leaders: &mut Leaders, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
 ///     if let Observation::Announced { node, fact } = seen
-///         && let Some(Leads { term }) = fact.downcast_ref()
+///         && let Some(Leads { term }) = event.downcast_ref()
 ///     {
 ///         leaders.claim(world, node, *term, node)?;
 ///     }

@@ -5,9 +5,9 @@
 //! the batches up to some point, and that point must not be before the last durable batch.
 
 use crate::{
-    ClientEvent, Clients, Dice, Inspector, KeyDistribution, Observation, Setup, Spec, System,
+    ClientEvent, Clients, Inspector, KeyDistribution, Observation, Rng, Setup, Spec, System,
 };
-use reprise_host::{Disk, Event, Host, Node, NodeId, Span, announce};
+use reprise_host::{Disk, Event, Host, Node, NodeId, Span, emit};
 use reprise_plan::{PlanError, Violation};
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -79,7 +79,7 @@ impl Load {
     fn value(&self, key: u32, batch: u64) -> Vec<u8> {
         let (least, most) = self.value_bytes;
         let length =
-            least + Dice::new(batch ^ u64::from(key)).skewed(most.saturating_sub(least) + 1, 3);
+            least + Rng::new(batch ^ u64::from(key)).skewed(most.saturating_sub(least) + 1, 3);
         let mut value = format!("v{batch:016x}").into_bytes();
         value.resize(value.len().max(length as usize), b'a' + (batch % 26) as u8);
         value
@@ -111,7 +111,7 @@ impl<E: Engine> EngineNode<E> {
         for key in 0..load.keys {
             found.extend(load.read(&mut engine, key)?.map(|it| Some(key).zip(it)).transpose());
         }
-        announce!(host, Step::Opened(found.into_iter().collect()));
+        emit!(host, Step::Opened(found.into_iter().collect()));
         Ok(EngineNode { engine, load, partial: BTreeMap::new() })
     }
 
@@ -121,30 +121,30 @@ impl<E: Engine> EngineNode<E> {
         host: &mut dyn Host,
         [operation, at, luck]: [u64; 3],
     ) -> Result<(), E::Error> {
-        let (load, mut dice) = (self.load, Dice::new(luck));
-        let key = |dice: &mut Dice| load.distribution.pick(dice, load.keys, Span::micros(at));
+        let (load, mut rng) = (self.load, Rng::new(luck));
+        let key = |rng: &mut Rng| load.distribution.pick(rng, load.keys, Span::micros(at));
         if operation == 2 {
-            let key = key(&mut dice);
+            let key = key(&mut rng);
             let found = load.read(&mut self.engine, key)?;
-            announce!(host, Step::Read(key, found));
+            emit!(host, Step::Read(key, found));
             return Ok(());
         }
-        let count = 1 + dice.below(BATCH_KEYS_MAX);
-        let changes = (0..count).map(|_| (key(&mut dice), (dice.below(100) < 85).then_some(luck)));
+        let count = 1 + rng.below(BATCH_KEYS_MAX);
+        let changes = (0..count).map(|_| (key(&mut rng), (rng.below(100) < 85).then_some(luck)));
         let changes = Vec::from_iter(BTreeMap::from_iter(changes));
         let bytes = |&(key, batch): &(u32, Option<u64>)| {
             (format!("k{key}").into_bytes(), batch.map(|batch| load.value(key, batch)))
         };
         let (batch, durable) = (Vec::from_iter(changes.iter().map(bytes)), operation == 1);
-        announce!(host, Step::Committing(changes));
+        emit!(host, Step::Committing(changes));
         self.engine.commit(&batch, durable)?;
-        announce!(host, Step::Committed { durable });
+        emit!(host, Step::Committed { durable });
         Ok(())
     }
 }
 
 fn give_up(host: &mut dyn Host, error: impl Display) {
-    announce!(host, Step::Failed(error.to_string()));
+    emit!(host, Step::Failed(error.to_string()));
     host.exit(format_args!("{error}"));
 }
 
@@ -263,7 +263,7 @@ impl<E: Engine> System for CrashTest<E> {
     ) -> Result<(), Violation> {
         if let ClientEvent::Arrival(mut arrival) = event {
             let request =
-                [arrival.operation as u64, clients.now().as_micros(), arrival.dice.roll()];
+                [arrival.operation as u64, clients.now().as_micros(), arrival.rng.next_u64()];
             let conn = clients.connect(arrival.client, NodeId(0));
             clients.write(conn, &reprise_host::wire::encode(&request));
         }
@@ -273,8 +273,8 @@ impl<E: Engine> System for CrashTest<E> {
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         match seen {
             Observation::Down { .. } => self.is_open = false,
-            Observation::Announced { node, fact } => {
-                let Some(step) = fact.downcast_ref() else { return Ok(()) };
+            Observation::Emitted { node, event } => {
+                let Some(step) = event.downcast_ref() else { return Ok(()) };
                 self.check(step).map_err(|(symptom, summary)| Violation {
                     nodes: vec![node],
                     events: vec![world.event_number()],

@@ -1,4 +1,4 @@
-//! The decision, from the cheapest method to the dearest.
+//! The decision, from the cheapest method to the most expensive.
 
 use crate::linearizability::diagnose::{blame_refusal, diagnose};
 use crate::linearizability::order::{self, DeadEnd, took_effect};
@@ -11,7 +11,7 @@ use crate::linearizability::{History, Model, OpId, Symptom, Verdict};
 /// Search steps that take a few tenths of a second, and a few tens of megabytes, at most.
 pub const DEFAULT_BUDGET: u64 = 6_000_000;
 
-/// Judges a history, searching for at most about `budget` steps if the hints do not prove it good.
+/// Checks a history, searching for at most about `budget` steps if the hints do not prove it good.
 pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
     let all: Vec<OpId> = history.ids().collect();
     if order::replay(history, &order::hinted(history, &all, &history.returns, took_effect)).is_ok()
@@ -53,7 +53,7 @@ pub fn hinted_output<M: Model>(history: &History<M>, id: OpId) -> M::Output {
     history.model.apply(&mut cells, history.input(id))
 }
 
-/// Judges one part, whose hinted order failed. `None` if the budget runs out.
+/// Checks one part, whose hinted order failed. `None` if the budget runs out.
 fn decide<M: Model>(
     history: &History<M>,
     part: &Part,

@@ -16,12 +16,13 @@ pub(crate) fn diagnose<M: Model>(
 ) -> Contradiction {
     let culprit = dead_end.culprit;
     let affects_culprit = affects(history, culprit);
-    let mut scene = Scene { history, culprit, cells: history.fresh_cells(), writes: Vec::new() };
+    let mut state =
+        DeadEndState { history, culprit, cells: history.fresh_cells(), writes: Vec::new() };
     for &id in &dead_end.prefix {
-        let mark = scene.cells.mark();
-        history.fits(id, &mut scene.cells);
+        let mark = state.cells.mark();
+        history.fits(id, &mut state.cells);
         if affects_culprit(id) {
-            scene.writes.push((id, mark));
+            state.writes.push((id, mark));
         }
     }
     let placed: BTreeSet<OpId> = dead_end.prefix.iter().copied().collect();
@@ -29,14 +30,14 @@ pub(crate) fn diagnose<M: Model>(
     let mut unplaced: Vec<OpId> = unplaced.copied().collect();
     unplaced.sort_by_key(|id| id.0.abs_diff(culprit.0));
     unplaced.truncate(SUSPECTS_MAX);
-    let latest = scene.writes.last().map(|&(id, _)| id);
+    let latest = state.writes.last().map(|&(id, _)| id);
     let last_answered =
-        scene.writes.iter().map(|&(id, _)| id).rfind(|&id| history.precedes(id, culprit));
+        state.writes.iter().map(|&(id, _)| id).rfind(|&id| history.precedes(id, culprit));
 
-    let (symptom, others) = scene
+    let (symptom, others) = state
         .outdated()
-        .or_else(|| scene.mishandled())
-        .or_else(|| scene.premature(&unplaced))
+        .or_else(|| state.mishandled())
+        .or_else(|| state.premature(&unplaced))
         .unwrap_or((Symptom::ImpossibleOutput, last_answered.into_iter().collect()));
     Contradiction::new(symptom, culprit, others.into_iter().chain(latest))
 }
@@ -74,7 +75,7 @@ fn affects<M: Model>(history: &History<M>, culprit: OpId) -> impl Fn(OpId) -> bo
     }
 }
 
-struct Scene<'a, M: Model> {
+struct DeadEndState<'a, M: Model> {
     history: &'a History<M>,
     culprit: OpId,
     /// The state at the dead end.
@@ -83,7 +84,7 @@ struct Scene<'a, M: Model> {
     writes: Vec<(OpId, usize)>,
 }
 
-impl<M: Model> Scene<'_, M> {
+impl<M: Model> DeadEndState<'_, M> {
     /// Whether the culprit fits after `ops` are applied to `cells`, which are left as they were.
     fn fits_after(&self, cells: &mut Cells<M::Value>, ops: impl Iterator<Item = OpId>) -> bool {
         let mark = cells.mark();

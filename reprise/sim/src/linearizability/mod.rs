@@ -1,7 +1,7 @@
 //! Decides whether a concurrent [`History`] could have come from a sequential [`Model`].
 //!
 //! The problem is NP-complete, and a busy system has hundreds of operations in flight. But the
-//! system usually knows the order in which it acted, so [`check`] goes from cheap to dear:
+//! system usually knows the order in which it acted, so [`check`] goes from cheap to expensive:
 //!
 //! 1. `order`: replay the order that the system's hints suggest. If every reply fits, that order
 //!    is the proof, whoever suggested it.

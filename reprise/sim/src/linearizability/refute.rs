@@ -1,8 +1,8 @@
 //! Proofs of violation that need no search, one key at a time.
 //!
-//! An operation that finds a value got it from some write, its *source*. A write's *reign* lasts
-//! until the next write, and reigns do not overlap. So three things are impossible: a value with
-//! no source that can still be reigning; two writes that both end the same reign; and two reigns
+//! An operation that finds a value got it from some write, its *source*. A write's *zone* lasts
+//! until the next write, and zones do not overlap. So three things are impossible: a value with
+//! no source that can still be reigning; two writes that both end the same zone; and two zones
 //! each of which has an operation that precedes one of the other's (Gibbons and Korach, 1997).
 //! Where written values are unique this finds nearly every violation, at any concurrency.
 
@@ -19,9 +19,9 @@ struct Use<V> {
     access: Access<V>,
 }
 
-/// The operations known to fall within one write's reign, by their place among the uses.
+/// The operations known to fall within one write's zone, by their place among the uses.
 #[derive(Clone, Copy)]
-struct Reign {
+struct Zone {
     source: usize,
     first_to_return: usize,
     last_called: usize,
@@ -59,8 +59,8 @@ impl<M: Model> KeyProof<'_, M> {
         for (at, used) in uses.iter().enumerate().filter(|(_, used)| used.access.writes()) {
             writers.entry(used.access.after()).or_default().push(at);
         }
-        let mut reigns: Vec<Reign> = (0..uses.len())
-            .map(|at| Reign { source: at, first_to_return: at, last_called: at, ended_by: None })
+        let mut zones: Vec<Zone> = (0..uses.len())
+            .map(|at| Zone { source: at, first_to_return: at, last_called: at, ended_by: None })
             .collect();
         let mut found = Vec::new();
         for (at, used) in uses.iter().enumerate().filter(|(_, used)| used.returned != NEVER) {
@@ -71,23 +71,23 @@ impl<M: Model> KeyProof<'_, M> {
                 let count = all.partition_point(|&write| uses[write].called < used.returned);
                 all[..count].iter().rev().copied().filter(move |&write| write != at)
             };
-            let may_reign = |&write: &usize| {
+            let may_be_current = |&write: &usize| {
                 replacer.is_none_or(|replacer| uses[write].returned > uses[replacer].called)
             };
-            let mut sources = in_time(Some(value)).chain(in_time(None)).filter(may_reign);
+            let mut sources = in_time(Some(value)).chain(in_time(None)).filter(may_be_current);
             match (sources.next(), sources.next()) {
                 (None, _) => found.push(match in_time(Some(value)).next() {
                     Some(old) => self.outdated(at, [old].into_iter().chain(replacer)),
                     None => self.blame(Symptom::ImpossibleOutput, at, replacer),
                 }),
-                (Some(source), None) => found.extend(self.enrol(&mut reigns[source], at)),
+                (Some(source), None) => found.extend(self.enrol(&mut zones[source], at)),
                 (Some(_), Some(_)) => {}
             }
         }
-        reigns.retain(|reign| {
-            uses[reign.source].access.writes() && uses[reign.first_to_return].returned != NEVER
+        zones.retain(|zone| {
+            uses[zone.source].access.writes() && uses[zone.first_to_return].returned != NEVER
         });
-        found.extend(self.overlaps(reigns));
+        found.extend(self.overlaps(zones));
         found
     }
 
@@ -99,35 +99,35 @@ impl<M: Model> KeyProof<'_, M> {
         })
     }
 
-    fn enrol(&self, reign: &mut Reign, at: usize) -> Option<Contradiction> {
-        if self.uses[at].returned < self.uses[reign.first_to_return].returned {
-            reign.first_to_return = at;
+    fn enrol(&self, zone: &mut Zone, at: usize) -> Option<Contradiction> {
+        if self.uses[at].returned < self.uses[zone.first_to_return].returned {
+            zone.first_to_return = at;
         }
-        reign.last_called = reign.last_called.max(at);
+        zone.last_called = zone.last_called.max(at);
         if !self.uses[at].access.writes() {
             return None;
         }
-        let rival = reign.ended_by.replace(at)?;
-        Some(self.blame(Symptom::LostWrite, at, [reign.source, rival]))
+        let rival = zone.ended_by.replace(at)?;
+        Some(self.blame(Symptom::LostWrite, at, [zone.source, rival]))
     }
 
-    fn overlaps(&self, mut reigns: Vec<Reign>) -> Vec<Contradiction> {
-        let begun_by = |reign: &Reign| self.uses[reign.first_to_return].returned;
-        let lasted_to = |reign: &Reign| self.uses[reign.last_called].called;
-        reigns.sort_by_key(begun_by);
-        // For each prefix of the reigns, the one that lasted longest.
-        let mut longest: Vec<&Reign> = Vec::new();
+    fn overlaps(&self, mut zones: Vec<Zone>) -> Vec<Contradiction> {
+        let begun_by = |zone: &Zone| self.uses[zone.first_to_return].returned;
+        let lasted_to = |zone: &Zone| self.uses[zone.last_called].called;
+        zones.sort_by_key(begun_by);
+        // For each prefix of the zones, the one that lasted longest.
+        let mut longest: Vec<&Zone> = Vec::new();
         let mut found = Vec::new();
-        for (count, reign) in reigns.iter().enumerate() {
-            let begun = reigns[..count].partition_point(|other| begun_by(other) < lasted_to(reign));
-            let other = longest[..begun].last().filter(|other| lasted_to(other) > begun_by(reign));
+        for (count, zone) in zones.iter().enumerate() {
+            let begun = zones[..count].partition_point(|other| begun_by(other) < lasted_to(zone));
+            let other = longest[..begun].last().filter(|other| lasted_to(other) > begun_by(zone));
             if let Some(other) = other {
-                let both = [reign, other].map(|r| [r.source, r.first_to_return, r.last_called]);
-                let culprit = reign.last_called.max(other.last_called);
+                let both = [zone, other].map(|r| [r.source, r.first_to_return, r.last_called]);
+                let culprit = zone.last_called.max(other.last_called);
                 found.push(self.outdated(culprit, both.into_iter().flatten()));
             }
-            let before = longest.last().copied().filter(|last| lasted_to(last) > lasted_to(reign));
-            longest.push(before.unwrap_or(reign));
+            let before = longest.last().copied().filter(|last| lasted_to(last) > lasted_to(zone));
+            longest.push(before.unwrap_or(zone));
         }
         found
     }

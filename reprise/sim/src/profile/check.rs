@@ -39,8 +39,8 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
     percent("aim.episode_percent", rules.aim.episode_percent)?;
     span("aim.episode_gap", rules.aim.episode_gap)?;
     rules.aim.patterns.check("aim.patterns", 0, MAX_COUNT)?;
-    percent("siege.percent", rules.siege.percent)?;
-    span("siege.lasts", rules.siege.lasts)?;
+    percent("long_fault.percent", rules.long_fault.percent)?;
+    span("long_fault.lasts", rules.long_fault.lasts)?;
     percent("guided.read_after_write_percent", rules.guided.read_after_write_percent)?;
     percent("guided.fresh_percent", rules.guided.fresh_percent.unwrap_or(0))?;
     for (name, &share) in &rules.guided.shares {
@@ -85,18 +85,18 @@ fn workload(rules: &Rules, catalog: &Catalog) -> Checked {
 }
 
 fn load(rules: &Rules) -> Checked {
-    let Rules { bursts, spells, .. } = rules;
+    let Rules { bursts, load_windows, .. } = rules;
     bursts.count.check("bursts.count", 0, MAX_COUNT)?;
     span("bursts.lasts", bursts.lasts)?;
     percent("bursts.aimed_percent", bursts.aimed_percent)?;
-    span("spells.lasts", spells.lasts)?;
-    percent("spells.percent", spells.percent)?;
+    span("load_windows.lasts", load_windows.lasts)?;
+    percent("load_windows.percent", load_windows.percent)?;
 
-    // Spells never overlap, so they cover the run once at most.
+    // Load windows never overlap, so they cover the run once at most.
     let whole_run = rules.duration + rules.calm;
     [
         ("workload.rate", rules.workload.rate, whole_run),
-        ("spells.rate", spells.rate, whole_run),
+        ("load_windows.rate", load_windows.rate, whole_run),
         ("bursts.rate", bursts.rate, bursts.lasts.high * bursts.count.high.into()),
     ]
     .into_iter()

@@ -7,6 +7,9 @@ use toml::{Table, Value};
 
 const DEFAULTS: &str = include_str!("defaults.toml");
 
+/// Tables that older profiles have under another name: the old name, then the new one.
+const RENAMED_TABLES: [(&str, &str); 2] = [("spells", "load_windows"), ("siege", "long_fault")];
+
 /// Reads the defaults with each of `layers` laid on top in turn.
 pub(super) fn read(layers: &[&str]) -> Result<Rules, PlanError> {
     let mut merged = parse(DEFAULTS)?;
@@ -19,6 +22,11 @@ pub(super) fn read(layers: &[&str]) -> Result<Rules, PlanError> {
 
 fn parse(text: &str) -> Result<Table, PlanError> {
     let mut table: Table = text.parse().map_err(|error| syntax_error(text, &error))?;
+    for (old, new) in RENAMED_TABLES {
+        if let Some(fields) = table.remove(old) {
+            overlay(&mut table, Table::from_iter([(new.into(), fields)]), "")?;
+        }
+    }
     // `name = value` is short for a setting that every seed has.
     let settings = table.get_mut("settings").and_then(Value::as_table_mut);
     for (_, rule) in settings.into_iter().flatten().filter(|(_, rule)| !rule.is_table()) {

@@ -49,9 +49,9 @@ pub(crate) struct Rules {
     pub report: Reporting,
     pub workload: WorkloadRules,
     pub bursts: BurstRules,
-    pub spells: SpellRules,
+    pub load_windows: LoadWindowRules,
     pub aim: AimRules,
-    pub siege: SiegeRules,
+    pub long_fault: LongFaultRules,
     pub guided: GuidedRules,
     pub settings: BTreeMap<String, SettingRule>,
     pub buggify: BuggifyRules,
@@ -86,7 +86,7 @@ pub(crate) struct BurstRules {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct SpellRules {
+pub(crate) struct LoadWindowRules {
     pub percent: u32,
     pub lasts: Range<Span>,
     pub rate: Range<u32>,
@@ -105,7 +105,7 @@ pub(crate) struct AimRules {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct SiegeRules {
+pub(crate) struct LongFaultRules {
     pub percent: u32,
     pub lasts: Range<Span>,
 }

@@ -1,6 +1,6 @@
 //! A range from which each seed draws.
 
-use crate::Dice;
+use crate::Rng;
 use crate::validate::within;
 use reprise_plan::{PlanError, Span};
 use serde::de::{DeserializeOwned, Error};
@@ -51,18 +51,18 @@ impl Quantity for Span {
 }
 
 impl<T: Quantity> Range<T> {
-    pub fn uniform(self, dice: &mut Dice) -> T {
-        T::from_number(dice.between(self.low.to_number(), self.high.to_number()))
+    pub fn uniform(self, rng: &mut Rng) -> T {
+        T::from_number(rng.between(self.low.to_number(), self.high.to_number()))
     }
 
     /// Every order of magnitude is about as likely as any other.
-    pub fn log_uniform(self, dice: &mut Dice) -> T {
-        T::from_number(dice.log_uniform(self.low.to_number(), self.high.to_number()))
+    pub fn log_uniform(self, rng: &mut Rng) -> T {
+        T::from_number(rng.log_uniform(self.low.to_number(), self.high.to_number()))
     }
 
     /// As [`Range::log_uniform`], but with this chance exactly the high end.
-    pub fn often_high(self, percent: u32, dice: &mut Dice) -> T {
-        if dice.percent(percent) { self.high } else { self.log_uniform(dice) }
+    pub fn often_high(self, percent: u32, rng: &mut Rng) -> T {
+        if rng.percent(percent) { self.high } else { self.log_uniform(rng) }
     }
 
     /// The value in the range that is nearest to this one.

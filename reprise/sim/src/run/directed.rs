@@ -12,14 +12,14 @@ impl Simulation<'_, '_> {
         // Neither a fault nor directed load follows a change of role once the calm has begun.
         let is_needed = self.world.roles.is_needed && self.world.now < self.world.calm_at;
         if is_needed && self.world.machine(node).power == Power::Running {
-            let held = self.processes.roles(node, self.world.vocabulary.spec.roles);
+            let held = self.processes.roles(node, self.world.hooks.spec.roles);
             self.world.note_roles(node, held, has_restarted);
         }
     }
 
     pub(super) fn arrive_directed(&mut self, step: Step, cause: u64) {
-        let Some((directed, mut dice)) = self.world.take_step(step) else { return };
-        if self.world.vocabulary.spec.operations.is_empty() {
+        let Some((directed, mut rng)) = self.world.take_step(step) else { return };
+        if self.world.hooks.spec.operations.is_empty() {
             return;
         }
         let (label, node, key) = match directed {
@@ -27,12 +27,12 @@ impl Simulation<'_, '_> {
             Directed::Read { node, key } => ("directed_read", node, key),
             Directed::ReadAll { node } => ("read_all", node, 0),
         };
-        let client = dice.below(self.world.plan.workload.clients.into()) as u32;
-        let operation = self.arrivals.any_operation(&mut dice);
-        let content = dice.clone().roll() ^ (u64::from(key) << 8 | u64::from(node.0));
+        let client = rng.below(self.world.plan.workload.clients.into()) as u32;
+        let operation = self.arrivals.any_operation(&mut rng);
+        let content = rng.clone().next_u64() ^ (u64::from(key) << 8 | u64::from(node.0));
         self.begin(Actor::Client(client), EventKind::Arrival, label, content, Some(cause));
         self.world.counts.arrivals += 1;
-        let arrival = Arrival { client, operation, dice, directed: Some(directed) };
+        let arrival = Arrival { client, operation, rng, directed: Some(directed) };
         self.drive(ClientEvent::Arrival(arrival));
     }
 }

@@ -4,18 +4,23 @@ use super::Simulation;
 use crate::Observation;
 use crate::digest::hash_bytes;
 use crate::disk::sync_error;
-use crate::world::{Context, Due, Flow, Input, Parcel, Power, Task};
+use crate::world::{Context, Due, Flow, Input, Power, QueuedEvent, Task};
 use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
 
 impl Simulation<'_, '_> {
     /// Does what a machine does by itself, and passes the rest on to its process.
     #[inline]
-    pub(super) fn reach_machine(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
+    pub(super) fn deliver_to_machine(
+        &mut self,
+        node: NodeId,
+        input: Input,
+        queued: &mut QueuedEvent,
+    ) {
         let wanted = match input {
             Input::Message { from, breaks, .. } => {
                 if let Some(fault) = self.world.lost_in_flight(from, node, breaks) {
-                    self.begin_fault(Actor::World, fault, Some(parcel.cause));
+                    self.begin_fault(Actor::World, fault, Some(queued.cause));
                     return self
                         .world
                         .took_effect(fault, || format!("a message to {node} was lost"));
@@ -36,9 +41,9 @@ impl Simulation<'_, '_> {
             return;
         }
         if machine.blocked {
-            machine.held.push_back(std::mem::replace(parcel, Parcel::new(Due::End)));
+            machine.held.push_back(std::mem::replace(queued, QueuedEvent::new(Due::End)));
         } else {
-            self.reach_process(node, input, parcel);
+            self.deliver_to_process(node, input, queued);
         }
     }
 
@@ -53,20 +58,20 @@ impl Simulation<'_, '_> {
                 self.world.shuffle_held(node);
             }
             let machine = self.world.machine(node);
-            let Some(mut parcel) = machine.held.pop_front() else {
+            let Some(mut queued) = machine.held.pop_front() else {
                 machine.blocked = false;
                 return;
             };
-            if let Due::Inbound(_, input) = parcel.due {
-                self.reach_process(node, input, &mut parcel);
+            if let Due::Inbound(_, input) = queued.due {
+                self.deliver_to_process(node, input, &mut queued);
             }
         }
     }
 
     /// The device finishes a sync, unless it is stalled. A dead process's sync is never finished,
     /// which leaves its data as volatile as can be.
-    pub(super) fn end_sync(&mut self, parcel: &mut Parcel) {
-        let Due::SyncEnds { node, life, token, point } = parcel.due else { return };
+    pub(super) fn end_sync(&mut self, queued: &mut QueuedEvent) {
+        let Due::SyncEnds { node, life, token, point } = queued.due else { return };
         let (now, machine) = (self.world.now, &self.world.machines[node.index()]);
         if machine.life != life || machine.power != Power::Running {
             return;
@@ -74,9 +79,9 @@ impl Simulation<'_, '_> {
         let mut drive = machine.mount.drive();
         if let Some((fault, until)) = drive.stall(now) {
             drop(drive);
-            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a sync stalled".into());
-            self.world.queue.push(until, parcel.due, parcel.cause);
+            self.world.queue.push(until, queued.due, queued.cause);
             return;
         }
         if drive.condition.reports_points {
@@ -87,29 +92,29 @@ impl Simulation<'_, '_> {
         let failure = drive.report.effects.pop();
         drop(drive);
         if let Some((fault, what)) = failure {
-            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || what.into());
         }
         self.world.counts.syncs += 1;
         let input = Input::Synced { life, token, point, failed };
-        parcel.due = Due::Inbound(node, input);
-        self.reach_machine(node, input, parcel);
+        queued.due = Due::Inbound(node, input);
+        self.deliver_to_machine(node, input, queued);
     }
 
     #[inline]
-    fn reach_process(&mut self, node: NodeId, input: Input, parcel: &mut Parcel) {
-        let (actor, cause) = (Actor::Node(node), Some(parcel.cause));
+    fn deliver_to_process(&mut self, node: NodeId, input: Input, queued: &mut QueuedEvent) {
+        let (actor, cause) = (Actor::Node(node), Some(queued.cause));
         match input {
             Input::Message { from, kind, .. } => {
-                let (label, bytes) = (self.world.vocabulary.label(kind), &*parcel.bytes);
+                let (label, bytes) = (self.world.hooks.label(kind), &*queued.bytes);
                 self.begin(
                     actor,
                     EventKind::Message,
                     label,
-                    parcel.digest ^ u64::from(from.0),
+                    queued.digest ^ u64::from(from.0),
                     cause,
                 );
-                let describe = self.world.vocabulary.describe_message;
+                let describe = self.world.hooks.describe_message;
                 self.world.recorder.describe(|event| {
                     event.from = Some(Actor::Node(from));
                     event.detail = describe(bytes);
@@ -120,22 +125,22 @@ impl Simulation<'_, '_> {
                 self.handle(node, || Event::Message { from, bytes });
             }
             Input::Upstream { client, conn, flow } => {
-                let Some(flow) = self.world.reaches_process(conn, flow, &mut parcel.bytes) else {
+                let Some(flow) = self.world.reaches_process(conn, flow, &mut queued.bytes) else {
                     return;
                 };
                 if flow == Flow::Backlog {
-                    parcel.digest = hash_bytes(&parcel.bytes);
+                    queued.digest = hash_bytes(&queued.bytes);
                 }
                 let conn = ConnId(conn.into());
                 self.begin(
                     actor,
                     EventKind::Connection,
                     flow.label(),
-                    parcel.digest ^ conn.0,
+                    queued.digest ^ conn.0,
                     cause,
                 );
-                self.describe_stream(Actor::Client(client), parcel);
-                let bytes = &*parcel.bytes;
+                self.describe_stream(Actor::Client(client), queued);
+                let bytes = &*queued.bytes;
                 match flow {
                     Flow::Open => self.handle(node, || Event::Opened(conn)),
                     Flow::Bytes | Flow::Backlog => {
@@ -144,10 +149,10 @@ impl Simulation<'_, '_> {
                     Flow::Close | Flow::Room => self.handle(node, || Event::Closed(conn)),
                 }
             }
-            Input::Socket { socket, flow } => self.tell_process(node, socket, flow, parcel),
+            Input::Socket { socket, flow } => self.tell_process(node, socket, flow, queued),
             Input::Timer(timer) => {
                 let Some(set_by) = self.world.fire_timer(node, timer) else { return };
-                let label = (self.world.vocabulary.timer_name)(timer);
+                let label = (self.world.hooks.timer_name)(timer);
                 self.begin(actor, EventKind::Timer, label, timer.0.into(), Some(set_by));
                 self.handle(node, || Event::Timer(timer));
             }
@@ -183,13 +188,13 @@ impl Simulation<'_, '_> {
                 host.leave();
                 self.trace_state(node);
             }
-            Input::Job { job, .. } => self.start_job(node, job, parcel),
+            Input::Job { job, .. } => self.start_job(node, job, queued),
             Input::JobDone { job, .. } => {
                 self.begin(actor, EventKind::JobDone, "job_done", job.into(), cause);
                 let machine = self.world.machine(node);
                 let place = machine.outputs.iter().position(|&(id, ..)| id == job);
-                let (_, is_errand, output) = machine.outputs.remove(place.expect("the job ran"));
-                machine.disk_work.errands_under_way -= u32::from(is_errand);
+                let (_, is_io_task, output) = machine.outputs.remove(place.expect("the job ran"));
+                machine.disk_work.io_tasks_under_way -= u32::from(is_io_task);
                 self.handle(node, || Event::JobDone(output));
             }
         }
@@ -206,16 +211,16 @@ impl Simulation<'_, '_> {
         self.trace_state(node);
     }
 
-    fn start_job(&mut self, node: NodeId, job: u32, parcel: &Parcel) {
+    fn start_job(&mut self, node: NodeId, job: u32, queued: &QueuedEvent) {
         let now = self.world.now;
         let machine = self.world.machine(node);
-        let is_errand = || machine.jobs.iter().any(|it| it.id == job && it.is_errand);
-        let starved = machine.job_stall.filter(|&(_, until)| now < until && !is_errand());
+        let is_io_task = || machine.jobs.iter().any(|it| it.id == job && it.is_io_task);
+        let starved = machine.job_stall.filter(|&(_, until)| now < until && !is_io_task());
         let stall = machine.mount.drive().stall(now).or(starved);
         if let Some((fault, until)) = stall {
-            self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+            self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a job stalled".into());
-            self.world.queue.push(until, parcel.due, parcel.cause);
+            self.world.queue.push(until, queued.due, queued.cause);
         } else {
             self.run_job(node, job);
         }
@@ -227,7 +232,7 @@ impl Simulation<'_, '_> {
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
-        let label = if job.is_errand { "errand" } else { "job" };
+        let label = if job.is_io_task { "io_task" } else { "job" };
         self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
         let output = (job.work)(&mut host);
@@ -235,7 +240,7 @@ impl Simulation<'_, '_> {
 
         let machine = self.world.machine(node);
         machine.job_calls += machine.mount.calls() - calls;
-        machine.outputs.push((id, job.is_errand, output));
+        machine.outputs.push((id, job.is_io_task, output));
         let (at, life) = (machine.mount.now() + job.remaining, machine.life);
         self.world.schedule(at, Due::Inbound(node, Input::JobDone { life, job: id }));
     }
@@ -252,7 +257,7 @@ impl Simulation<'_, '_> {
     fn describe_state(&mut self, node: NodeId) {
         let cut_off = self.world.machine(node).power != Power::Running && !self.world.stopped;
         let Some(mut state) = self.processes.describe(node).filter(|_| !cut_off) else { return };
-        let roles = self.world.vocabulary.spec.roles;
+        let roles = self.world.hooks.spec.roles;
         if !roles.is_empty() {
             let held = roles.iter().copied().filter(|role| self.processes.has_role(node, role));
             state = format!("roles: {}\n{state}", held.collect::<Vec<_>>().join(", "));

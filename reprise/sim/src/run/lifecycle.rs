@@ -1,10 +1,10 @@
 //! Processes starting and dying, and damage to their disks.
 
 use super::Simulation;
-use crate::disk::{Gravity, PowerCut};
+use crate::disk::{Impact, PowerCut};
 use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, Power, Task};
-use crate::{Damage, DamageKind, Dice, Observation, Survival};
+use crate::{Damage, DamageKind, Observation, Rng, Survival};
 use reprise_host::{Host, NodeId, Span};
 use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
 
@@ -16,18 +16,18 @@ const QUICK_EXIT: u64 = 2_000_000;
 impl Simulation<'_, '_> {
     pub(super) fn boot(&mut self, node: NodeId, cause: u64) {
         let now = self.world.now;
-        let mut dice = Dice::new(mix(now, self.world.key(Purpose::Boot, node.0.into())));
+        let mut rng = Rng::new(mix(now, self.world.key(Purpose::Boot, node.0.into())));
         let machine = self.world.machine(node);
         if machine.has_process() || now < machine.restart_at {
             return;
         }
         (machine.power, machine.booted_at) = (Power::Running, now);
-        machine.monotonic.restart(now, dice.log_uniform(0, 1 << 42));
+        machine.monotonic.restart(now, rng.log_uniform(0, 1 << 42));
         let first = machine.life == 0;
 
         self.begin(Actor::Node(node), EventKind::Boot, "boot", 0, (!first).then_some(cause));
         self.world.counts.boots += 1;
-        self.world.survey_soon();
+        self.world.sample_soon();
         self.world.reset_connections(node);
         if !self.observe(Observation::Booting(node)) {
             return;
@@ -46,7 +46,7 @@ impl Simulation<'_, '_> {
     pub(super) fn kill(&mut self, node: NodeId, fault: Option<usize>, cause: u64) {
         let (now, calm_at) = (self.world.now, self.world.calm_at);
         let machine = self.world.machine(node);
-        let doomed = machine.power == Power::Doomed;
+        let is_dying = machine.power == Power::Dying;
         if now < machine.local_time {
             let later = machine.local_time;
             self.world.queue.push(later, Due::Kill { node, fault }, cause);
@@ -55,7 +55,7 @@ impl Simulation<'_, '_> {
         match fault {
             Some(fault) if now < calm_at => self.kill_by_fault(node, fault, cause),
             // A pause may have put the kill off until the calm, but the process is already cut off.
-            _ if doomed => self.exit(node, cause),
+            _ if is_dying => self.exit(node, cause),
             _ => {}
         }
     }
@@ -63,7 +63,7 @@ impl Simulation<'_, '_> {
     fn exit(&mut self, node: NodeId, cause: u64) {
         self.begin(Actor::Node(node), EventKind::Fault, "exit", 0, Some(cause));
         self.world.counts.exits += 1;
-        self.bury(node);
+        self.discard_process(node);
         self.world.reset_connections(node);
         self.world.close_sockets(node);
         let (now, machine) = (self.world.now, self.world.machine(node));
@@ -82,7 +82,7 @@ impl Simulation<'_, '_> {
             _ => None,
         };
         match damage {
-            Some(kind) if self.guard(node, kind) == Survival::Nothing => {
+            Some(kind) if self.fault_budget(node, kind) == Survival::Nothing => {
                 return self.world.withhold(index, node);
             }
             Some(_) => {}
@@ -94,8 +94,8 @@ impl Simulation<'_, '_> {
         let had_process = self.world.machine(node).has_process();
         if had_process {
             self.world.counts.crashes += 1;
-            self.world.counts.crashes_mid_task += u64::from(power == Power::Doomed);
-            self.bury(node);
+            self.world.counts.crashes_mid_task += u64::from(power == Power::Dying);
+            self.discard_process(node);
         }
         let what = if matches!(action, Action::Crash | Action::Upgrade | Action::Downgrade) {
             self.world.machine(node).power = if had_process { Power::Idle } else { power };
@@ -116,10 +116,10 @@ impl Simulation<'_, '_> {
         } else {
             self.world.forget_sockets(node);
         }
-        let restart = self.world.take_hold(index, self.world.now);
+        let restart = self.world.begin_effect(index, self.world.now);
         self.restart_at(node, restart);
 
-        // Checks hear of damage first, so that they never judge a ruined disk as an intact one.
+        // Checks hear of damage first, so that they never check a ruined disk as an intact one.
         if let Some(kind) = damage {
             self.record_damage(node, kind);
         }
@@ -130,7 +130,7 @@ impl Simulation<'_, '_> {
 
     /// Installs another version of the program if the action asks for one that exists, and says so.
     fn change_version(&mut self, node: NodeId, action: &Action) -> Option<String> {
-        let newest = self.world.vocabulary.machines.upgrades;
+        let newest = self.world.hooks.machines.upgrades;
         let version = &mut self.world.machine(node).version;
         *version = match action {
             Action::Upgrade if *version < newest => *version + 1,
@@ -147,7 +147,7 @@ impl Simulation<'_, '_> {
             let machine = world.machine(node);
             let is_behind = std::mem::replace(&mut machine.version, latest) < latest;
             if is_behind && machine.power == Power::Running {
-                world.doom(node, || format!("{node} is stopped, to finish the upgrade"));
+                world.mark_dying(node, || format!("{node} is stopped, to finish the upgrade"));
                 world.schedule(world.now, Due::Kill { node, fault: None });
             }
         }
@@ -155,7 +155,7 @@ impl Simulation<'_, '_> {
 
     /// Says what that did, if anything.
     fn cut_power(&mut self, node: NodeId, index: usize, had_process: bool) -> Option<String> {
-        let mut dice = self.world.fault_dice(index, node, 3);
+        let mut rng = self.world.fault_rng(index, node, 3);
         let initial_disk = self.world.initial_disk(node);
         let (state, machine) =
             (&mut self.world.faults[index], &mut self.world.machines[node.index()]);
@@ -181,9 +181,9 @@ impl Simulation<'_, '_> {
                     keeps: &state.fault.keeps,
                     met,
                     count: 0,
-                    promises: self.world.physics.disk_promises,
+                    promises: self.world.sim_settings.disk_promises,
                 };
-                let harmed = files.lose_power(&mut cut, &mut dice);
+                let harmed = files.lose_power(&mut cut, &mut rng);
                 for (file, call, fate) in cut.met.unwrap_or_default() {
                     let change = UnsyncedChange { fault: index, file, call, fate };
                     self.world.recorder.note(|| Effect::Unsynced(change));
@@ -197,14 +197,14 @@ impl Simulation<'_, '_> {
 
     /// A job that is pending when its process dies was partly done: run it up to some disk call.
     fn interrupt_job(&mut self, node: NodeId, fault: usize) {
-        let (now, mut dice) = (self.world.now, self.world.fault_dice(fault, node, 4));
+        let (now, mut rng) = (self.world.now, self.world.fault_rng(fault, node, 4));
         let machine = self.world.machine(node);
-        let Some(id) = dice.pick(&machine.jobs).map(|job| job.id) else { return };
+        let Some(id) = rng.pick(&machine.jobs).map(|job| job.id) else { return };
         let mut drive = machine.mount.drive();
         if machine.power == Power::Running && drive.stall(now).is_none() {
-            drive.orders.dies_within = Some(match dice.percent(60) {
-                true => (Gravity::Milestone, dice.log_uniform(0, 7) as u32),
-                false => (Gravity::Write, dice.log_uniform(1, 300) as u32),
+            drive.instructions.dies_within = Some(match rng.percent(60) {
+                true => (Impact::SyncOrRename, rng.log_uniform(0, 7) as u32),
+                false => (Impact::Write, rng.log_uniform(1, 300) as u32),
             });
             drop(drive);
             self.run_job(node, id);
@@ -212,10 +212,10 @@ impl Simulation<'_, '_> {
     }
 
     /// The process is dropped last, when nothing that its destructors do can reach the disk.
-    fn bury(&mut self, node: NodeId) {
+    fn discard_process(&mut self, node: NodeId) {
         let now = self.world.now;
-        self.world.machine(node).bury(now);
-        self.world.snuff_fuses(node);
+        self.world.machine(node).discard_process(now);
+        self.world.cancel_countdowns(node);
         self.world.orphan_connections(node);
         self.processes.kill(node);
     }
@@ -238,14 +238,14 @@ impl Simulation<'_, '_> {
     pub(super) fn damage(&mut self, fault: usize, node: NodeId, cause: u64) {
         let rot = self.world.faults[fault].fault.action == Action::BitRot;
         let stray_write = self.world.machine(node).stray_write.take_if(|_| !rot);
-        if self.guard(node, DamageKind::Corruption) == Survival::Nothing {
+        if self.fault_budget(node, DamageKind::Corruption) == Survival::Nothing {
             return self.world.withhold(fault, node);
         }
-        let mut dice = self.world.fault_dice(fault, node, 5);
+        let mut rng = self.world.fault_rng(fault, node, 5);
         let mut drive = self.world.machine(node).mount.drive();
         let what = match rot {
-            true => drive.files.rot(&mut dice),
-            false => stray_write.and_then(|write| drive.files.misdirect(&write, &mut dice)),
+            true => drive.files.rot(&mut rng),
+            false => stray_write.and_then(|write| drive.files.misdirect(&write, &mut rng)),
         };
         drop(drive);
         if let Some(what) = what {
@@ -257,14 +257,14 @@ impl Simulation<'_, '_> {
     }
 
     /// What the system would claim after this damage too.
-    fn guard(&self, node: NodeId, kind: DamageKind) -> Survival {
+    fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
         let damage = Damage { node, kind, at: Span::micros(self.world.now) };
-        (self.world.vocabulary.survives)(&[&self.world.damage[..], &[damage]].concat())
+        (self.world.hooks.survives)(&[&self.world.damage[..], &[damage]].concat())
     }
 
     fn record_damage(&mut self, node: NodeId, kind: DamageKind) {
         let damage = Damage { node, kind, at: Span::micros(self.world.now) };
-        self.world.survival = self.guard(node, kind);
+        self.world.survival = self.fault_budget(node, kind);
         self.world.damage.push(damage);
         self.observe(Observation::Damaged(damage));
     }

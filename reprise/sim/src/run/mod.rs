@@ -14,8 +14,8 @@ use crate::clock::true_wall_time;
 use crate::disk::Holders;
 use crate::luck::{Purpose, mix};
 use crate::validate::validate;
-use crate::world::{Answers, Due, Flow, NodeSet, Outgoing, Parcel, Vocabulary, World};
-use crate::{ClientEvent, Inspector, Observation, Reaches, Setup, System, Watcher, catalog};
+use crate::world::{Due, Flow, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World};
+use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
 use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
 use std::collections::BTreeMap;
@@ -38,17 +38,19 @@ pub(crate) fn run_in<S: System>(
     watcher: &mut dyn Watcher,
 ) -> Result<Outcome, PlanError> {
     let settings = validate(plan, catalog)?;
-    if S::REACHES == Reaches::Trapped {
+    if S::OS_CALLS == OsCalls::Forbidden {
         return run_valid::<S>(catalog, plan, &settings, watcher, None);
     }
-    let advice = "its reaches are answered, so it runs only in a build that `reprise` has made";
-    let stand_in = watcher.stand_in().ok_or_else(|| PlanError::new("system", advice))?;
-    stand_in.begin_run();
+    let advice =
+        "it simulates OS clock and entropy calls, so run it through `reprise` or `reprise::test`";
+    let os_shim = watcher.os_shim().ok_or_else(|| PlanError::new("system", advice))?;
+    os_shim.begin_run();
     // These two last until the first event, for `System::new`.
-    stand_in.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
-    stand_in.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
-    let outcome = run_valid::<S>(catalog, plan, &settings, watcher, Some(Answers::new(stand_in)));
-    stand_in.end_run();
+    os_shim.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
+    os_shim.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
+    let outcome =
+        run_valid::<S>(catalog, plan, &settings, watcher, Some(SimulatedOs::new(os_shim)));
+    os_shim.end_run();
     outcome
 }
 
@@ -57,7 +59,7 @@ fn run_valid<S: System>(
     plan: &Plan,
     settings: &BTreeMap<String, u64>,
     watcher: &mut dyn Watcher,
-    answers: Option<Box<Answers>>,
+    os_calls: Option<Box<SimulatedOs>>,
 ) -> Result<Outcome, PlanError> {
     let mut system = S::new(&Setup {
         settings,
@@ -67,15 +69,15 @@ fn run_valid<S: System>(
     })?;
     let mut processes =
         ProcessTable::<S, _>::new(system.booter(), catalog.nodes + S::machines().client_machines);
-    let mut world = World::new(plan, catalog, settings, Vocabulary::of::<S>(), watcher);
-    world.recorder.answers = answers;
+    let mut world = World::new(plan, catalog, settings, SystemHooks::of::<S>(), watcher);
+    world.recorder.os_calls = os_calls;
     let mut outcome = simulate(world, &mut system, &mut processes);
     system.stats(&mut outcome.stats);
     Ok(outcome)
 }
 
 fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Processes) -> Outcome {
-    let arrivals = Arrivals::new(world.plan, world.vocabulary.spec.operations);
+    let arrivals = Arrivals::new(world.plan, world.hooks.spec.operations);
     let states = vec![None; world.machines.len()];
     let mut simulation =
         Simulation { world, checks, processes, arrivals, holders: BTreeMap::new(), states };
@@ -105,19 +107,19 @@ impl Simulation<'_, '_> {
         self.drive(ClientEvent::Start);
         (0..self.arrivals.source_count()).for_each(|source| self.schedule_arrival(source));
 
-        let mut parcel = Parcel::new(Due::End);
+        let mut queued = QueuedEvent::new(Due::End);
         while !self.world.stopped {
             self.trace_disks();
             self.world.recorder.end();
-            self.world.now = self.world.queue.pop(&mut parcel);
-            match parcel.due {
-                Due::Inbound(node, input) => self.reach_machine(node, input, &mut parcel),
-                Due::SyncEnds { .. } => self.end_sync(&mut parcel),
-                Due::Segment { socket, .. } => self.deliver_segment(socket, &mut parcel),
-                Due::SocketChanged(socket) => self.tell_owner(socket, Flow::Close, &mut parcel),
+            self.world.now = self.world.queue.pop(&mut queued);
+            match queued.due {
+                Due::Inbound(node, input) => self.deliver_to_machine(node, input, &mut queued),
+                Due::SyncEnds { .. } => self.end_sync(&mut queued),
+                Due::Segment { socket, .. } => self.deliver_segment(socket, &mut queued),
+                Due::SocketChanged(socket) => self.tell_owner(socket, Flow::Close, &mut queued),
                 Due::Arrival { source } => self.arrive(source),
                 Due::Downstream { client, conn, flow } => {
-                    self.reach_client(client, conn, flow, &parcel)
+                    self.deliver_to_client(client, conn, flow, &queued)
                 }
                 Due::ClientTimer(token) => {
                     self.begin(
@@ -125,27 +127,28 @@ impl Simulation<'_, '_> {
                         EventKind::Timer,
                         "client_timer",
                         token,
-                        Some(parcel.cause),
+                        Some(queued.cause),
                     );
                     self.drive(ClientEvent::Timer(token));
                 }
                 Due::End if self.postpone_end() => {}
                 Due::End => return self.finish(),
-                _ => self.handle_rare(&parcel),
+                _ => self.handle_rare(&queued),
             }
             self.world.report_margins();
-            if self.world.now >= self.world.next_survey {
-                let (processes, names) = (&*self.processes, self.world.vocabulary.spec.roles);
-                self.world
-                    .survey(|node| processes.roles(node, names), &|it| processes.describe(it));
+            if self.world.now >= self.world.next_sample {
+                let (processes, names) = (&*self.processes, self.world.hooks.spec.roles);
+                self.world.sample_nodes(|node| processes.roles(node, names), &|it| {
+                    processes.describe(it)
+                });
             }
         }
     }
 
     #[inline(never)]
-    fn handle_rare(&mut self, parcel: &Parcel) {
+    fn handle_rare(&mut self, queued: &QueuedEvent) {
         let calm = self.world.now >= self.world.calm_at;
-        match parcel.due {
+        match queued.due {
             Due::Luck(luck) => self.world.set_luck(luck),
             Due::Departure(from, outgoing) => {
                 if matches!(outgoing, Outgoing::Message(to) if self.world.link_is_faulty(from, to))
@@ -154,39 +157,39 @@ impl Simulation<'_, '_> {
                         Actor::World,
                         EventKind::Fault,
                         "late_message",
-                        parcel.digest,
-                        Some(parcel.cause),
+                        queued.digest,
+                        Some(queued.cause),
                     );
                 }
-                self.world.depart(from, outgoing, parcel);
+                self.world.depart(from, outgoing, queued);
             }
             Due::Remember { fault } => self.remember_disks(fault),
             Due::Arm { fault } => self.world.arm(fault),
-            Due::Strike { fault } => self.strike(fault, parcel.cause),
+            Due::FiredFault { fault } => self.strike(fault, queued.cause),
             Due::Land { fault, node } if self.world.stop_waiting(fault, node) => {
-                self.begin_fault(Actor::Node(node), fault, Some(parcel.cause));
+                self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
                 self.world.land(fault, node);
             }
             Due::Lift { fault } => {
-                self.begin_fault(Actor::World, fault, Some(parcel.cause));
+                self.begin_fault(Actor::World, fault, Some(queued.cause));
                 self.world.lift(fault);
             }
-            Due::Kill { node, fault } => self.kill(node, fault, parcel.cause),
-            Due::Damage { fault, node } if !calm => self.damage(fault, node, parcel.cause),
-            Due::Retune(node) => {
+            Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
+            Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),
+            Due::AdjustClocks(node) => {
                 self.begin(Actor::Node(node), EventKind::Fault, "time_sync", 0, None);
-                self.world.retune(node);
+                self.world.adjust_clocks(node);
             }
             Due::Calm => {
                 self.begin(Actor::World, EventKind::Phase, "calm", 0, None);
                 self.world.calm();
-                if self.world.vocabulary.machines.finish_upgrades {
+                if self.world.hooks.machines.finish_upgrades {
                     self.finish_upgrades();
                 }
                 self.drive(ClientEvent::Calm);
             }
-            Due::Directed(step) => self.arrive_directed(step, parcel.cause),
-            Due::Boot(node) => self.boot(node, parcel.cause),
+            Due::Directed(step) => self.arrive_directed(step, queued.cause),
+            Due::Boot(node) => self.boot(node, queued.cause),
             Due::Keepalive(socket) => self.world.probe(socket),
             Due::Wake(node) => self.wake(node),
             _ => {}
@@ -204,14 +207,14 @@ impl Simulation<'_, '_> {
     ) {
         self.trace_disks();
         self.world.recorder.begin(self.world.now, actor, kind, label, content, cause);
-        if self.world.recorder.answers.is_some() {
+        if self.world.recorder.os_calls.is_some() {
             self.world.offer(actor);
         }
     }
 
     fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {
         self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0, cause);
-        self.world.survey_soon();
+        self.world.sample_soon();
     }
 
     /// Even an unreported violation ends the run here, since the clients may have dropped the event.
@@ -249,25 +252,25 @@ impl Simulation<'_, '_> {
 
     fn arrive(&mut self, source: usize) {
         let arrival = self.arrivals.take(source);
-        let label = self.world.vocabulary.spec.operations[arrival.operation];
-        let content = arrival.dice.clone().roll() ^ arrival.operation as u64;
+        let label = self.world.hooks.spec.operations[arrival.operation];
+        let content = arrival.rng.clone().next_u64() ^ arrival.operation as u64;
         self.begin(Actor::Client(arrival.client), EventKind::Arrival, label, content, None);
         self.world.counts.arrivals += 1;
         self.drive(ClientEvent::Arrival(arrival));
         self.schedule_arrival(source);
     }
 
-    fn reach_client(&mut self, client: u32, conn: u32, flow: Flow, parcel: &Parcel) {
+    fn deliver_to_client(&mut self, client: u32, conn: u32, flow: Flow, queued: &QueuedEvent) {
         let Some(node) = self.world.reaches_client(conn, flow) else { return };
-        let (conn, bytes) = (ConnId(conn.into()), &*parcel.bytes);
+        let (conn, bytes) = (ConnId(conn.into()), &*queued.bytes);
         self.begin(
             Actor::Client(client),
             EventKind::Connection,
             flow.label(),
-            parcel.digest ^ conn.0,
-            Some(parcel.cause),
+            queued.digest ^ conn.0,
+            Some(queued.cause),
         );
-        self.describe_stream(Actor::Node(node), parcel);
+        self.describe_stream(Actor::Node(node), queued);
         self.drive(match flow {
             Flow::Close => ClientEvent::Closed(conn),
             _ => ClientEvent::Received { conn, bytes },
@@ -275,12 +278,12 @@ impl Simulation<'_, '_> {
     }
 
     #[inline]
-    fn describe_stream(&mut self, from: Actor, parcel: &Parcel) {
-        let describe = self.world.vocabulary.describe_stream;
+    fn describe_stream(&mut self, from: Actor, queued: &QueuedEvent) {
+        let describe = self.world.hooks.describe_stream;
         self.world.recorder.describe(|event| {
             event.from = Some(from);
-            if !parcel.bytes.is_empty() {
-                event.detail = describe(&parcel.bytes);
+            if !queued.bytes.is_empty() {
+                event.detail = describe(&queued.bytes);
             }
         });
     }
@@ -310,9 +313,12 @@ impl Simulation<'_, '_> {
         self.trace_disks();
         let mut world = self.world;
         world.recorder.end();
-        let (bursts, spells) = self.arrivals.bursts_and_spells(world.now);
-        let stats =
-            world.counts.by_name().into_iter().chain([("bursts", bursts), ("spells", spells)]);
+        let (bursts, load_windows) = self.arrivals.bursts_and_windows(world.now);
+        let stats = world
+            .counts
+            .by_name()
+            .into_iter()
+            .chain([("bursts", bursts), ("load_windows", load_windows)]);
         let probes = world.sites.probes.iter();
         let last_hits =
             probes.clone().map(|probe| (probe.hits > 0).then_some(Span::micros(probe.last_hit)));

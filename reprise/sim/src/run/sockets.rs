@@ -3,45 +3,45 @@
 use super::Simulation;
 use crate::ClientEvent;
 use crate::digest::hash_bytes;
-use crate::world::{Context, Delivery, Due, Flow, Input, Parcel, Task, conn_of};
+use crate::world::{Context, Delivery, Due, Flow, Input, QueuedEvent, Task, conn_of};
 use reprise_host::{Event, NodeId, SocketId};
 use reprise_plan::{Actor, EventKind};
 
 impl Simulation<'_, '_> {
     #[inline(never)]
-    pub(super) fn deliver_segment(&mut self, sender: SocketId, parcel: &mut Parcel) {
-        match self.world.deliver(sender, &mut parcel.bytes) {
+    pub(super) fn deliver_segment(&mut self, sender: SocketId, queued: &mut QueuedEvent) {
+        match self.world.deliver(sender, &mut queued.bytes) {
             Delivery::Nothing => {}
             Delivery::Held(fault) => {
-                self.begin_fault(Actor::World, fault, Some(parcel.cause));
+                self.begin_fault(Actor::World, fault, Some(queued.cause));
                 let (from, to) = self.world.parties(sender);
                 let to = to.expect("a socket that sends has a peer");
                 self.world
                     .took_effect(fault, || format!("a packet from {from} to {to} was held up"));
             }
-            Delivery::Changed(socket, flow) => self.tell_owner(socket, flow, parcel),
+            Delivery::Changed(socket, flow) => self.tell_owner(socket, flow, queued),
         }
     }
 
-    pub(super) fn tell_owner(&mut self, socket: SocketId, flow: Flow, parcel: &mut Parcel) {
+    pub(super) fn tell_owner(&mut self, socket: SocketId, flow: Flow, queued: &mut QueuedEvent) {
         if !self.world.is_open(socket) {
             return;
         }
         match self.world.parties(socket).0 {
             Actor::Node(node) => {
                 let input = Input::Socket { socket, flow };
-                parcel.due = Due::Inbound(node, input);
-                self.reach_machine(node, input, parcel);
+                queued.due = Due::Inbound(node, input);
+                self.deliver_to_machine(node, input, queued);
             }
             client => {
-                let Some(flow) = self.world.next_socket_event(socket, &mut parcel.bytes) else {
+                let Some(flow) = self.world.next_socket_event(socket, &mut queued.bytes) else {
                     return;
                 };
-                self.begin_socket_event(client, socket, flow, parcel);
+                self.begin_socket_event(client, socket, flow, queued);
                 let conn = conn_of(socket);
                 self.drive(match flow {
                     Flow::Close => ClientEvent::Closed(conn),
-                    _ => ClientEvent::Received { conn, bytes: &parcel.bytes },
+                    _ => ClientEvent::Received { conn, bytes: &queued.bytes },
                 });
             }
         }
@@ -53,17 +53,17 @@ impl Simulation<'_, '_> {
         node: NodeId,
         socket: SocketId,
         flow: Flow,
-        parcel: &mut Parcel,
+        queued: &mut QueuedEvent,
     ) {
         if self.world.is_open(socket) && self.world.is_polled(socket) {
-            self.begin_socket_event(Actor::Node(node), socket, flow, parcel);
+            self.begin_socket_event(Actor::Node(node), socket, flow, queued);
             let mut host = Context::enter(&mut self.world, self.checks, node, Task::Handler);
             self.processes.running(node).socket_ready(&mut host, socket);
             host.leave();
             self.trace_state(node);
-        } else if let Some(flow) = self.world.next_socket_event(socket, &mut parcel.bytes) {
-            self.begin_socket_event(Actor::Node(node), socket, flow, parcel);
-            let (conn, bytes) = (conn_of(socket), &*parcel.bytes);
+        } else if let Some(flow) = self.world.next_socket_event(socket, &mut queued.bytes) {
+            self.begin_socket_event(Actor::Node(node), socket, flow, queued);
+            let (conn, bytes) = (conn_of(socket), &*queued.bytes);
             self.handle(node, || match flow {
                 Flow::Open => Event::Opened(conn),
                 Flow::Close => Event::Closed(conn),
@@ -72,14 +72,20 @@ impl Simulation<'_, '_> {
         }
     }
 
-    fn begin_socket_event(&mut self, owner: Actor, id: SocketId, flow: Flow, parcel: &mut Parcel) {
+    fn begin_socket_event(
+        &mut self,
+        owner: Actor,
+        id: SocketId,
+        flow: Flow,
+        queued: &mut QueuedEvent,
+    ) {
         if flow != Flow::Bytes {
-            parcel.bytes.clear();
+            queued.bytes.clear();
         }
-        let content = hash_bytes(&parcel.bytes) ^ u64::from(id.0) << 3 ^ flow as u64;
-        self.begin(owner, EventKind::Connection, flow.label(), content, Some(parcel.cause));
+        let content = hash_bytes(&queued.bytes) ^ u64::from(id.0) << 3 ^ flow as u64;
+        self.begin(owner, EventKind::Connection, flow.label(), content, Some(queued.cause));
         if let (_, Some(peer)) = self.world.parties(id) {
-            self.describe_stream(peer, parcel);
+            self.describe_stream(peer, queued);
         }
     }
 }

@@ -5,7 +5,7 @@ use super::tcp::{conn_of, socket_of};
 use super::{Due, Flow, World};
 use crate::digest::hash_bytes;
 use crate::luck::Purpose;
-use crate::{Answer, Clients, Dice, Directed};
+use crate::{Answer, Clients, Directed, Rng};
 use reprise_host::{ConnId, NodeId, Party, SocketId, Span};
 use reprise_plan::{Actor, Effect};
 use std::fmt;
@@ -17,7 +17,7 @@ impl Clients for World<'_> {
     fn connect(&mut self, client: u32, node: NodeId) -> ConnId {
         let word = u64::from(client) << 8 | u64::from(node.0);
         self.recorder.call(b'o', word, || format!("c{client} connects to {node}"));
-        match self.vocabulary.machines.client_ports.get(node.index()) {
+        match self.hooks.machines.client_ports.get(node.index()) {
             Some(&port) => self.connect_for_events(Party::Client(client), node, port),
             None => ConnId(self.open_connection(client, node).into()),
         }
@@ -49,16 +49,16 @@ impl Clients for World<'_> {
         self.schedule(self.now.saturating_add(after.as_micros()), Due::ClientTimer(token));
     }
 
-    fn dice(&mut self, client: u32) -> Dice {
+    fn rng(&mut self, client: u32) -> Rng {
         let key = self.key(Purpose::Client, client.into());
         let bits = self.client_draws[client as usize % LUCK_SLOTS].next(key, self.now);
         self.recorder.call(b'r', bits, || format!("c{client} draws {bits:016x}"));
-        Dice::new(bits)
+        Rng::new(bits)
     }
 
     #[inline]
     fn answered(&mut self, answer: Answer) {
-        if self.is_surveyed() {
+        if self.is_sampled() {
             self.recorder.watcher.answered(answer);
         }
         if let Some(Directed::Write { key, .. }) = answer.directed {
@@ -97,7 +97,7 @@ impl World<'_> {
     #[inline]
     pub(super) fn note_stream(&mut self, to: Actor, conn: ConnId, digest: u64, bytes: &[u8]) {
         self.recorder.digest.add(digest ^ conn.0);
-        let describe = self.vocabulary.describe_stream;
+        let describe = self.hooks.describe_stream;
         self.recorder.sent(to, bytes, || (Flow::Bytes.label(), describe(bytes)));
     }
 }

@@ -2,7 +2,7 @@
 
 use super::clients::LUCK_SLOTS;
 use super::{Due, Flow, Input, Power, World};
-use crate::Dice;
+use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::luck::{Draws, Purpose};
 use reprise_host::NodeId;
@@ -148,13 +148,13 @@ impl World<'_> {
         }
         let leaves = self.now.max(cut_off_until);
         let mut arrival =
-            last_arrival[direction as usize].max(leaves + self.physics.network.draw(bits));
+            last_arrival[direction as usize].max(leaves + self.sim_settings.network.draw(bits));
 
-        let mut dice = Dice::new(bits);
-        if bytes.len() > 1 && dice.percent(self.physics.stream_split_percent) {
-            let (first, rest) = bytes.split_at(dice.between(1, bytes.len() as u64 - 1) as usize);
+        let mut rng = Rng::new(bits);
+        if bytes.len() > 1 && rng.percent(self.sim_settings.stream_split_percent) {
+            let (first, rest) = bytes.split_at(rng.between(1, bytes.len() as u64 - 1) as usize);
             self.queue.push_bytes(arrival, due, cause, hash_bytes(first), first);
-            arrival += self.physics.network.draw(dice.roll());
+            arrival += self.sim_settings.network.draw(rng.next_u64());
             self.queue.push_bytes(arrival, due, cause, hash_bytes(rest), rest);
         } else {
             self.queue.push_bytes(arrival, due, cause, digest, bytes);

@@ -5,7 +5,7 @@
 
 use super::{Due, NodeSet, World};
 use crate::luck::{Draws, Purpose};
-use crate::{Dice, Directed};
+use crate::{Directed, Rng};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Action, ReadAfterWrite, Window};
 
@@ -56,9 +56,9 @@ impl World<'_> {
             return;
         }
         for (index, fault) in self.plan.faults.iter().enumerate() {
-            let mut dice = self.fault_dice(index, NodeId(0), Purpose::Directed as u64);
-            let at = fault.at.as_micros().saturating_sub(dice.log_uniform(LEAD.0, LEAD.1));
-            if fault.on.is_none() && at > self.now && dice.percent(50) {
+            let mut rng = self.fault_rng(index, NodeId(0), Purpose::Directed as u64);
+            let at = fault.at.as_micros().saturating_sub(rng.log_uniform(LEAD.0, LEAD.1));
+            if fault.on.is_none() && at > self.now && rng.percent(50) {
                 self.schedule(at, Due::Directed(Step::Write));
             }
         }
@@ -78,7 +78,7 @@ impl World<'_> {
             _ => {}
         }
         let nodes: Vec<NodeId> = nodes.iter().collect();
-        if let Some(&node) = self.directed_dice().pick(&nodes) {
+        if let Some(&node) = self.directed_rng().pick(&nodes) {
             self.write_through(node);
         }
     }
@@ -114,7 +114,7 @@ impl World<'_> {
     }
 
     /// Takes a step, and gives the operation that arrives now, if there is one.
-    pub fn take_step(&mut self, step: Step) -> Option<(Directed, Dice)> {
+    pub fn take_step(&mut self, step: Step) -> Option<(Directed, Rng)> {
         let (now, director) = (self.now, self.director.as_mut()?);
         let Director { load, latest: (writer, _), .. } = **director;
         if now >= self.calm_at {
@@ -127,15 +127,15 @@ impl World<'_> {
                 };
                 let is_wanted = now >= load.from.as_micros()
                     && self.plan.workload.only_during.as_ref().is_none_or(is_open);
-                return is_wanted.then(|| (directed, self.directed_dice()));
+                return is_wanted.then(|| (directed, self.directed_rng()));
             }
             Step::Write => self.write_through(writer),
             Step::RepeatWrite if director.writes_until <= Some(now) => director.writes_until = None,
             Step::RepeatWrite => {
-                let mut dice = self.directed_dice();
-                let any = NodeId(dice.below(self.machines.len() as u64) as u8);
-                let node = if dice.percent(40) { writer } else { any };
-                self.issue(Directed::Write { node, key: dice.below(load.keys.into()) as u32 });
+                let mut rng = self.directed_rng();
+                let any = NodeId(rng.below(self.machines.len() as u64) as u8);
+                let node = if rng.percent(40) { writer } else { any };
+                self.issue(Directed::Write { node, key: rng.below(load.keys.into()) as u32 });
                 self.schedule_periodic(load.write_every, step);
             }
             Step::Poll => {
@@ -161,7 +161,7 @@ impl World<'_> {
 
     fn write_through(&mut self, node: NodeId) {
         let Some(keys) = self.director.as_ref().map(|it| it.load.keys) else { return };
-        let key = self.directed_dice().below(keys.into()) as u32;
+        let key = self.directed_rng().below(keys.into()) as u32;
         self.issue(Directed::Write { node, key });
         self.keep_writing();
     }
@@ -190,8 +190,8 @@ impl World<'_> {
         self.schedule((self.now + 1).next_multiple_of(every.as_micros()), Due::Directed(step));
     }
 
-    fn directed_dice(&mut self) -> Dice {
+    fn directed_rng(&mut self) -> Rng {
         let (key, now) = (self.key(Purpose::Directed, 0), self.now);
-        Dice::new(self.director.as_mut().map_or(0, |it| it.draws.next(key, now)))
+        Rng::new(self.director.as_mut().map_or(0, |it| it.draws.next(key, now)))
     }
 }

@@ -18,7 +18,7 @@ pub(crate) enum Due {
     Arm {
         fault: usize,
     },
-    Strike {
+    FiredFault {
         fault: usize,
     },
     /// A fault stops waiting for a chance to land inside a handler.
@@ -39,7 +39,7 @@ pub(crate) enum Due {
         node: NodeId,
     },
     /// Clock faults that had to wait take effect.
-    Retune(NodeId),
+    AdjustClocks(NodeId),
     Calm,
     End,
 
@@ -119,10 +119,10 @@ impl Due {
             Due::Departure(node, _) => (1, node.0.into()),
             Due::Kill { node, .. } | Due::Damage { node, .. } => (2, node.0.into()),
             Due::Lift { .. } => (3, 0),
-            Due::Remember { .. } | Due::Arm { .. } | Due::Strike { .. } | Due::Land { .. } => {
+            Due::Remember { .. } | Due::Arm { .. } | Due::FiredFault { .. } | Due::Land { .. } => {
                 (4, 0)
             }
-            Due::Retune(node) => (5, node.0.into()),
+            Due::AdjustClocks(node) => (5, node.0.into()),
             Due::Calm => (6, 0),
             Due::Boot(node) => (7, node.0.into()),
             Due::Wake(node) => (8, node.0.into()),

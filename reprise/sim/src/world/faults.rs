@@ -2,7 +2,7 @@
 
 use super::targets::{Aim, mentions_role};
 use super::{Due, Input, NodeSet, Power, World};
-use crate::Dice;
+use crate::Rng;
 use crate::catalog::site_number;
 use crate::digest::hash_bytes;
 use crate::disk::FileSystem;
@@ -74,8 +74,8 @@ impl<'a> FaultState<'a> {
 
     /// This fault's luck for one occasion, given that occasion's own random bits.
     #[inline]
-    pub(super) fn dice_for(&self, occasion: u64) -> Dice {
-        Dice::new(mix(self.key, occasion))
+    pub(super) fn rng_for(&self, occasion: u64) -> Rng {
+        Rng::new(mix(self.key, occasion))
     }
 }
 
@@ -98,20 +98,19 @@ impl World<'_> {
             }
             let due = match fault.on {
                 Some(_) => Due::Arm { fault: index },
-                None => Due::Strike { fault: index },
+                None => Due::FiredFault { fault: index },
             };
             self.schedule(fault.at.as_micros(), due);
         }
-        self.foretell_kills();
+        self.predict_kills();
     }
 
     fn is_in_time(&self, fault: &Fault) -> bool {
-        (self.plan.starts_at + self.vocabulary.machines.warm_up..self.plan.calm_at)
-            .contains(&fault.at)
+        (self.plan.starts_at + self.hooks.machines.warm_up..self.plan.calm_at).contains(&fault.at)
     }
 
     /// Works out when each node is next certain to be killed.
-    fn foretell_kills(&mut self) {
+    fn predict_kills(&mut self) {
         for node in self.nodes() {
             let certain = self.faults.iter().filter(|state| {
                 kills_in_place(&state.fault.action)
@@ -124,7 +123,7 @@ impl World<'_> {
             let killed_at = certain.map(|state| state.fault.at.as_micros()).min();
             let machine = self.machine(node);
             machine.killed_at = killed_at;
-            machine.mount.drive().orders.killed_at = killed_at;
+            machine.mount.drive().instructions.killed_at = killed_at;
         }
     }
 
@@ -137,8 +136,8 @@ impl World<'_> {
     }
 
     /// A fault's own luck for what it does to one node. `aspect` tells its decisions apart.
-    pub fn fault_dice(&self, fault: usize, node: NodeId, aspect: u64) -> Dice {
-        self.faults[fault].dice_for(self.key(Purpose::Fault, aspect << 8 | u64::from(node.0)))
+    pub fn fault_rng(&self, fault: usize, node: NodeId, aspect: u64) -> Rng {
+        self.faults[fault].rng_for(self.key(Purpose::Fault, aspect << 8 | u64::from(node.0)))
     }
 
     /// When a fault that takes hold at `from` lets go.
@@ -147,7 +146,7 @@ impl World<'_> {
     }
 
     /// A kill or a pause takes hold at `from`, perhaps long after its strike. Gives its true end.
-    pub fn take_hold(&mut self, fault: usize, from: u64) -> u64 {
+    pub fn begin_effect(&mut self, fault: usize, from: u64) -> u64 {
         let end = self.fault_end(fault, from);
         self.faults[fault].until = self.faults[fault].until.max(end);
         end
@@ -177,7 +176,7 @@ impl World<'_> {
     /// Starts a fault. `holders` gives the nodes that have a role.
     pub fn strike(&mut self, index: usize, holders: &dyn Fn(&str) -> NodeSet) {
         let (now, fault) = (self.now, self.faults[index].fault);
-        let preference = |node: &NodeId| self.fault_dice(index, *node, 0).roll();
+        let preference = |node: &NodeId| self.fault_rng(index, *node, 0).next_u64();
         let aim = Aim {
             everyone: self.nodes().collect(),
             prober: self.faults[index].prober,
@@ -191,8 +190,7 @@ impl World<'_> {
 
         let until = self.fault_end(index, now);
         let has = |role: &&&str| nodes.only().is_some_and(|node| holders(role).contains(node));
-        let roles =
-            self.vocabulary.spec.roles.iter().filter(has).map(|&role| role.into()).collect();
+        let roles = self.hooks.spec.roles.iter().filter(has).map(|&role| role.into()).collect();
         let state = &mut self.faults[index];
         (state.nodes, state.from, state.until) = (nodes, now, until);
         state.effect.struck = Some(Span::micros(now));
@@ -207,12 +205,12 @@ impl World<'_> {
         if state.active {
             self.schedule(until, Due::Lift { fault: index });
         }
-        self.afflict_links(index, far_side);
+        self.apply_to_links(index, far_side);
         for node in nodes.without(self.faults[index].done).iter() {
             self.strike_node(index, node);
         }
         if kills_in_place(&fault.action) {
-            self.foretell_kills();
+            self.predict_kills();
         }
         self.direct_after_strike(index);
     }
@@ -228,7 +226,7 @@ impl World<'_> {
         }
         match fault.action {
             Action::Crash | Action::PowerLoss | Action::Pause | Action::Suspend => {
-                let waits = self.lie_in_wait(index, node);
+                let waits = self.defer_into_handler(index, node);
                 if !waits {
                     self.land(index, node);
                 }
@@ -256,7 +254,7 @@ impl World<'_> {
             Action::MisdirectedWrite => mount.drive().condition.misdirecting = Some(index),
             Action::BitRot => self.schedule(self.now, Due::Damage { fault: index, node }),
             Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
-                self.retune(node);
+                self.adjust_clocks(node);
             }
             Action::Terminate => {
                 let life = self.machine(node).life;
@@ -283,7 +281,7 @@ impl World<'_> {
 
     /// Pauses or suspends a process, and returns when it wakes.
     pub(super) fn freeze(&mut self, fault: usize, node: NodeId, from: u64) -> Option<u64> {
-        let until = self.take_hold(fault, from);
+        let until = self.begin_effect(fault, from);
         let suspend = self.faults[fault].fault.action == Action::Suspend;
         let still_from = self.machine(node).local_time.max(from);
         if self.machine(node).power != Power::Running || until == from {
@@ -311,7 +309,7 @@ impl World<'_> {
                 Action::ClockOffset { .. }
                 | Action::ClockDrift { .. }
                 | Action::ClockBreak { .. } => {
-                    self.retune(node);
+                    self.adjust_clocks(node);
                 }
                 Action::Preempt { .. } | Action::ThreadStall { .. } => {
                     self.end_preempting(index, node)
@@ -327,10 +325,10 @@ impl World<'_> {
         self.sites.disarm();
         for node in self.nodes() {
             let machine = self.machine(node);
-            machine.fuses.clear();
+            machine.countdowns.clear();
             let mut drive = machine.mount.drive();
-            drive.orders.calls_left = None;
-            drive.orders.awaited_call = None;
+            drive.instructions.calls_left = None;
+            drive.instructions.awaited_call = None;
             (drive.condition.failing_sync, drive.condition.misdirecting) = (None, None);
             (drive.condition.failing_read, drive.condition.failing_write) = (None, None);
         }

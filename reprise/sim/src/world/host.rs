@@ -2,14 +2,14 @@
 
 use super::connections::Direction;
 use super::machine::PendingJob;
-use super::network::Letter;
+use super::network::OutgoingMessage;
 use super::tcp::{PEER_PORT, socket_of};
 use super::triggers::Boundary;
-use super::{Due, Flow, Input, Outgoing, Parcel, Power, Task, World};
+use super::{Due, Flow, Input, Outgoing, Power, QueuedEvent, Task, World};
 use crate::digest::hash_bytes;
 use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
-use crate::{Dice, Inspector as _, Observation};
+use crate::{Inspector as _, Observation, Rng};
 use reprise_host::{
     ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
     NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
@@ -19,8 +19,8 @@ use std::any::Any;
 use std::fmt;
 use std::sync::Arc;
 
-/// The time to hand an errand to a thread, and its answer back.
-const ERRAND: Latency = Latency { typical: 40, longest: 5_000 };
+/// The time to hand an IO task to a thread, and its answer back.
+const IO_TASK_OVERHEAD: Latency = Latency { typical: 40, longest: 5_000 };
 
 pub(crate) struct Context<'c, 'a> {
     pub(super) world: &'c mut World<'a>,
@@ -44,7 +44,7 @@ impl<'c, 'a> Context<'c, 'a> {
         machine.mount.set_now(now);
         if world.recorder.traced.is_some() {
             world.recorder.describe(|event| event.skew = machine.wall.error(now));
-            machine.mount.drive().orders.tracing = Some(world.recorder.annotator());
+            machine.mount.drive().instructions.tracing = Some(world.recorder.annotator());
         }
         world.running = Some(node);
         if world.sites.any_hostless {
@@ -61,7 +61,7 @@ impl<'c, 'a> Context<'c, 'a> {
         world.running = None;
         world.suspend_hostless();
         let machine = &mut world.machines[node.index()];
-        world.recorder.describe(|_| machine.mount.drive().orders.tracing = None);
+        world.recorder.describe(|_| machine.mount.drive().instructions.tracing = None);
         if machine.local_time > now {
             let until = machine.local_time;
             world.block(node, until);
@@ -72,12 +72,12 @@ impl<'c, 'a> Context<'c, 'a> {
     #[inline]
     pub(super) fn settle(&mut self, boundary: Boundary) -> bool {
         let machine = &self.world.machines[self.node.index()];
-        let mut eventful = !machine.fuses.is_empty();
-        if let Some((digest, more)) = machine.mount.take_news() {
+        let mut has_report = !machine.countdowns.is_empty();
+        if let Some((digest, more)) = machine.mount.take_digest() {
             self.world.recorder.digest.add(digest);
-            eventful |= more || self.world.recorder.traced.is_some();
+            has_report |= more || self.world.recorder.traced.is_some();
         }
-        if eventful && machine.power == Power::Running {
+        if has_report && machine.power == Power::Running {
             self.world.catch_up(self.node, self.task, boundary);
         }
         if self.world.sites.any_hostless {
@@ -114,14 +114,14 @@ impl<'c, 'a> Context<'c, 'a> {
         let key = !world.key(Purpose::Sync, node.0.into());
         let machine = &mut world.machines[node.index()];
         let (point, life) = (machine.mount.begin_sync(&**file), machine.life);
-        let mut ends = now + world.physics.sync.draw(machine.sync_draws.next(key, now));
+        let mut ends = now + world.sim_settings.sync.draw(machine.sync_draws.next(key, now));
         machine.disk_work.syncing_since = Some(Span::micros(now));
-        let drag = machine.mount.inspect().drag(now);
+        let sync_slowdown = machine.mount.inspect().sync_slowdown(now);
         world.recorder.digest.add(token ^ point.digest());
         world.recorder.note(|| {
             Effect::Disk(format!("begin to sync {}", machine.mount.drive().name_of(point)))
         });
-        if let Some((longer, fault)) = drag {
+        if let Some((longer, fault)) = sync_slowdown {
             ends += longer;
             world.took_effect(fault, || "a sync was slow".into());
         }
@@ -129,16 +129,16 @@ impl<'c, 'a> Context<'c, 'a> {
     }
 
     /// It runs once `before` has passed, and its own share of the time is `duration`.
-    fn begin_job(&mut self, work: Job, is_errand: bool, before: u64, duration: u64) {
+    fn begin_job(&mut self, work: Job, is_io_task: bool, before: u64, duration: u64) {
         let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
         let machine = &mut world.machines[node.index()];
-        let (id, life) = (machine.jobs_spawned + machine.errands_sent, machine.life);
-        *(if is_errand { &mut machine.errands_sent } else { &mut machine.jobs_spawned }) += 1;
-        machine.disk_work.errands += u32::from(is_errand);
-        machine.disk_work.errands_under_way += u32::from(is_errand);
+        let (id, life) = (machine.jobs_spawned + machine.io_tasks_started, machine.life);
+        *(if is_io_task { &mut machine.io_tasks_started } else { &mut machine.jobs_spawned }) += 1;
+        machine.disk_work.io_tasks += u32::from(is_io_task);
+        machine.disk_work.io_tasks_under_way += u32::from(is_io_task);
         let (remaining, cause) = (duration - before, world.recorder.current());
-        machine.jobs.push(PendingJob { id, work, is_errand, remaining, cause });
-        let call = if is_errand { "send an errand" } else { "spawn a job" };
+        machine.jobs.push(PendingJob { id, work, is_io_task, remaining, cause });
+        let call = if is_io_task { "spawn an IO task" } else { "spawn a job" };
         world.recorder.call(b'j', duration, || call.into());
         world.schedule(now + before, Due::Inbound(node, Input::Job { life, job: id }));
     }
@@ -173,7 +173,7 @@ impl<'c, 'a> Context<'c, 'a> {
     fn stop(&mut self, violation: Violation) {
         self.world.fail(violation);
         self.world.suspend_hostless();
-        self.world.machine(self.node).power = Power::Doomed;
+        self.world.machine(self.node).power = Power::Dying;
         self.world.machine(self.node).mount.drive().cut();
         if cfg!(panic = "unwind") {
             std::panic::resume_unwind(Box::new(()));
@@ -183,12 +183,12 @@ impl<'c, 'a> Context<'c, 'a> {
 
 impl World<'_> {
     /// Sends what a handler postponed.
-    pub fn depart(&mut self, from: NodeId, outgoing: Outgoing, parcel: &Parcel) {
-        let (cause, digest, bytes) = (parcel.cause, parcel.digest, &*parcel.bytes);
+    pub fn depart(&mut self, from: NodeId, outgoing: Outgoing, queued: &QueuedEvent) {
+        let (cause, digest, bytes) = (queued.cause, queued.digest, &*queued.bytes);
         match outgoing {
             Outgoing::Message(to) => {
-                let kind = self.vocabulary.kind_of(bytes);
-                self.transmit(Letter { from, to, kind, cause, digest, bytes });
+                let kind = self.hooks.kind_of(bytes);
+                self.transmit(OutgoingMessage { from, to, kind, cause, digest, bytes });
             }
             Outgoing::Stream { conn, flow } => {
                 self.carry(conn, Direction::ToClient, flow, cause, digest, bytes);
@@ -231,7 +231,7 @@ impl Host for Context<'_, '_> {
     fn set_timer(&mut self, timer: TimerId, after: Span) {
         if self.step() {
             let (word, name) =
-                (after.as_micros() << 8 | u64::from(timer.0), self.world.vocabulary.timer_name);
+                (after.as_micros() << 8 | u64::from(timer.0), self.world.hooks.timer_name);
             self.world.recorder.call(b't', word, || format!("set {} for {after}", name(timer)));
             self.world.set_timer(self.node, timer, after.as_micros());
         }
@@ -243,17 +243,17 @@ impl Host for Context<'_, '_> {
         }
         let (from, world) = (self.node, &mut *self.world);
         assert!(to != from && to.index() < world.machines.len(), "{from} cannot send to {to}");
-        let (digest, kind) = (hash_bytes(bytes), world.vocabulary.kind_of(bytes));
+        let (digest, kind) = (hash_bytes(bytes), world.hooks.kind_of(bytes));
         world.recorder.digest.add(digest ^ u64::from(to.0));
         let hostless = world.suspend_hostless();
         world.recorder.sent(Actor::Node(to), bytes, || {
-            (world.vocabulary.label(kind), (world.vocabulary.describe_message)(bytes))
+            (world.hooks.label(kind), (world.hooks.describe_message)(bytes))
         });
         world.resume_hostless(hostless);
         self.observe(Observation::Sent { from, to, bytes });
         if !self.postpone(Outgoing::Message(to), digest, bytes) {
             let cause = self.world.recorder.current();
-            self.world.transmit(Letter { from, to, kind, cause, digest, bytes });
+            self.world.transmit(OutgoingMessage { from, to, kind, cause, digest, bytes });
         }
     }
 
@@ -356,24 +356,24 @@ impl Host for Context<'_, '_> {
         }
         let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
         let key = world.key(Purpose::Job, node.0.into());
-        let mut dice = Dice::new(world.machine(node).job_draws.next(key, now));
-        let duration = world.physics.job.draw(dice.roll());
-        self.begin_job(work, false, dice.below(duration), duration);
+        let mut rng = Rng::new(world.machine(node).job_draws.next(key, now));
+        let duration = world.sim_settings.job.draw(rng.next_u64());
+        self.begin_job(work, false, rng.below(duration), duration);
     }
 
-    fn errand(&mut self, work: Job) {
+    fn spawn_io(&mut self, work: Job) {
         if !self.step() {
             return;
         }
         let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
-        let key = world.key(Purpose::Errand, node.0.into());
-        let duration = ERRAND.draw(world.machine(node).errand_draws.next(key, now));
-        self.begin_job(work, true, duration.min(ERRAND.typical) / 2, duration);
+        let key = world.key(Purpose::IoTask, node.0.into());
+        let duration = IO_TASK_OVERHEAD.draw(world.machine(node).io_task_draws.next(key, now));
+        self.begin_job(work, true, duration.min(IO_TASK_OVERHEAD.typical) / 2, duration);
     }
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
         if self.step() {
-            self.world.doom(self.node, || format!("exit: {reason}"));
+            self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
         }
     }
@@ -389,8 +389,8 @@ impl Instruments for Context<'_, '_> {
     /// Not a point at which faults fall, so that adding a log line leaves a failure as it was.
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
         if self.settle(Boundary::None) {
-            if self.world.is_surveyed() && self.world.recorder.watcher.logged(self.node, message) {
-                self.world.survey_soon();
+            if self.world.is_sampled() && self.world.recorder.watcher.logged(self.node, message) {
+                self.world.sample_soon();
             }
             let prefix = if level == Level::Warn { "warning: " } else { "" };
             self.world.recorder.note(|| Effect::Log(format!("{prefix}{message}")));
@@ -410,10 +410,10 @@ impl Instruments for Context<'_, '_> {
         self.step() && self.world.reach_buggify(site, self.node)
     }
 
-    /// Not a point at which faults fall either: a fact belongs to the moment of the call before.
-    fn announce(&mut self, fact: &dyn Any) {
+    /// Not a point at which faults fall either: an event belongs to the moment of the call before.
+    fn emit(&mut self, event: &dyn Any) {
         if self.settle(Boundary::None) {
-            self.observe(Observation::Announced { node: self.node, fact });
+            self.observe(Observation::Emitted { node: self.node, event });
         }
     }
 

@@ -4,7 +4,7 @@
 //! are in force, and what it hits is collected at its next host call, or at its end.
 
 use super::{Task, World};
-use crate::Dice;
+use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
 use reprise_host::private::{HOSTLESS_HOOK, linkme};
@@ -14,8 +14,8 @@ use std::cell::RefCell;
 
 /// What one handler's sites need, and what they did.
 pub(super) struct Hostless {
-    /// For each buggify fault in force: its site's name's hash, its index, its chance and its dice.
-    in_force: Vec<(u64, usize, u32, Dice)>,
+    /// For each buggify fault in force: its site's name's hash, its index, its chance and its generator.
+    in_force: Vec<(u64, usize, u32, Rng)>,
     /// Each site that was reached, and the fault that made it fire.
     reached: Vec<(&'static Site, Option<usize>)>,
 }
@@ -35,7 +35,7 @@ fn reach(site: &'static Site) -> bool {
         let name = (site.kind == SiteKind::Buggify).then(|| hash_bytes(site.name.as_bytes()));
         let mut faults = in_force.iter_mut().filter(|(hash, ..)| Some(*hash) == name);
         let fired =
-            faults.find_map(|(_, fault, chance, dice)| dice.per_million(*chance).then_some(*fault));
+            faults.find_map(|(_, fault, chance, rng)| rng.per_million(*chance).then_some(*fault));
         reached.push((site, fired));
         fired.is_some()
     })
@@ -48,7 +48,7 @@ impl World<'_> {
         let in_force = self.sites.in_force_on(node).filter_map(|(name, index)| {
             let state = &self.faults[index];
             let Action::Buggify { per_million, .. } = state.fault.action else { return None };
-            (now < state.until).then(|| (name, index, per_million.0, state.dice_for(mix(key, now))))
+            (now < state.until).then(|| (name, index, per_million.0, state.rng_for(mix(key, now))))
         });
         CURRENT.set(Some(Hostless { in_force: in_force.collect(), reached: Vec::new() }));
     }

@@ -2,7 +2,7 @@
 
 use super::World;
 use crate::disk::{Drive, Mount};
-use crate::{Damage, DiskWork, Inspector, Strike, Survival};
+use crate::{Damage, DiskWork, FiredFault, Inspector, Survival};
 use reprise_host::{Disk, NodeId, Span};
 use reprise_plan::Violation;
 use std::cell::RefMut;
@@ -62,10 +62,10 @@ impl Inspector for World<'_> {
         DiskWork { handler_calls, ..machine.disk_work }
     }
 
-    fn strikes(&self) -> Vec<Strike<'_>> {
+    fn fired_faults(&self) -> Vec<FiredFault<'_>> {
         let struck = self.faults.iter().filter(|state| state.effect.struck.is_some());
         struck
-            .map(|state| Strike {
+            .map(|state| FiredFault {
                 action: &state.fault.action,
                 nodes: &state.effect.nodes,
                 far_side: state.far_side.iter().collect(),

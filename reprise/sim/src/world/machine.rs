@@ -1,17 +1,17 @@
 //! A machine, and when its process is able to run.
 //!
 //! A handler runs in one go, but may wait inside for a pause or a sync. Its clock then runs
-//! *ahead* of the world's, and what it sends leaves at that later time. What it wrote or announced
+//! *ahead* of the world's, and what it sends leaves at that later time. What it wrote or emitted
 //! cannot be taken back, so the process must not die before the world has caught up. A kill that
 //! the plan foretells cuts the handler short at the wait; any other is put off until the wait ends.
 
 use super::timers::Timer;
-use super::triggers::Fuse;
-use super::{Due, Input, NEVER, Parcel, World};
+use super::triggers::Countdown;
+use super::{Due, Input, NEVER, QueuedEvent, World};
 use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
-use crate::{Dice, DiskWork};
+use crate::{DiskWork, Rng};
 use reprise_host::{Disk, Job, NodeId};
 use reprise_plan::Effect;
 use std::any::Any;
@@ -23,7 +23,7 @@ pub(crate) enum Power {
     /// The process is alive, though perhaps paused.
     Running,
     /// It has been cut off in the middle of something, and is about to be killed.
-    Doomed,
+    Dying,
     /// There is no process, but the machine answers.
     Idle,
     Off,
@@ -52,11 +52,11 @@ pub(crate) struct Machine {
     /// While set, inputs wait in `held`. A [`Due::Wake`] at or after `held_until` clears it.
     pub blocked: bool,
     pub held_until: u64,
-    pub held: VecDeque<Parcel>,
+    pub held: VecDeque<QueuedEvent>,
     pub was_paused: bool,
     /// When the plan is next certain to kill it.
     pub killed_at: Option<u64>,
-    pub fuses: Vec<Fuse>,
+    pub countdowns: Vec<Countdown>,
 
     pub monotonic: MonotonicClock,
     pub wall: WallClock,
@@ -68,10 +68,10 @@ pub(crate) struct Machine {
     pub directory: Arc<dyn Disk>,
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
-    /// Each with its job's ID, and whether that was an errand.
+    /// Each with its job's ID, and whether that was an IO task.
     pub outputs: Vec<(u32, bool, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
-    pub errands_sent: u32,
+    pub io_tasks_started: u32,
     /// For the present process. Its calls are counted by its mount, and so many were by jobs.
     pub disk_work: DiskWork,
     pub job_calls: u32,
@@ -79,7 +79,7 @@ pub(crate) struct Machine {
     pub random_draws: Draws,
     pub sync_draws: Draws,
     pub job_draws: Draws,
-    pub errand_draws: Draws,
+    pub io_task_draws: Draws,
     /// The fault that last stalled its jobs, and when that ends.
     pub job_stall: Option<(usize, u64)>,
 }
@@ -87,7 +87,7 @@ pub(crate) struct Machine {
 pub(crate) struct PendingJob {
     pub id: u32,
     pub work: Job,
-    pub is_errand: bool,
+    pub is_io_task: bool,
     /// The part of its duration that follows the moment at which it runs.
     pub remaining: u64,
     pub cause: u64,
@@ -109,7 +109,7 @@ impl Machine {
             held: VecDeque::new(),
             was_paused: false,
             killed_at: None,
-            fuses: Vec::new(),
+            countdowns: Vec::new(),
             monotonic: MonotonicClock::default(),
             wall: WallClock::default(),
             time_sync: Default::default(),
@@ -121,26 +121,26 @@ impl Machine {
             jobs: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
-            errands_sent: 0,
+            io_tasks_started: 0,
             disk_work: DiskWork::default(),
             job_calls: 0,
             random_draws: Draws::default(),
             sync_draws: Draws::default(),
             job_draws: Draws::default(),
-            errand_draws: Draws::default(),
+            io_task_draws: Draws::default(),
             job_stall: None,
         }
     }
 
     pub fn has_process(&self) -> bool {
-        matches!(self.power, Power::Running | Power::Doomed)
+        matches!(self.power, Power::Running | Power::Dying)
     }
 
     /// Forgets the process. Whatever still holds its disk handles writes to a copy from now on.
-    pub fn bury(&mut self, now: u64) {
+    pub fn discard_process(&mut self, now: u64) {
         let drive = self.mount.drive().hand_over();
         self.mount = Mount::new(drive);
-        self.mount.drive().orders.killed_at = self.killed_at;
+        self.mount.drive().instructions.killed_at = self.killed_at;
         self.directory = self.mount.directory();
         self.power = Power::Idle;
         self.life += 1;
@@ -166,10 +166,10 @@ impl World<'_> {
     }
 
     /// Discards all that the running process does from here on. A kill must follow.
-    pub fn doom(&mut self, node: NodeId, reason: impl FnOnce() -> String) {
+    pub fn mark_dying(&mut self, node: NodeId, reason: impl FnOnce() -> String) {
         let machine = self.machine(node);
         if machine.power == Power::Running {
-            (machine.power, machine.blocked, machine.held_until) = (Power::Doomed, true, NEVER);
+            (machine.power, machine.blocked, machine.held_until) = (Power::Dying, true, NEVER);
             machine.mount.drive().cut();
             self.recorder.digest.add(NEVER);
             self.recorder.note(|| Effect::Down(reason()));
@@ -178,10 +178,10 @@ impl World<'_> {
 
     /// After a pause, everything is overdue at once, and a real process may meet it in any order.
     pub fn shuffle_held(&mut self, node: NodeId) {
-        let mut dice = Dice::new(mix(self.now, self.key(Purpose::Wake, node.0.into())));
-        let (style, salt) = (dice.below(4), dice.roll());
-        self.machine(node).held.make_contiguous().sort_by_key(|parcel| {
-            let Due::Inbound(_, input) = parcel.due else { return 0 };
+        let mut rng = Rng::new(mix(self.now, self.key(Purpose::Wake, node.0.into())));
+        let (style, salt) = (rng.below(4), rng.next_u64());
+        self.machine(node).held.make_contiguous().sort_by_key(|queued| {
+            let Due::Inbound(_, input) = queued.due else { return 0 };
             let timer = matches!(input, Input::Timer(_));
             match style {
                 0 => 0,

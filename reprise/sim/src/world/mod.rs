@@ -2,7 +2,6 @@
 //!
 //! Nothing here is generic, so an edit to a system does not recompile its world.
 
-mod answers;
 mod clients;
 mod connections;
 mod directed;
@@ -14,12 +13,13 @@ mod hostless;
 mod inspector;
 mod machine;
 mod network;
+mod os_calls;
 mod queue;
 mod recorder;
 mod roles;
+mod sampling;
 mod scheduling;
 mod sites;
-mod survey;
 mod targets;
 mod tcp;
 mod time_sync;
@@ -27,18 +27,18 @@ mod timers;
 mod triggers;
 mod wheel;
 
-pub(crate) use answers::Answers;
 pub(crate) use directed::{Director, Step};
 pub(crate) use due::{Due, Flow, Input, Outgoing};
 pub(crate) use host::Context;
 pub(crate) use machine::{Power, Task};
-pub(crate) use queue::Parcel;
+pub(crate) use os_calls::SimulatedOs;
+pub(crate) use queue::QueuedEvent;
 pub(crate) use targets::NodeSet;
 pub(crate) use tcp::{DEFAULT_BUFFER_BYTES, Delivery, conn_of};
 
 use crate::disk::FileSystem;
 use crate::luck::{Draws, Purpose, mix};
-use crate::settings::Physics;
+use crate::settings::SimSettings;
 use crate::{Damage, Machines, Spec, Survival, System, Watcher};
 use reprise_host::{NodeId, TimerId};
 use reprise_plan::{Catalog, Plan, Violation};
@@ -50,8 +50,8 @@ pub(crate) const NEVER: u64 = u64::MAX;
 
 pub(crate) struct World<'a> {
     pub plan: &'a Plan,
-    pub vocabulary: Vocabulary,
-    pub physics: Physics,
+    pub hooks: SystemHooks,
+    pub sim_settings: SimSettings,
     pub calm_at: u64,
 
     pub now: u64,
@@ -61,7 +61,7 @@ pub(crate) struct World<'a> {
     /// The node whose handler or job is running.
     pub running: Option<NodeId>,
     /// When the watcher is next told how the nodes stand: [`NEVER`], unless it asked.
-    pub next_survey: u64,
+    pub next_sample: u64,
     margins: std::cell::RefCell<Vec<(&'static str, u64)>>,
     pub roles: roles::RoleWatch,
     /// Present if the plan asks for reads after writes.
@@ -87,7 +87,7 @@ pub(crate) struct World<'a> {
 }
 
 /// The parts of a [`System`] that need no instance.
-pub(crate) struct Vocabulary {
+pub(crate) struct SystemHooks {
     pub spec: Spec,
     pub machines: Machines,
     pub survives: fn(&[Damage]) -> Survival,
@@ -97,9 +97,9 @@ pub(crate) struct Vocabulary {
     pub timer_name: fn(TimerId) -> &'static str,
 }
 
-impl Vocabulary {
-    pub fn of<S: System>() -> Vocabulary {
-        Vocabulary {
+impl SystemHooks {
+    pub fn of<S: System>() -> SystemHooks {
+        SystemHooks {
             spec: S::spec(),
             machines: S::machines(),
             survives: S::survives,
@@ -158,20 +158,20 @@ impl<'a> World<'a> {
         plan: &'a Plan,
         catalog: &Catalog,
         settings: &BTreeMap<String, u64>,
-        vocabulary: Vocabulary,
+        hooks: SystemHooks,
         watcher: &'a mut dyn Watcher,
     ) -> World<'a> {
-        let machines = vocabulary.machines;
+        let machines = hooks.machines;
         let nodes = usize::from(catalog.nodes + machines.client_machines);
         let mut world = World {
             plan,
-            vocabulary,
-            physics: Physics::new(settings),
+            hooks,
+            sim_settings: SimSettings::new(settings),
             calm_at: plan.calm_at.as_micros(),
             now: plan.starts_at.as_micros(),
             luck: 0,
             queue: queue::Queue::default(),
-            next_survey: if watcher.surveys() { 0 } else { NEVER },
+            next_sample: if watcher.wants_samples() { 0 } else { NEVER },
             recorder: recorder::Recorder::new(watcher),
             roles: roles::RoleWatch::new(plan),
             margins: Default::default(),
@@ -205,7 +205,7 @@ impl<'a> World<'a> {
         for node in world.machine_ids() {
             world.machine(node).mount.inspect().files = world.initial_disk(node);
             world.machines[node.index()].mount.drive().condition.reports_points =
-                world.is_surveyed() && node.0 < world.node_count;
+                world.is_sampled() && node.0 < world.node_count;
             world.schedule(world.now, Due::Boot(node));
         }
         world.schedule(world.calm_at, Due::Calm);
@@ -222,7 +222,7 @@ impl<'a> World<'a> {
     }
 
     pub fn initial_disk(&self, node: NodeId) -> FileSystem {
-        let entries = self.vocabulary.machines.initial_files.get(node.index());
+        let entries = self.hooks.machines.initial_files.get(node.index());
         entries.map(|entries| FileSystem::with_tree(entries)).unwrap_or_default()
     }
 
@@ -239,11 +239,12 @@ impl<'a> World<'a> {
 
     pub fn set_luck(&mut self, luck: u64) {
         self.luck = mix(luck, 0);
-        let sync_keeps_name = self.physics.sync_keeps_name;
+        let sync_keeps_name = self.sim_settings.sync_keeps_name;
         for node in self.machine_ids() {
             let luck = self.key(Purpose::Sync, node.0.into());
-            let Physics { sync, read, page_cache_bytes, stalls_block_writes, disk_bytes, .. } =
-                self.physics;
+            let SimSettings {
+                sync, read, page_cache_bytes, stalls_block_writes, disk_bytes, ..
+            } = self.sim_settings;
             let condition = &mut self.machine(node).mount.drive().condition;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
             condition.capacity = disk_bytes;

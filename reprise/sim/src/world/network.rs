@@ -1,7 +1,7 @@
 //! Messages between nodes: datagrams, in order unless a fault or a setting says otherwise.
 
 use super::{Due, Input, NodeSet, World};
-use crate::Dice;
+use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::luck::{Draws, Purpose};
 use reprise_host::NodeId;
@@ -27,7 +27,7 @@ impl Link {
 
 /// A message on its way out.
 #[derive(Clone, Copy)]
-pub(crate) struct Letter<'b> {
+pub(crate) struct OutgoingMessage<'b> {
     pub from: NodeId,
     pub to: NodeId,
     pub kind: u16,
@@ -51,7 +51,7 @@ impl World<'_> {
     }
 
     /// Puts a fault on the links that it concerns, if it is a network fault.
-    pub(super) fn afflict_links(&mut self, index: usize, far_side: NodeSet) {
+    pub(super) fn apply_to_links(&mut self, index: usize, far_side: NodeSet) {
         let (action, nodes) = (&self.faults[index].fault.action, self.faults[index].nodes);
         let (far_side, both_ways) = match action {
             Action::Partition { from: None, one_way, .. } => {
@@ -90,10 +90,10 @@ impl World<'_> {
     }
 
     #[inline]
-    pub fn transmit(&mut self, letter: Letter<'_>) {
-        let Letter { from, to, .. } = letter;
+    pub fn transmit(&mut self, message: OutgoingMessage<'_>) {
+        let OutgoingMessage { from, to, .. } = message;
         let (now, latency, reorders) =
-            (self.now, self.physics.network, self.physics.network_reorders);
+            (self.now, self.sim_settings.network, self.sim_settings.network_reorders);
         let key = self.key(Purpose::Link, u64::from(from.0) << 8 | u64::from(to.0));
         self.counts.messages += 1;
         let link = self.link(from, to);
@@ -104,29 +104,34 @@ impl World<'_> {
             link.last_arrival = arrival;
         }
         if link.faults.is_empty() {
-            self.post(arrival, letter);
+            self.post(arrival, message);
         } else {
-            self.transmit_through_faults(arrival, bits, letter);
+            self.transmit_through_faults(arrival, bits, message);
         }
     }
 
     #[inline]
-    fn post(&mut self, at: u64, letter: Letter<'_>) {
-        let Letter { from, to, kind, cause, digest, bytes } = letter;
+    fn post(&mut self, at: u64, message: OutgoingMessage<'_>) {
+        let OutgoingMessage { from, to, kind, cause, digest, bytes } = message;
         let input = Input::Message { from, kind, breaks: self.link(from, to).breaks };
         self.queue.push_bytes(at, Due::Inbound(to, input), cause, digest, bytes);
     }
 
-    fn transmit_through_faults(&mut self, mut arrival: u64, bits: u64, letter: Letter<'_>) {
-        let Letter { from, to, .. } = letter;
+    fn transmit_through_faults(
+        &mut self,
+        mut arrival: u64,
+        bits: u64,
+        message: OutgoingMessage<'_>,
+    ) {
+        let OutgoingMessage { from, to, .. } = message;
         let (mut damaged, mut copy_after) = (None, None);
         for place in 0..self.link(from, to).faults.len() {
             let index = self.link(from, to).faults[place];
             let state = &self.faults[index];
-            let (fault, mut dice) = (state.fault, state.dice_for(bits));
+            let (fault, mut rng) = (state.fault, state.rng_for(bits));
             let picked = fault.action.pick().is_none_or(|pick| {
-                state.message_kind.is_none_or(|kind| kind == letter.kind)
-                    && dice.per_million(pick.per_million.0)
+                state.message_kind.is_none_or(|kind| kind == message.kind)
+                    && rng.per_million(pick.per_million.0)
             });
             let held_until = match fault.action {
                 _ if !picked => continue,
@@ -135,18 +140,18 @@ impl World<'_> {
                 }
                 Action::Duplicate(_) => {
                     // Drawn from a fixed range, so that a shorter window keeps most delays.
-                    let delay = dice.log_uniform(1, 20_000_000) % (fault.lasts.as_micros() + 1);
+                    let delay = rng.log_uniform(1, 20_000_000) % (fault.lasts.as_micros() + 1);
                     copy_after = Some(delay.min(self.calm_at - self.now));
                     self.took_effect(index, || format!("repeated after {}", Span::micros(delay)));
                     continue;
                 }
                 Action::Corrupt(_) => {
-                    damaged = Some(corrupt(letter.bytes, &mut dice));
+                    damaged = Some(corrupt(message.bytes, &mut rng));
                     self.took_effect(index, || "corrupted".into());
                     continue;
                 }
                 Action::Reorder { by, .. } => {
-                    (arrival + dice.between(0, by.as_micros())).min(self.calm_at)
+                    (arrival + rng.between(0, by.as_micros())).min(self.calm_at)
                 }
                 Action::Swizzle => {
                     self.swizzled_until(index, from).max(self.swizzled_until(index, to))
@@ -159,37 +164,37 @@ impl World<'_> {
             }
         }
 
-        let letter = damaged.as_deref().map_or(letter, |bytes| Letter {
-            kind: self.vocabulary.kind_of(bytes),
+        let message = damaged.as_deref().map_or(message, |bytes| OutgoingMessage {
+            kind: self.hooks.kind_of(bytes),
             digest: hash_bytes(bytes),
             bytes,
-            ..letter
+            ..message
         });
-        self.post(arrival, letter);
+        self.post(arrival, message);
         if let Some(delay) = copy_after {
-            self.post(arrival + delay, letter);
+            self.post(arrival + delay, message);
         }
     }
 
     /// Each target is clogged from some time in the first half of a swizzle until some time in the
     /// second. Returns that end, or zero if the node is not clogged now.
     pub(super) fn swizzled_until(&self, index: usize, node: NodeId) -> u64 {
-        let (state, mut dice) = (&self.faults[index], self.fault_dice(index, node, 2));
+        let (state, mut rng) = (&self.faults[index], self.fault_rng(index, node, 2));
         let half = (state.until - state.from) / 2;
-        let clogged = state.from + dice.below(half)..state.until - dice.below(half);
+        let clogged = state.from + rng.below(half)..state.until - rng.below(half);
         if state.nodes.contains(node) && clogged.contains(&self.now) { clogged.end } else { 0 }
     }
 }
 
 /// Usually flips one bit; sometimes cuts the message short or overwrites a run of it.
-fn corrupt(original: &[u8], dice: &mut Dice) -> Vec<u8> {
+fn corrupt(original: &[u8], rng: &mut Rng) -> Vec<u8> {
     let mut bytes = original.to_vec();
-    let at = dice.below(bytes.len() as u64) as usize;
-    match dice.below(8) {
-        _ if bytes.is_empty() => bytes.push(dice.roll() as u8),
+    let at = rng.below(bytes.len() as u64) as usize;
+    match rng.below(8) {
+        _ if bytes.is_empty() => bytes.push(rng.next_u64() as u8),
         0 => bytes.truncate(at),
-        1 => bytes[at..].iter_mut().take(16).for_each(|byte| *byte ^= dice.between(1, 255) as u8),
-        _ => bytes[at] ^= 1 << dice.below(8),
+        1 => bytes[at..].iter_mut().take(16).for_each(|byte| *byte ^= rng.between(1, 255) as u8),
+        _ => bytes[at] ^= 1 << rng.below(8),
     }
     bytes
 }

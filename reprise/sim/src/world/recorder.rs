@@ -2,10 +2,10 @@
 //!
 //! Nothing here that depends on tracing may feed the hash or the run.
 
-use super::Answers;
+use super::SimulatedOs;
 use crate::annotate::{Annotator, Followed};
 use crate::digest::Digest;
-use crate::{Drawn, Handler, Watcher};
+use crate::{EntropyUsed, Handler, Watcher};
 use reprise_plan::{Actor, Effect, EventKind, Span, TraceEvent, TraceHash, TraceOptions};
 use std::rc::Rc;
 
@@ -19,7 +19,7 @@ pub(crate) struct Recorder<'a> {
     /// The event being handled, if it is traced.
     pub traced: Option<Box<TraceEvent>>,
     /// Present if the system's reaches for the real world are answered.
-    pub answers: Option<Box<Answers>>,
+    pub os_calls: Option<Box<SimulatedOs>>,
 }
 
 impl<'a> Recorder<'a> {
@@ -36,7 +36,7 @@ impl<'a> Recorder<'a> {
             digest: Digest::default(),
             events: 0,
             traced: None,
-            answers: None,
+            os_calls: None,
         }
     }
 
@@ -188,7 +188,7 @@ impl<'a> Recorder<'a> {
 
     #[inline]
     pub fn end(&mut self) {
-        if self.answers.is_some() {
+        if self.os_calls.is_some() {
             self.note_drawn();
         }
         if self.traced.is_some() {
@@ -198,7 +198,8 @@ impl<'a> Recorder<'a> {
 
     #[inline(never)]
     fn note_drawn(&mut self) {
-        if let Some(Drawn { bytes, digest }) = self.answers.as_mut().and_then(|it| it.take_drawn())
+        if let Some(EntropyUsed { bytes, digest }) =
+            self.os_calls.as_mut().and_then(|it| it.take_entropy_used())
         {
             self.call(b'e', digest, || {
                 format!("a library drew {bytes} random bytes: {digest:016x}")

@@ -24,7 +24,7 @@ impl RoleWatch {
 impl World<'_> {
     pub(super) fn await_role(&mut self, fault: usize) {
         let role = self.faults[fault].fault.on.as_ref().and_then(|on| on.role.as_deref());
-        let mut roles = self.vocabulary.spec.roles.iter().zip(0..u32::BITS);
+        let mut roles = self.hooks.spec.roles.iter().zip(0..u32::BITS);
         if let Some((_, bit)) = roles.find(|(known, _)| Some(**known) == role) {
             self.roles.waiting.push((fault, 1 << bit));
         }
@@ -51,7 +51,7 @@ impl World<'_> {
             let delay = faults[fault].on.as_ref().map_or(0, |on| on.delay.as_micros());
             if self.now + delay < self.calm_at {
                 self.faults[fault].prober = Some(node);
-                self.schedule(self.now + delay, Due::Strike { fault });
+                self.schedule(self.now + delay, Due::FiredFault { fault });
             }
         }
     }

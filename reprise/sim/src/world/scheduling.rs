@@ -68,8 +68,8 @@ impl Scheduling for Context<'_, '_> {
             };
             let within =
                 Chance::CERTAIN.0.checked_div(per_million.0).filter(|_| now < state.until)?;
-            let mut dice = state.dice_for(bits);
-            Some((dice.between(1, within.into()), dice.roll(), fault))
+            let mut rng = state.rng_for(bits);
+            Some((rng.between(1, within.into()), rng.next_u64(), fault))
         });
         let first = strikes.min();
         threads.next = first.map(|(_, bits, fault)| (fault, bits));
@@ -80,7 +80,7 @@ impl Scheduling for Context<'_, '_> {
         let (fault, bits) = self.world.machine(self.node).threads.next.take()?;
         let stall = match self.world.faults[fault].fault.action {
             Action::ThreadStall { by, .. } => {
-                Span::micros(crate::Dice::new(bits).log_uniform(1, by.as_micros().max(1)))
+                Span::micros(crate::Rng::new(bits).log_uniform(1, by.as_micros().max(1)))
             }
             _ if another_is_runnable => Span::ZERO,
             _ => return None,
@@ -99,14 +99,14 @@ impl Scheduling for Context<'_, '_> {
     }
 
     fn interest(&self) -> Interest {
-        Interest { trace: self.world.recorder.traced.is_some(), features: self.world.is_surveyed() }
+        Interest { trace: self.world.recorder.traced.is_some(), features: self.world.is_sampled() }
     }
 
     fn printed(&mut self, line: &str) {
         if self.settle(Boundary::None) {
             let (node, world) = (self.node, &mut *self.world);
-            if world.is_surveyed() && world.recorder.watcher.logged(node, format_args!("{line}")) {
-                world.survey_soon();
+            if world.is_sampled() && world.recorder.watcher.logged(node, format_args!("{line}")) {
+                world.sample_soon();
             }
             world.recorder.note(|| Effect::Log(line.into()));
         }
@@ -114,7 +114,7 @@ impl Scheduling for Context<'_, '_> {
 
     fn reached_call_site(&mut self, site: u64) {
         if self.is_running() && self.world.recorder.watcher.called(self.node, site) {
-            self.world.survey_soon();
+            self.world.sample_soon();
         }
     }
 

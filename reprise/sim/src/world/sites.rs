@@ -102,8 +102,8 @@ impl World<'_> {
         probe.last_hit = self.now;
         self.recorder.digest.add(probe.name_hash);
         self.recorder.note(|| Effect::Probe(site.name.into()));
-        if self.next_survey != NEVER && self.recorder.watcher.probed(node, number) {
-            self.next_survey = 0;
+        if self.next_sample != NEVER && self.recorder.watcher.probed(node, number) {
+            self.next_sample = 0;
         }
         if !probe.waiting.is_empty() {
             self.trigger(number, node, task);
@@ -122,7 +122,7 @@ impl World<'_> {
         let fires = |&fault: &usize| {
             let state = &self.faults[fault];
             matches!(state.fault.action, Action::Buggify { per_million, .. }
-                if now < state.until && state.dice_for(bits).per_million(per_million.0))
+                if now < state.until && state.rng_for(bits).per_million(per_million.0))
         };
         let Some(fault) = in_force.iter().copied().find(fires) else { return false };
         self.took_effect(fault, || format!("{} fired", site.name));

@@ -21,13 +21,13 @@ pub(crate) struct TimeSync {
 
 impl World<'_> {
     /// Sets a node's clocks as the faults now in force would have them.
-    pub fn retune(&mut self, node: NodeId) {
+    pub fn adjust_clocks(&mut self, node: NodeId) {
         let now = self.now;
         let machine = self.machine(node);
         // A handler that ran ahead has already read the clocks as they were.
         let earliest = machine.local_time.max(machine.time_sync.steady_until);
         if earliest > now {
-            return self.schedule(earliest, Due::Retune(node));
+            return self.schedule(earliest, Due::AdjustClocks(node));
         }
 
         let (mut offset, mut drift, mut broken, mut drift_ends) = (0, 0, 0, now);
@@ -56,8 +56,9 @@ impl World<'_> {
         let others = self.nodes().filter(|&other| other != node);
         let bands = others.map(|other| self.machines[other.index()].time_sync.band);
         let (low, high) = bands.fold((0, 0), |all, band| (band.0.min(all.0), band.1.max(all.1)));
-        let allow =
-            |error: i64| error.clamp(high - self.physics.skew_bound, low + self.physics.skew_bound);
+        let allow = |error: i64| {
+            error.clamp(high - self.sim_settings.skew_bound, low + self.sim_settings.skew_bound)
+        };
         let error = allow(offset);
         let limit = allow(error + (drift_ends - now) as i64 * drift / 1_000_000);
 

@@ -48,7 +48,7 @@ impl World<'_> {
         let within_cell = after.next_power_of_two() - 1;
         let moment = mix(due | within_cell, self.key(Purpose::TimerSlack, node.0.into()));
         let wait = (moment & within_cell).wrapping_sub(due & within_cell);
-        let slack = (after * self.physics.timer_slack_percent / 100).min(MAX_SLACK);
+        let slack = (after * self.sim_settings.timer_slack_percent / 100).min(MAX_SLACK);
         if wait <= slack { due + wait } else { due }
     }
 

@@ -10,18 +10,18 @@ use std::collections::BTreeMap;
 fn it_agrees_with_porcupine_on_small_histories_whatever_the_hints() {
     let mut counts = [0, 0];
     for seed in 0..6_000 {
-        let dice = &mut Dice(seed);
-        let bug = BUGS.get(dice.below(BUGS.len() as u64 + 1) as usize).copied();
+        let rng = &mut Rng(seed);
+        let bug = BUGS.get(rng.below(BUGS.len() as u64 + 1) as usize).copied();
         let shape = Shape {
-            ops: 8 + dice.below(25) as usize,
-            in_flight: 2 + dice.below(5) as usize,
-            keys: 1 + dice.below(KEYS as u64) as Key,
-            values: [3, 1_000_000][dice.below(2) as usize],
-            kinds: [2, 3, 5][dice.below(3) as usize],
-            unknown_percent: [0, 15][dice.below(2) as usize],
-            pipelined: dice.below(3) == 0,
+            ops: 8 + rng.below(25) as usize,
+            in_flight: 2 + rng.below(5) as usize,
+            keys: 1 + rng.below(KEYS as u64) as Key,
+            values: [3, 1_000_000][rng.below(2) as usize],
+            kinds: [2, 3, 5][rng.below(3) as usize],
+            unknown_percent: [0, 15][rng.below(2) as usize],
+            pipelined: rng.below(3) == 0,
         };
-        let record = simulate(dice, &shape, bug);
+        let record = simulate(rng, &shape, bug);
         let good = record.porcupine_accepts();
         assert!(good || bug.is_some(), "seed {seed}: the simulated server is wrong");
         counts[usize::from(good)] += 1;
@@ -29,7 +29,7 @@ fn it_agrees_with_porcupine_on_small_histories_whatever_the_hints() {
             record.history(|op| op.position),
             record.history(|_| None),
             record.history(|op| op.position.map(|position| u64::MAX - position)),
-            record.history(|_| (dice.below(4) > 0).then(|| dice.below(40))),
+            record.history(|_| (rng.below(4) > 0).then(|| rng.below(40))),
         ];
         for history in histories {
             match check(&history, DEFAULT_BUDGET) {
@@ -54,14 +54,14 @@ const CROWDED: Shape = Shape {
 
 #[test]
 fn right_hints_prove_a_crowded_history_good_with_no_search() {
-    let record = simulate(&mut Dice(1), &Shape { kinds: 5, pipelined: true, ..CROWDED }, None);
+    let record = simulate(&mut Rng(1), &Shape { kinds: 5, pipelined: true, ..CROWDED }, None);
     assert_eq!(check(&record.history(|op| op.position), 0), Verdict::Linearizable);
 }
 
 #[test]
 fn a_stale_read_in_a_crowd_is_proved_with_no_search_and_no_hints() {
     for seed in 0..3 {
-        let record = simulate(&mut Dice(seed), &CROWDED, Some(Bug::Stale));
+        let record = simulate(&mut Rng(seed), &CROWDED, Some(Bug::Stale));
         for history in [record.history(|op| op.position), record.history(|_| None)] {
             let Verdict::Violated(found) = check(&history, 0) else { panic!("seed {seed}") };
             assert_eq!(found.symptom, Symptom::StaleRead);
@@ -72,7 +72,7 @@ fn a_stale_read_in_a_crowd_is_proved_with_no_search_and_no_hints() {
 
 #[test]
 fn a_search_that_runs_out_of_budget_is_not_a_pass() {
-    let record = simulate(&mut Dice(2), &CROWDED, None);
+    let record = simulate(&mut Rng(2), &CROWDED, None);
     let verdict = check(&record.history(|_| None), 1_000);
     assert!(matches!(verdict, Verdict::Undecided(_)), "{verdict:?}");
 }
@@ -104,7 +104,7 @@ struct Shape {
     pipelined: bool,
 }
 
-fn simulate(dice: &mut Dice, shape: &Shape, bug: Option<Bug>) -> Record {
+fn simulate(rng: &mut Rng, shape: &Shape, bug: Option<Bug>) -> Record {
     let mut record = Record::default();
     let mut cells = Cells::new(0);
     let mut past = [cells.clone(), cells.clone()];
@@ -117,14 +117,14 @@ fn simulate(dice: &mut Dice, shape: &Shape, bug: Option<Bug>) -> Record {
     let mut position = 0;
     while record.ops.len() < shape.ops || waiting.len() + applied.len() > 0 {
         let room = waiting.len() + applied.len() < shape.in_flight && record.ops.len() < shape.ops;
-        match dice.below(4) {
+        match rng.below(4) {
             0 | 1 if room => {
-                let stream = shape.pipelined.then(|| dice.below(STREAMS as u64) as u32);
-                waiting.push(record.call(stream, ask(dice, shape, &cells)));
+                let stream = shape.pipelined.then(|| rng.below(STREAMS as u64) as u32);
+                waiting.push(record.call(stream, ask(rng, shape, &cells)));
             }
             2 if !waiting.is_empty() => {
-                let bug = bug.filter(|_| dice.below(shape.ops as u64) < 8);
-                let mut pick = dice.below(waiting.len() as u64) as usize;
+                let bug = bug.filter(|_| rng.below(shape.ops as u64) < 8);
+                let mut pick = rng.below(waiting.len() as u64) as usize;
                 if shape.pipelined && bug != Some(Bug::Reorders) {
                     let stream = record.ops[waiting[pick]].stream;
                     pick = waiting.iter().position(|&at| record.ops[at].stream == stream).unwrap();
@@ -135,12 +135,12 @@ fn simulate(dice: &mut Dice, shape: &Shape, bug: Option<Bug>) -> Record {
                     past = [past[1].clone(), cells.clone()];
                 }
                 let op = &mut record.ops[at];
-                let outcome = serve(dice, shape, bug, &op.ask, &mut cells, &past[0]);
+                let outcome = serve(rng, shape, bug, &op.ask, &mut cells, &past[0]);
                 op.position = outcome.is_some().then_some(position);
                 applied.push((at, outcome.unwrap_or(Outcome::Unknown)));
             }
             3 if !applied.is_empty() => {
-                let (at, outcome) = applied.swap_remove(dice.below(applied.len() as u64) as usize);
+                let (at, outcome) = applied.swap_remove(rng.below(applied.len() as u64) as usize);
                 record.end(at, outcome);
             }
             _ => {}
@@ -151,15 +151,15 @@ fn simulate(dice: &mut Dice, shape: &Shape, bug: Option<Bug>) -> Record {
 
 /// `None` if the request was lost.
 fn serve(
-    dice: &mut Dice,
+    rng: &mut Rng,
     shape: &Shape,
     bug: Option<Bug>,
     ask: &Ask,
     cells: &mut Cells<i64>,
     past: &Cells<i64>,
 ) -> Option<Outcome<Vec<i64>>> {
-    let silent = dice.below(100) < shape.unknown_percent;
-    if silent && dice.below(2) == 0 {
+    let silent = rng.below(100) < shape.unknown_percent;
+    if silent && rng.below(2) == 0 {
         return None;
     }
     let mut told = match bug {
@@ -176,11 +176,11 @@ fn serve(
     Some(if silent { Outcome::Unknown } else { Outcome::Returned(told) })
 }
 
-fn ask(dice: &mut Dice, shape: &Shape, cells: &Cells<i64>) -> Ask {
-    let [key, other] = [(); 2].map(|()| dice.below(shape.keys.into()) as Key);
-    let keys = if key != other && dice.below(3) == 0 { vec![key, other] } else { vec![key] };
-    let (value, amount) = (dice.below(shape.values) as i64, 1 + dice.below(3) as i64);
-    match dice.below(shape.kinds) {
+fn ask(rng: &mut Rng, shape: &Shape, cells: &Cells<i64>) -> Ask {
+    let [key, other] = [(); 2].map(|()| rng.below(shape.keys.into()) as Key);
+    let keys = if key != other && rng.below(3) == 0 { vec![key, other] } else { vec![key] };
+    let (value, amount) = (rng.below(shape.values) as i64, 1 + rng.below(3) as i64);
+    match rng.below(shape.kinds) {
         0 => Ask::Get(keys),
         1 => Ask::Put(keys, value),
         2 => Ask::Swap { key, old: *cells.get(key), new: value },
@@ -189,9 +189,9 @@ fn ask(dice: &mut Dice, shape: &Shape, cells: &Cells<i64>) -> Ask {
     }
 }
 
-struct Dice(u64);
+struct Rng(u64);
 
-impl Dice {
+impl Rng {
     fn below(&mut self, limit: u64) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -3,29 +3,29 @@
 use crate::limits::{Client, greeting};
 use crate::node::pattern;
 use crate::real::{CLUSTER, Cluster};
-use reprise::Dice;
+use reprise::Rng;
 use std::io::{Read, Write};
 use std::net::Shutdown;
 
 const STREAMS: u32 = 2_000;
 
-fn sound_stream(dice: &mut Dice) -> Vec<u8> {
+fn sound_stream(rng: &mut Rng) -> Vec<u8> {
     let mut stream = greeting(1, CLUSTER, [1, 0], 0);
-    for _ in 0..dice.below(6) {
-        let length = dice.below(40) as u32;
+    for _ in 0..rng.below(6) {
+        let length = rng.below(40) as u32;
         stream.extend([&length.to_le_bytes()[..], &pattern(length as usize)].concat());
     }
     stream
 }
 
-fn mutate(stream: &mut Vec<u8>, dice: &mut Dice) {
-    let at = dice.below(stream.len() as u64 + 1) as usize;
-    let (cut, new) = match dice.below(5) {
-        0 => (dice.below(8) as usize, vec![]),
-        1 => (0, vec![0; dice.below(8) as usize]),
+fn mutate(stream: &mut Vec<u8>, rng: &mut Rng) {
+    let at = rng.below(stream.len() as u64 + 1) as usize;
+    let (cut, new) = match rng.below(5) {
+        0 => (rng.below(8) as usize, vec![]),
+        1 => (0, vec![0; rng.below(8) as usize]),
         2 => (4, vec![0xff; 4]),
-        3 => (1, vec![dice.below(8) as u8]),
-        _ => (1, vec![dice.roll() as u8]),
+        3 => (1, vec![rng.below(8) as u8]),
+        _ => (1, vec![rng.next_u64() as u8]),
     };
     stream.splice(at..stream.len().min(at + cut), new);
 }
@@ -46,16 +46,15 @@ fn expected(stream: &[u8]) -> Vec<String> {
 }
 
 pub fn only_whole_messages_are_delivered() {
-    let (cluster, mut dice) = (Cluster::start(), Dice::new(1));
+    let (cluster, mut rng) = (Cluster::start(), Rng::new(1));
     let mut watcher = Client::listening_to(&cluster, 0);
     for _ in 0..STREAMS {
-        let mut stream = sound_stream(&mut dice);
-        (0..dice.below(4)).for_each(|_| mutate(&mut stream, &mut dice));
+        let mut stream = sound_stream(&mut rng);
+        (0..rng.below(4)).for_each(|_| mutate(&mut stream, &mut rng));
         let mut peer = cluster.connect(0, true);
         peer.set_nodelay(true).unwrap();
         // The node may hang up at any point, and always does in the end.
-        let _ =
-            stream.chunks(1 + dice.below(60) as usize).try_for_each(|part| peer.write_all(part));
+        let _ = stream.chunks(1 + rng.below(60) as usize).try_for_each(|part| peer.write_all(part));
         let _ = peer.shutdown(Shutdown::Write);
         let ending = peer.read(&mut [0]).map_err(|error| error.kind());
         assert!(matches!(ending, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{ending:?}");

@@ -57,9 +57,9 @@ fn strangers_at_the_peer_port_are_turned_away() {
         greeting(1, CLUSTER, [9, 0], 0),
         greeting(1, CLUSTER, [1, 0], u32::MAX),
     ] {
-        let mut stranger = cluster.connect(0, true);
-        stranger.write_all(&bytes).unwrap();
-        assert_eq!(stranger.read(&mut [0]).unwrap(), 0);
+        let mut unknown_peer = cluster.connect(0, true);
+        unknown_peer.write_all(&bytes).unwrap();
+        assert_eq!(unknown_peer.read(&mut [0]).unwrap(), 0);
     }
     let mut friend = cluster.connect(0, true);
     friend.write_all(&[greeting(1, CLUSTER, [1, 0], 2), vec![0, 1]].concat()).unwrap();
@@ -73,9 +73,9 @@ fn a_peer_must_show_its_own_certificate() {
     let as_node = |node| tls::channel_as(folder, node, cluster.connect(0, true));
     let message = |size| [greeting(1, CLUSTER, [1, 0], size), vec![0; size as usize]].concat();
     let plain = Box::new(cluster.connect(0, true));
-    for mut stranger in [plain, cluster.channel(0, true), as_node(0)] {
-        stranger.write_all(&message(1)).unwrap();
-        let ending = stranger.read_to_end(&mut Vec::new());
+    for mut unknown_peer in [plain, cluster.channel(0, true), as_node(0)] {
+        unknown_peer.write_all(&message(1)).unwrap();
+        let ending = unknown_peer.read_to_end(&mut Vec::new());
         assert!(!ending.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
     }
     let mut friend = as_node(1);
@@ -97,8 +97,8 @@ fn a_peer_that_does_not_read() {
 fn a_client_that_does_not_read_is_cut_off() {
     let cluster = Cluster::start();
     let mut watcher = Client::listening_to(&cluster, 0);
-    let mut deaf = cluster.connect(0, false);
-    deaf.write_all("pour 10000000\n".repeat(40).as_bytes()).unwrap();
+    let mut blocks_inbound = cluster.connect(0, false);
+    blocks_inbound.write_all("pour 10000000\n".repeat(40).as_bytes()).unwrap();
     assert_eq!(watcher.hear(), "closed after ``");
     watcher.tell("listen");
     assert!(cluster.resident_mebibytes(0) < 200);

@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 #[derive(Default)]
-pub struct Puppet {
+pub struct ScriptedNode {
     /// Each open connection's unfinished line.
     input: BTreeMap<ConnId, Vec<u8>>,
     /// The connection that last said `listen`, which hears of events.
@@ -24,7 +24,7 @@ pub fn pattern(length: usize) -> Vec<u8> {
     (0..length).map(|place| (place % 251) as u8).collect()
 }
 
-impl Node for Puppet {
+impl Node for ScriptedNode {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         match event {
             Event::Opened(conn) => assert!(self.input.insert(conn, Vec::new()).is_none()),
@@ -56,7 +56,7 @@ impl Node for Puppet {
     }
 }
 
-impl Puppet {
+impl ScriptedNode {
     fn tell(&self, host: &mut dyn Host, news: impl Display) {
         if let Some(conn) = self.listener {
             host.write(conn, format!("{news}\n").as_bytes());
@@ -115,13 +115,13 @@ impl Puppet {
                 let (file, bytes) = (&self.files[file], text.as_bytes());
                 host.write_and_sync(file, number(offset), bytes, number(token));
             }
-            [kind @ ("job" | "errand"), name] => {
+            [kind @ ("job" | "io-task"), name] => {
                 let name = name.to_string();
                 let job: Job = Box::new(move |host| {
                     let file = host.disk().create(&name).unwrap();
                     Box::new(format!("job {:?}", file.write(0, b"done").and_then(|()| file.sync())))
                 });
-                if kind == "job" { host.spawn(job) } else { host.errand(job) }
+                if kind == "job" { host.spawn(job) } else { host.spawn_io(job) }
             }
             ["exit"] => {
                 let disk = host.disk();

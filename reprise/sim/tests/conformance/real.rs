@@ -1,6 +1,6 @@
 //! Plays a script against real processes, which are this same program.
 
-use crate::node::Puppet;
+use crate::node::ScriptedNode;
 use crate::script::{NODES, Script, Step, mismatch};
 use crate::tls::{self, Channel};
 use reprise_host::NodeId;
@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 pub const AS_NODE: &str = "--as-node";
 pub const CLUSTER: u64 = 7;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Each cluster has a loopback address of its own, and on it these two ports for each node.
 fn address(host: &str, node: u8, for_peers: bool) -> SocketAddr {
@@ -33,7 +33,7 @@ pub fn be_a_node(node: &str, host: &str, directory: &str) -> ! {
         listen: address(host, node, false),
         directory: directory.into(),
     };
-    let Err(error) = reprise_host::os::run(&setup, |_| Some(Puppet::default()));
+    let Err(error) = reprise_host::os::run(&setup, |_| Some(ScriptedNode::default()));
     eprintln!("{error}");
     std::process::exit(2)
 }
@@ -72,9 +72,9 @@ impl Cluster {
     }
 
     pub fn connect(&self, node: u8, as_peer: bool) -> TcpStream {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
-            match reprise_host::os::connect(address(&self.host, node, as_peer), PATIENCE) {
+            match reprise_host::os::connect(address(&self.host, node, as_peer), TIMEOUT) {
                 Ok(stream) => return stream,
                 Err(error) => assert!(Instant::now() < deadline, "{error}"),
             }

@@ -1,6 +1,6 @@
 //! Plays a script in the simulator, with no faults.
 
-use crate::node::Puppet;
+use crate::node::ScriptedNode;
 use crate::script::{NODES, Script, Step, mismatch};
 use reprise::{ClientEvent, Clients, Inspector, Setup, Spec, System};
 use reprise_host::{ConnId, Host, NodeId, Span};
@@ -80,7 +80,7 @@ impl Player {
 }
 
 impl System for Player {
-    type Node = Puppet;
+    type Node = ScriptedNode;
 
     fn spec() -> Spec {
         Spec { name: "conformance", nodes: NODES, operations: &["none"], ..Spec::default() }
@@ -90,8 +90,8 @@ impl System for Player {
         Ok(Player { steps: SCRIPT.take().steps, next: 0, waiting: false, connections: Vec::new() })
     }
 
-    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Puppet> + 'static {
-        |_, _| Some(Puppet::default())
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<ScriptedNode> + 'static {
+        |_, _| Some(ScriptedNode::default())
     }
 
     fn drive(

@@ -14,7 +14,7 @@ pub const STORIES: &[(&str, Story)] = stories![
     files_grow_shrink_and_end,
     handles_outlive_names,
     syncs_and_jobs_answer_later,
-    writes_in_the_background_and_errands_answer_later,
+    writes_in_the_background_and_io_tasks_answer_later,
     timers_fire_once_in_order_and_can_be_replaced,
     messages_arrive_whole_whatever_their_size,
     a_stream_keeps_its_order,
@@ -86,14 +86,14 @@ fn syncs_and_jobs_answer_later(s: &mut Script) {
     s.ask(c, "read g 0 4", "done");
 }
 
-fn writes_in_the_background_and_errands_answer_later(s: &mut Script) {
+fn writes_in_the_background_and_io_tasks_answer_later(s: &mut Script) {
     let c = s.listen(0);
     s.tell(c, "create log as f");
     s.tell(c, "write-later f 2 abc 7");
     s.hear(c, "synced 7 Ok(())");
     s.tell(c, "drop-cache f");
     s.ask(c, "read f 0 5", "..abc");
-    s.tell(c, "errand one");
+    s.tell(c, "io-task one");
     s.hear(c, "job Ok(())");
     s.tell(c, "open one as g");
     s.ask(c, "read g 0 4", "done");

@@ -46,13 +46,13 @@ fn a_suspension_stops_only_the_monotonic_clock_and_keeps_the_wall_clock_true_aro
 }
 
 /// Checks its timers against its monotonic clock, and has the world check the skew.
-struct Horologist(reprise_host::Instant);
+struct ClockChecker(reprise_host::Instant);
 
-impl Toy for Horologist {
-    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Horologist> {
+impl Toy for ClockChecker {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<ClockChecker> {
         let now = host.now();
         host.set_timer(TimerId(0), ms(100));
-        Some(Horologist(now))
+        Some(ClockChecker(now))
     }
 
     fn observe(world: &dyn Inspector, _: Observation<'_>) -> Result<(), Violation> {
@@ -67,11 +67,11 @@ impl Toy for Horologist {
     }
 }
 
-impl Node for Horologist {
+impl Node for ClockChecker {
     fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
         let now = host.now();
         reprise_host::always!(host, now.since(self.0) >= ms(100), "timers are never early");
-        host.announce(&());
+        host.emit(&());
         self.0 = now;
         host.set_timer(TimerId(0), ms(100));
     }
@@ -87,16 +87,17 @@ fn any_mix_of_offsets_and_drift_keeps_wall_clocks_within_the_bound_and_timers_on
         faults.suspend.every = "20s"
         bursts.count = 0
     "#;
-    let profile = Profile::parse::<Lab<Horologist>>(profile).unwrap();
+    let profile = Profile::parse::<Lab<ClockChecker>>(profile).unwrap();
     for seed in (0..30).map(Seed) {
-        let outcome = run::<Lab<Horologist>>(&expand::<Lab<Horologist>>(&profile, seed), &mut ());
+        let outcome =
+            run::<Lab<ClockChecker>>(&expand::<Lab<ClockChecker>>(&profile, seed), &mut ());
         assert_eq!(outcome.unwrap().violation, None, "seed {seed}");
     }
 }
 
 #[test]
 fn checks_can_tell_how_long_the_skew_has_lasted() {
-    let story = tell::<Horologist>(&one_fault(json!({ "clock_break": { "micros": 600000 } })));
+    let story = tell::<ClockChecker>(&one_fault(json!({ "clock_break": { "micros": 600000 } })));
     let violation = story.outcome.violation.unwrap();
     assert_eq!(violation.property, "lasting skew");
     assert!((ms(1300)..Span::millis(1430)).contains(&violation.at.unwrap()));

@@ -127,21 +127,21 @@ fn the_guard_withholds_damage_that_the_system_does_not_claim_to_survive() {
     assert_eq!(story.said(2, "booted").len(), 1);
 }
 
-/// Writes, starts a sync, writes more, and announces when the sync ends.
-struct Hasty(Arc<dyn File>);
+/// Writes, starts a sync, writes more, and emits when the sync ends.
+struct SyncsTooEarly(Arc<dyn File>);
 
-impl Toy for Hasty {
-    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Hasty> {
+impl Toy for SyncsTooEarly {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<SyncsTooEarly> {
         let file = host.disk().create("data").unwrap();
         host.disk().sync().unwrap();
         file.write(0, b"before").unwrap();
         host.sync(&file, 0);
         file.write(6, b" after").unwrap();
-        Some(Hasty(file))
+        Some(SyncsTooEarly(file))
     }
 
     fn observe(world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        let Observation::Announced { node, .. } = seen else { return Ok(()) };
+        let Observation::Emitted { node, .. } = seen else { return Ok(()) };
         let mut durable = Vec::new();
         world.read_durable(node, "data", 0, &mut durable);
         let copy = world.durable_copy(node).open("data").unwrap();
@@ -150,14 +150,17 @@ impl Toy for Hasty {
     }
 }
 
-impl Node for Hasty {
+impl Node for SyncsTooEarly {
     fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
         say!(host, "size {}", self.0.size().unwrap());
-        host.announce(&());
+        host.emit(&());
     }
 }
 
 #[test]
 fn a_background_sync_covers_only_the_writes_before_it() {
-    assert_eq!(tell::<Hasty>(&plan(json!([]))).outcome.violation.unwrap().summary, "before");
+    assert_eq!(
+        tell::<SyncsTooEarly>(&plan(json!([]))).outcome.violation.unwrap().summary,
+        "before"
+    );
 }

@@ -129,9 +129,9 @@ pub struct Story {
     pub events: Vec<TraceEvent>,
 }
 
-struct Scribe(Vec<TraceEvent>);
+struct TraceCollector(Vec<TraceEvent>);
 
-impl Watcher for Scribe {
+impl Watcher for TraceCollector {
     fn trace_options(&self) -> Option<TraceOptions> {
         Some(TraceOptions { states: true, ..TraceOptions::default() })
     }
@@ -143,10 +143,10 @@ impl Watcher for Scribe {
 
 /// Runs a plan with tracing, and checks that it runs the same without.
 pub fn tell<T: Toy>(plan: &Plan) -> Story {
-    let mut scribe = Scribe(Vec::new());
-    let outcome = reprise::run::<Lab<T>>(plan, &mut scribe).unwrap();
+    let mut collector = TraceCollector(Vec::new());
+    let outcome = reprise::run::<Lab<T>>(plan, &mut collector).unwrap();
     assert_eq!(reprise::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
-    Story { outcome, events: scribe.0 }
+    Story { outcome, events: collector.0 }
 }
 
 impl Story {

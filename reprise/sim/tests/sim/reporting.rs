@@ -2,7 +2,7 @@
 
 use crate::lab::{Lab, Toy, ms, plan, tell};
 use reprise::{Inspector, Observation};
-use reprise_host::{Event, Host, Node, NodeId, TimerId, always, announce};
+use reprise_host::{Event, Host, Node, NodeId, TimerId, always, emit};
 use reprise_plan::{IgnoredSymptom, Plan, Violation};
 use serde_json::json;
 
@@ -12,7 +12,7 @@ struct Breaker(u32);
 impl Node for Breaker {
     fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
         self.0 += 1;
-        announce!(host, self.0);
+        emit!(host, self.0);
         always!(host, self.0 < 3, "counts_to_two");
         host.set_timer(TimerId(0), ms(1_000));
     }
@@ -25,8 +25,8 @@ impl Toy for Breaker {
     }
 
     fn observe(_: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        let Observation::Announced { fact, .. } = seen else { return Ok(()) };
-        match fact.downcast_ref::<u32>() {
+        let Observation::Emitted { event, .. } = seen else { return Ok(()) };
+        match event.downcast_ref::<u32>() {
             Some(1) => Err(Violation::new("early", "broken", "")),
             Some(2) => Err(Violation::new("late", "broken", "")),
             _ => Ok(()),

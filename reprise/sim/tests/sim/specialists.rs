@@ -8,28 +8,28 @@ use reprise_plan::{Plan, SearchStep, Seed, Violation};
 
 /// A profile that names an unknown specialist is told the known ones.
 fn specialists() -> Vec<String> {
-    let error = Profile::parse::<Lab<Hasty>>("guided.shares.luck = 5").unwrap_err();
+    let error = Profile::parse::<Lab<SyncsTooEarly>>("guided.shares.luck = 5").unwrap_err();
     assert_eq!(error.field, "guided.shares.luck");
     error.problem.split_once("one of: ").unwrap().1.split(", ").map(String::from).collect()
 }
 
 /// At its fifth tick it replaces a file, and syncs the new name before the contents. So only a power
 /// loss between those two syncs can leave the file empty.
-struct Hasty {
+struct SyncsTooEarly {
     me: NodeId,
     ticks: u64,
 }
 
-/// Announced by a process that finds its file empty.
+/// Emitted by a process that finds its file empty.
 struct Empty;
 
-impl Toy for Hasty {
-    fn boot(me: NodeId, host: &mut dyn Host) -> Option<Hasty> {
+impl Toy for SyncsTooEarly {
+    fn boot(me: NodeId, host: &mut dyn Host) -> Option<SyncsTooEarly> {
         if host.disk().open("state").is_ok_and(|file| file.size() == Ok(0)) {
-            host.announce(&Empty);
+            host.emit(&Empty);
         }
         host.set_timer(TimerId(0), ms(200));
-        Some(Hasty { me, ticks: 0 })
+        Some(SyncsTooEarly { me, ticks: 0 })
     }
 
     fn drive(clients: &mut dyn Clients, event: ClientEvent<'_>) {
@@ -41,13 +41,13 @@ impl Toy for Hasty {
 
     fn observe(_: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
         match seen {
-            Observation::Announced { .. } => Err(Violation::new("unbroken", "empty file", "")),
+            Observation::Emitted { .. } => Err(Violation::new("unbroken", "empty file", "")),
             _ => Ok(()),
         }
     }
 }
 
-impl Node for Hasty {
+impl Node for SyncsTooEarly {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         let Event::Timer(timer) = event else { return };
         self.ticks += 1;
@@ -74,13 +74,14 @@ fn search_by(specialist: &str, faults: &str) -> impl Iterator<Item = (Plan, bool
         "only_faults = {faults}\naim.episode_gap = ['1ms', '500ms']\n[guided.shares]\n{}",
         shares.join("\n")
     );
-    let profile = Profile::parse::<Lab<Hasty>>(&profile).unwrap();
-    let mut search = Search::new::<Lab<Hasty>>(profile, Seed(0), &Default::default());
+    let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
+    let mut search = Search::new::<Lab<SyncsTooEarly>>(profile, Seed(0), &Default::default());
     std::iter::repeat_with(move || {
         let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
         let plan = prepared.plan().clone();
         loop {
-            match search.run::<Lab<Hasty>>(prepared, &mut ()).expect("every plan is valid") {
+            match search.run::<Lab<SyncsTooEarly>>(prepared, &mut ()).expect("every plan is valid")
+            {
                 Attempt::Again(again) => prepared = *again,
                 Attempt::Finished(run) => break (plan, run.violation.is_some()),
             }

@@ -30,8 +30,12 @@ impl Toy for Ticker {
     fn drive(clients: &mut dyn Clients, event: ClientEvent<'_>) {
         match event {
             ClientEvent::Arrival(mut arrival) => {
-                clients.log(format_args!("arrival {} {}", arrival.operation, arrival.dice.roll()));
-                let conn = clients.connect(arrival.client, NodeId(arrival.dice.below(3) as u8));
+                clients.log(format_args!(
+                    "arrival {} {}",
+                    arrival.operation,
+                    arrival.rng.next_u64()
+                ));
+                let conn = clients.connect(arrival.client, NodeId(arrival.rng.below(3) as u8));
                 clients.write(conn, b"hello");
             }
             ClientEvent::Received { conn, .. } => clients.close(conn),

@@ -55,7 +55,7 @@ pub(super) struct Connection {
     pub(super) waiting: Option<Waiting>,
     reading: bool,
     /// Its next commands wait until it has read more of its replies.
-    pub(super) is_clogged: bool,
+    pub(super) has_unread_replies: bool,
     /// Whether the last that it was told was long.
     pub(super) heard_long_answer: bool,
     transaction: Option<Transaction>,
@@ -88,7 +88,7 @@ impl Connection {
             dialect: Dialect::Resp2,
             waiting: None,
             reading: true,
-            is_clogged: false,
+            has_unread_replies: false,
             heard_long_answer: false,
             transaction: None,
             idle_since: None,
@@ -127,12 +127,12 @@ impl Connection {
     }
 
     fn is_held_up(&self) -> bool {
-        self.waiting.is_some() || self.is_clogged
+        self.waiting.is_some() || self.has_unread_replies
     }
 
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
-        self.is_clogged = self.backlog() > 0 && io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
-        self.is_clogged
+        self.has_unread_replies = self.backlog() > 0 && io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
+        self.has_unread_replies
     }
 
     /// To be asked at each tick.
@@ -148,11 +148,11 @@ impl Connection {
     }
 
     /// Stops reading from a client that is a whole request's worth ahead of its replies, or, while
-    /// the node `is_pressed` for memory, ahead at all.
-    pub(super) fn push_back(&mut self, io: &mut Io<'_>, is_pressed: bool) {
+    /// the node `is_low_on_memory` for memory, ahead at all.
+    pub(super) fn push_back(&mut self, io: &mut Io<'_>, is_low_on_memory: bool) {
         let backlog = self.backlog();
         let is_far_ahead = backlog >= REQUEST_BYTES_MAX
-            || (backlog > 0 && (is_pressed || buggify!(io.host, "client.push_back")));
+            || (backlog > 0 && (is_low_on_memory || buggify!(io.host, "client.push_back")));
         let reading = !(self.is_held_up() && is_far_ahead);
         if reading != self.reading {
             self.reading = reading;
@@ -246,7 +246,7 @@ impl Connection {
                 }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
                 Err(error) => {
-                    self.transaction.iter_mut().for_each(Transaction::spoil);
+                    self.transaction.iter_mut().for_each(Transaction::abort);
                     writer.error(error);
                 }
             }
@@ -301,7 +301,7 @@ impl Connection {
                 writer.reply(Reply::Ok);
             }
             Request::Local(_) | Request::Scan { .. } | Request::Count => {
-                transaction.spoil();
+                transaction.abort();
                 writer.error(BadTransaction::NotAllowed);
             }
         }

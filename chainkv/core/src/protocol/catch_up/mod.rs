@@ -1,4 +1,4 @@
-//! Catching up: a node outside the chain copies any log that outranks its own. If that log has been
+//! Catching up: a node outside the chain copies any log that is ahead of its own. If that log has been
 //! trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` is the other side of both.
 //!
 //! The node may be the last intact replica, so it drops only entries that the other log contradicts.
@@ -12,9 +12,9 @@ use super::health::Health;
 use super::timeouts::{CAUGHT_UP_FOR, SOURCE_TIMEOUT, TICK};
 use crate::io::{Io, info};
 use crate::storage::{Chunk, Cursor, Store};
-use crate::{Entry, Fact, Message, Position, Status};
+use crate::{CheckEvent, Entry, Message, Position, Status};
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, always, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, always, buggify, emit, sometimes};
 use snapshot::SnapshotReceiver;
 
 /// Which log a non-member needs.
@@ -38,8 +38,8 @@ struct Source {
     node: NodeId,
     /// The index up to which its log is known to be the same as ours.
     matched: u64,
-    /// Its rank in its last answer, which is fresher than its heartbeats.
-    rank: Option<Position>,
+    /// Its last position in its last answer, which is fresher than its heartbeats.
+    last_position: Option<Position>,
     /// Whether its log begins too late for us, so that we are copying its snapshot.
     sends_snapshot: bool,
     answered_at: Instant,
@@ -49,7 +49,7 @@ struct Source {
 pub(super) struct Fetched {
     pub(super) after: Position,
     pub(super) entries: Vec<Entry>,
-    pub(super) rank: Position,
+    pub(super) last_position: Position,
     pub(super) committed: u64,
 }
 
@@ -74,7 +74,7 @@ impl CatchUp {
 
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_caught_up(&self, store: &Store, health: &Health, now: Instant) -> bool {
-        let best = health.peers.heard(now).map(|(_, peer)| peer.rank).max();
+        let best = health.peers.heard(now).map(|(_, peer)| peer.last_position).max();
         // It must still count once it has been invited, the proposer has synced, and it has too.
         let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 4;
         let was_caught_up = self.caught_up_at.is_some_and(|at| now.since(at) < lasts);
@@ -126,7 +126,7 @@ impl CatchUp {
         let source = self.source.get_or_insert(Source {
             node,
             matched: 0,
-            rank: None,
+            last_position: None,
             sends_snapshot: false,
             answered_at: now,
             asked_at: None,
@@ -158,13 +158,13 @@ impl CatchUp {
         let last = store.log.last();
         let present = self.source.as_ref().map(|source| source.node);
         // A copy that ended at the last heartbeat's rank would never catch up under load.
-        let has_more = self.source.as_ref().is_some_and(|source| source.rank > Some(last));
+        let has_more = self.source.as_ref().is_some_and(|source| source.last_position > Some(last));
         let peers = health.peers.reachable(now);
-        let ahead =
-            peers.filter(|&(node, it)| it.rank > last || (has_more && Some(node) == present));
+        let ahead = peers
+            .filter(|&(node, it)| it.last_position > last || (has_more && Some(node) == present));
         let resumes = |peer: &Status| self.snapshot.can_resume_at(peer.log_base);
         let best = ahead.max_by_key(|&(node, peer)| {
-            (resumes(peer), peer.slow.is_none(), Some(node) == present, peer.rank)
+            (resumes(peer), peer.slow.is_none(), Some(node) == present, peer.last_position)
         });
         match (need, best) {
             (Need::Best, _) => best.map(|(node, _)| node),
@@ -182,15 +182,15 @@ impl CatchUp {
         store: &mut Store,
         need: Need,
         from: NodeId,
-        Fetched { after, entries, rank, committed }: Fetched,
+        Fetched { after, entries, last_position, committed }: Fetched,
     ) -> bool {
         if self.is_copying_snapshot() {
             return false;
         }
         let Some(source) = self.source_answered(io, from) else { return false };
-        source.rank = Some(rank);
-        if rank <= store.log.last() {
-            sometimes!(io.host, rank < store.log.last(), "copy.source_is_behind");
+        source.last_position = Some(last_position);
+        if last_position <= store.log.last() {
+            sometimes!(io.host, last_position < store.log.last(), "copy.source_is_behind");
             return false;
         }
         if !can_take_more(store, need) {
@@ -207,14 +207,14 @@ impl CatchUp {
         };
         // A repeated chunk must not lead to a request, or each repeat starts a stream of its own.
         let is_news = matched > core::mem::replace(&mut source.matched, matched);
-        if store.log.last() < rank {
+        if store.log.last() < last_position {
             self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
         } else {
             let now = io.host.now();
             if self.caught_up_at.replace(now).is_none_or(|at| now.since(at) >= CAUGHT_UP_FOR) {
                 sometimes!(io.host, "copy.level");
-                announce!(io.host, Fact::CaughtUp);
-                info!(io.host, "caught up with {from}, to {rank:?}");
+                emit!(io.host, CheckEvent::CaughtUp);
+                info!(io.host, "caught up with {from}, to {last_position:?}");
             }
         }
         is_news
@@ -274,7 +274,7 @@ fn can_take_more(store: &Store, need: Need) -> bool {
     store.log.is_settled() && has_room()
 }
 
-/// Adds part of a higher-ranked log to ours, and gives the index at which that part ends.
+/// Adds part of a more advanced log to ours, and gives the index at which that part ends.
 fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<Entry>) -> u64 {
     for entry in entries {
         let (position, last) = (entry.position_after(after), store.log.last());

@@ -32,7 +32,7 @@ impl Sender {
         let pin = &mut self.pins[from.index()];
         // Once it has installed its snapshot it needs only what follows its own log, until it has
         // joined a chain.
-        *pin = pin.filter(|_| !status.healthy).map(|it| it.max(status.rank.index));
+        *pin = pin.filter(|_| !status.healthy).map(|it| it.max(status.last_position.index));
     }
 
     pub(in crate::protocol) fn on_fetch(
@@ -43,16 +43,19 @@ impl Sender {
         (last, matched): (Position, u64),
     ) {
         let log = &store.log;
-        let rank = log.rank();
+        let last_position = log.last_position();
         let ours = log.position(last.index);
         sometimes!(io.host, ours.is_some_and(|ours| ours != last), "fetch.logs_diverge");
         let shared = if ours == Some(last) { last.index } else { matched };
-        let Some(after) = log.position(shared.min(rank.index)) else {
+        let Some(after) = log.position(shared.min(last_position.index)) else {
             return io.send(from, Message::SnapshotOffer { snapshot: store.checkpoint() });
         };
         let committed = store.committed();
-        if after == rank {
-            return io.send(from, Message::Fetched { after, entries: Vec::new(), rank, committed });
+        if after == last_position {
+            return io.send(
+                from,
+                Message::Fetched { after, entries: Vec::new(), last_position, committed },
+            );
         }
         if !self.begin_reading(io, from) {
             return;
@@ -63,8 +66,8 @@ impl Sender {
         job::spawn_io(io.host, move |host| {
             let answer = range.read().map(|entries| {
                 let end = after.index + entries.len() as u64;
-                always!(host, end <= rank.index, "only_durable_entries_are_copied");
-                Message::Fetched { after, entries, rank, committed }
+                always!(host, end <= last_position.index, "only_durable_entries_are_copied");
+                Message::Fetched { after, entries, last_position, committed }
             });
             JobOutput::LogRead(from, answer)
         });

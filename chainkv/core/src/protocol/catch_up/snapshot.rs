@@ -7,8 +7,8 @@
 use crate::chain::all_nodes;
 use crate::io::Io;
 use crate::storage::{Chunk, Cursor, Incoming, Store};
-use crate::{Fact, Message};
-use reprise_host::{announce, sometimes};
+use crate::{CheckEvent, Message};
+use reprise_host::{emit, sometimes};
 
 pub(in crate::protocol) struct SnapshotReceiver {
     /// How far the copy has been received, and how far it is durable. `None` until a job has
@@ -100,7 +100,7 @@ impl SnapshotReceiver {
     fn discard(&mut self, io: &mut Io<'_>) {
         if let Some(file) = self.file.take() {
             sometimes!(io.host, "snapshot.discarded");
-            announce!(io.host, Fact::SnapshotDiscarded);
+            emit!(io.host, CheckEvent::SnapshotDiscarded);
             (self.received, self.gathered, self.total_bytes) = (None, None, 0);
             file.discard(io.host);
         }
@@ -118,7 +118,7 @@ impl SnapshotReceiver {
         let cursor = file.cursor();
         sometimes!(io.host, self.received.is_none() && cursor.has_begun(), "snapshot.reopened");
         if cursor.has_begun() && !cursor.is_complete() {
-            announce!(io.host, Fact::SnapshotSaved { bytes: cursor.bytes });
+            emit!(io.host, CheckEvent::SnapshotSaved { bytes: cursor.bytes });
         }
         self.received.get_or_insert_with(|| cursor.clone());
         if !self.gathered.as_ref().is_some_and(|chunk| chunk.is_first) {

@@ -1,4 +1,4 @@
-//! Judges nodes and chains, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`]
+//! Checks nodes and chains, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`]
 //! comes out. Any verdict is safe. A good one keeps the chain serving.
 //!
 //! A new chain helps only if it can leave the trouble behind. So "slow" is always relative: a node
@@ -32,12 +32,12 @@ pub(super) enum Verdict {
     Overloaded,
     /// Nothing commits, and no node is known to be the cause.
     Stalled,
-    Evict(NodeId, Trouble),
+    Evict(NodeId, EvictionReason),
 }
 
 /// Why a chain should go on without a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Trouble {
+pub(super) enum EvictionReason {
     #[error("is silent")]
     Silent,
     #[error("no longer hears this node")]
@@ -133,7 +133,7 @@ impl Health {
         (self.sample, self.ticked_at) = (sample, now);
         self.checkpoints.tick(now, elapsed, &sample);
         self.lookups.tick(now, elapsed, &sample);
-        self.judge_self(now, elapsed);
+        self.assess_self(now, elapsed);
         self.syncs.tick();
 
         let Some(Watched { chain, .. }) = &self.watched else { return };
@@ -144,7 +144,7 @@ impl Health {
         }
     }
 
-    fn judge_self(&mut self, now: Instant, elapsed: Span) {
+    fn assess_self(&mut self, now: Instant, elapsed: Span) {
         if self.slow == Some(Slowness::Stopping) {
             return;
         }
@@ -244,12 +244,12 @@ impl Health {
         let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
         let floor = Span::millis(self.settings.slow_ms);
         let stands_out = |took| took > floor && took > self.sync_max(now);
-        let is_being_judged = self.score > Span::ZERO && self.slow.is_none();
+        let is_being_assessed = self.score > Span::ZERO && self.slow.is_none();
         // Waits grow with the latest sync, so a long one must not speak for a disk that has recovered.
         let is_in_doubt = self.score > Span::ZERO
             || self.syncs.latency(now) > TICK
             || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)));
-        is_being_judged || (is_in_doubt && self.syncs.is_stale())
+        is_being_assessed || (is_in_doubt && self.syncs.is_stale())
     }
 
     /// How long the disks and links of these nodes may hold up an answer. A disk that is far slower
@@ -287,19 +287,19 @@ impl Health {
         let silence = Span::millis(self.settings.silence_ms);
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
-            let evict = |trouble| Some(Verdict::Evict(other.node, trouble));
+            let evict = |reason| Some(Verdict::Evict(other.node, reason));
             let latest = self.peers.latest(other.node).filter(|(_, at)| at > since);
             let heard_at = latest.map_or(*since, |(_, at)| at);
             if now.since(heard_at) >= silence {
-                return evict(Trouble::Silent);
+                return evict(EvictionReason::Silent);
             }
             let Some((status, _)) = latest else { continue };
             if status.boot != other.boot || status.promised > chain.epoch {
-                return evict(Trouble::Left);
+                return evict(EvictionReason::Left);
             }
             // It finds this node silent, but can form no quorum. If it is the head, nothing stalls.
             if !status.hears.contains(self.me) && heard_at.since(*since) >= silence {
-                return evict(Trouble::OneWayLink);
+                return evict(EvictionReason::OneWayLink);
             }
             slow = slow.or(status.slow.map(|cause| (other.node, cause)));
         }
@@ -310,7 +310,11 @@ impl Health {
                 let is_stopping = cause == Slowness::Stopping;
                 Verdict::Evict(
                     node,
-                    if is_stopping { Trouble::Stopping } else { Trouble::Slow(cause) },
+                    if is_stopping {
+                        EvictionReason::Stopping
+                    } else {
+                        EvictionReason::Slow(cause)
+                    },
                 )
             }
             _ if self.is_congested(chain, now) => Verdict::Overloaded,

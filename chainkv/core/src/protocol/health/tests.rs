@@ -108,14 +108,14 @@ type Row<'a> = (&'a str, Script, Script, &'a [(u64, Verdict)]);
 
 #[test]
 fn each_incident_gets_its_verdict_in_time() {
-    let slow = |cause| Evict(VICTIM, Trouble::Slow(cause));
+    let slow = |cause| Evict(VICTIM, EvictionReason::Slow(cause));
     let well: Script = |_| WELL;
     // Each verdict comes with the time by which it must have been reached. No other may be.
     #[rustfmt::skip]
     let table: [Row<'_>; 21] = [
         ("nothing is wrong", well, well, &[]),
-        ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, Trouble::Silent))]),
-        ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, Trouble::OneWayLink))]),
+        ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, EvictionReason::Silent))]),
+        ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, EvictionReason::OneWayLink))]),
         ("appends are lost", |_| State { commits: false, ..WELL }, well, &[(2_250, Stalled)]),
         ("a disk freezes", |_| syncs_in(FOREVER), well, &[(2_250, slow(Disk))]),
         ("a disk does 10 operations a second", |_| syncs_in(900), well, &[(2_250, slow(Disk))]),
@@ -148,5 +148,5 @@ fn each_incident_gets_its_verdict_in_time() {
 fn a_disk_whose_slowness_comes_and_goes_is_soon_left_out_for_good() {
     let seen = verdicts(|at| syncs_in(if at % 8_000 < 3_000 { 300 } else { 1 }), |_| WELL);
     let (at, last) = seen[seen.len() - 1];
-    assert!(at < 20_000 && last == Evict(VICTIM, Trouble::Slow(Disk)), "{seen:?}");
+    assert!(at < 20_000 && last == Evict(VICTIM, EvictionReason::Slow(Disk)), "{seen:?}");
 }

@@ -7,7 +7,7 @@ use crate::{Chain, Epoch, Member, Message, Position};
 use reprise_host::{NodeId, buggify, sometimes};
 
 /// What a node owes the proposer of the epoch that it has promised.
-pub(super) enum Duty {
+pub(super) enum PendingReply {
     /// Its status, once the promise and every pending append are durable.
     Report { proposer: NodeId },
     /// Its confirmation as a member of `chain`, once it holds exactly `log`.
@@ -18,7 +18,7 @@ impl Protocol {
     /// Leaves every epoch below `epoch`, and with it any lease.
     pub(in crate::protocol) fn promise(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         self.store.log.promise(epoch);
-        self.reconfiguration.duty = None;
+        self.reconfiguration.pending_reply = None;
         if self.reconfiguration.proposal.take().is_some() {
             sometimes!(io.host, "proposal.overtaken");
         }
@@ -43,9 +43,9 @@ impl Protocol {
             sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");
             self.promise(io, epoch);
         }
-        if self.membership.is_none() && self.reconfiguration.duty.is_none() {
+        if self.membership.is_none() && self.reconfiguration.pending_reply.is_none() {
             self.health.peers.note_proposer(from);
-            self.reconfiguration.duty = Some(Duty::Report { proposer: from });
+            self.reconfiguration.pending_reply = Some(PendingReply::Report { proposer: from });
         }
     }
 
@@ -62,25 +62,25 @@ impl Protocol {
             sometimes!(io.host, "confirm.refused");
         } else if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
-            self.reconfiguration.duty = Some(Duty::Join { chain, log });
+            self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });
             self.catch_up.wake();
         } else if !buggify!(io.host, "confirm.ignore") {
             io.send(chain.route().head, Message::Confirmed { epoch: chain.epoch });
         }
     }
 
-    pub(in crate::protocol) fn advance_duty(&mut self, io: &mut Io<'_>) {
-        if self.reconfiguration.duty.is_none() || !self.store.log.is_settled() {
+    pub(in crate::protocol) fn advance_pending_reply(&mut self, io: &mut Io<'_>) {
+        if self.reconfiguration.pending_reply.is_none() || !self.store.log.is_settled() {
             return;
         }
         let last = self.store.log.last();
-        match self.reconfiguration.duty.take() {
-            Some(Duty::Report { proposer }) => {
+        match self.reconfiguration.pending_reply.take() {
+            Some(PendingReply::Report { proposer }) => {
                 let status = self.status(io.host.now());
                 io.send(proposer, Message::Sealed(status));
                 sometimes!(io.host, "seal.reported");
             }
-            Some(Duty::Join { chain, log }) if last == log => {
+            Some(PendingReply::Join { chain, log }) if last == log => {
                 let (head, epoch) = (chain.route().head, chain.epoch);
                 info!(io.host, "confirmed chain {chain} of {epoch:?} with a log to {log:?}");
                 self.catch_up.stop();
@@ -89,11 +89,11 @@ impl Protocol {
                 io.send(head, Message::Confirmed { epoch });
                 sometimes!(io.host, "confirm.joined");
             }
-            Some(Duty::Join { chain, log }) if last > log => {
+            Some(PendingReply::Join { chain, log }) if last > log => {
                 sometimes!(io.host, "confirm.log_outranks");
                 info!(io.host, "will not confirm {:?}: {last:?} outranks {log:?}", chain.epoch);
             }
-            still_copying => self.reconfiguration.duty = still_copying,
+            still_copying => self.reconfiguration.pending_reply = still_copying,
         }
     }
 }

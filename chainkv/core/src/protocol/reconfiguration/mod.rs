@@ -7,12 +7,12 @@ mod selection;
 
 use super::Protocol;
 use super::catch_up::Need;
-use super::health::{Trouble, Verdict, are_linked};
+use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
 use crate::{BootId, NODES, Position, Slowness, Status};
-use acceptor::Duty;
+use acceptor::PendingReply;
 use alloc::vec::Vec;
 use core::iter;
 use proposer::{Proposal, is_quorum};
@@ -22,7 +22,7 @@ use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 #[derive(Default)]
 pub(super) struct Reconfiguration {
     /// What it still owes the proposer of the epoch that it has promised.
-    duty: Option<Duty>,
+    pending_reply: Option<PendingReply>,
     proposal: Option<Proposal>,
     /// Whether the proposer's timer is running down a backoff.
     backing_off: bool,
@@ -41,8 +41,8 @@ impl Reconfiguration {
 
     /// The log that this node must copy, if its own ends at `last`.
     pub(super) fn need(&self, me: NodeId, last: Position) -> Need {
-        match (&self.duty, &self.proposal) {
-            (Some(Duty::Join { chain, log }), _) => {
+        match (&self.pending_reply, &self.proposal) {
+            (Some(PendingReply::Join { chain, log }), _) => {
                 Need::Awaited((last < *log).then(|| chain.route().head))
             }
             (_, Some(proposal)) => Need::Awaited(proposal.source().filter(|&source| source != me)),
@@ -75,7 +75,7 @@ struct Force {
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 enum Reason {
     #[error("{0} {1}")]
-    Evict(NodeId, Trouble),
+    Evict(NodeId, EvictionReason),
     #[error("the chain has stopped committing")]
     Stalled,
     #[error("{0} has caught up")]
@@ -179,8 +179,11 @@ impl Protocol {
             && self.reconfiguration.proposal.is_none()
             && let Some(reason) = self.reason_to_propose(io.host.now())
         {
-            let slow =
-                if let Reason::Evict(_, Trouble::Slow(it)) = reason { Some(it) } else { None };
+            let slow = if let Reason::Evict(_, EvictionReason::Slow(it)) = reason {
+                Some(it)
+            } else {
+                None
+            };
             sometimes!(io.host, matches!(reason, Reason::Stalled), "proposal.after_stall");
             sometimes!(io.host, slow == Some(Slowness::Checkpoint), "proposal.to_drop_straggler");
             sometimes!(io.host, slow == Some(Slowness::Disk), "proposal.to_drop_slow_disk");
@@ -192,7 +195,7 @@ impl Protocol {
 
     fn reason_to_propose(&self, now: Instant) -> Option<Reason> {
         let reason = match self.health.verdict(now) {
-            Some(Verdict::Evict(node, trouble)) => Reason::Evict(node, trouble),
+            Some(Verdict::Evict(node, reason)) => Reason::Evict(node, reason),
             Some(Verdict::Stalled) => Reason::Stalled,
             Some(Verdict::Healthy | Verdict::Overloaded) => Reason::Joining(self.joiner(now)?),
             None if self.health.peers.heard(now).any(|(_, peer)| peer.healthy) => return None,
@@ -219,7 +222,7 @@ impl Protocol {
             .peers
             .reachable(now)
             .filter(|&(node, status)| !is_member(node) && status.caught_up && !status.congested)
-            .find(|&outsider| members().all(|member| are_linked(member, outsider)))
+            .find(|&non_member| members().all(|member| are_linked(member, non_member)))
             .map(|(node, _)| node)
     }
 
@@ -235,6 +238,6 @@ impl Protocol {
     fn is_close(&self, now: Instant) -> bool {
         let reach = self.store.log.last().index + self.settings.join_lag_entries;
         self.catch_up.is_caught_up(&self.store, &self.health, now)
-            || self.health.peers.reachable(now).all(|(_, peer)| peer.rank.index <= reach)
+            || self.health.peers.reachable(now).all(|(_, peer)| peer.last_position.index <= reach)
     }
 }

@@ -1,7 +1,7 @@
 //! Forming a chain: SEAL, freeze a quorum, fetch its best log, CONFIRM, wait out the lease, START.
 //!
 //! Three voters overlap every earlier chain in a process that remembers it, and five nodes include
-//! the intact replica. Either way, the quorum's highest-ranked log holds all that was committed.
+//! the intact replica. Either way, the quorum's most advanced log holds all that was committed.
 
 use super::Reason;
 use super::selection::{Report, keep_tail, member, select_members};
@@ -10,9 +10,9 @@ use crate::io::{Io, Timer, info};
 use crate::protocol::Protocol;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
-use crate::{Chain, Entry, Epoch, Fact, Member, Message, NODES, Position, Status};
+use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, Status};
 use alloc::vec::Vec;
-use reprise_host::{Instant, NodeId, Span, announce, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
 pub(super) struct Proposal {
     epoch: Epoch,
@@ -186,8 +186,9 @@ impl Protocol {
         sometimes!(io.host, "proposal.quorum_frozen");
         sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
         sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
-        let ranks = proposal.reports.iter().map(|(node, status)| (status.rank, *node));
-        let (best, source) = ranks.max().expect("a quorum is not empty");
+        let last_positions =
+            proposal.reports.iter().map(|(node, status)| (status.last_position, *node));
+        let (best, source) = last_positions.max().expect("a quorum is not empty");
         sometimes!(io.host, best > self.store.log.last(), "proposal.fetches_log");
         let quorum: NodeSet = proposal.reports.iter().map(|&(node, _)| node).collect();
         info!(
@@ -211,7 +212,7 @@ impl Protocol {
         let last_members = self.store.last_chain().map_or(&[][..], |chain| &chain.members);
         let is_ready = |report @ (_, status): &Report| {
             // A member of the last chain lacks no more than was on its way down.
-            let is_near = status.caught_up || status.rank.index >= enough;
+            let is_near = status.caught_up || status.last_position.index >= enough;
             (is_near || last_members.contains(&member(report))) && status.slow.is_none()
         };
         let mut members =
@@ -254,7 +255,7 @@ impl Protocol {
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);
-        announce!(io.host, Fact::ChainStarted(chain.clone()));
+        emit!(io.host, CheckEvent::ChainStarted(chain.clone()));
         self.append_as_member(io, Entry::Start(chain));
     }
 }

@@ -28,7 +28,7 @@ pub(super) fn select_members(
     let longest = if buggify!(io.host, "chain.shortest") { MAJORITY } else { NODES };
     let (mut picked, mut candidates): (Vec<Report>, Vec<Report>) =
         quorum.iter().partition(|&&(node, _)| node == io.me);
-    candidates.sort_by_key(|&(node, status)| (Reverse(status.rank), node));
+    candidates.sort_by_key(|&(node, status)| (Reverse(status.last_position), node));
 
     let is_eligible = |it: &&Report| is_ready(it) && picked.iter().all(|head| is_linked(head, it));
     let best = largest_linked(&candidates.iter().filter(is_eligible).collect::<Vec<_>>());

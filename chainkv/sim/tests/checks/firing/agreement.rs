@@ -1,9 +1,9 @@
-//! Sabotages that `agreement` must catch.
+//! Injected bugs that `agreement` must catch.
 
 use super::{fires, quiet};
+use crate::injected_bug::InjectedBug;
 use crate::plan;
-use crate::saboteur::Sabotage;
-use chainkv_core::{Fact, Message};
+use chainkv_core::{CheckEvent, Message};
 use reprise::{Disk, NodeId};
 use serde_json::json;
 
@@ -11,16 +11,16 @@ use serde_json::json;
 fn agreement_catches_replicas_that_reply_differently() {
     #[derive(Default)]
     struct Differs(u64);
-    impl Sabotage for Differs {
+    impl InjectedBug for Differs {
         fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
             self.0 = u64::from(me == NodeId(3));
         }
 
-        fn announce(&mut self, mut fact: Fact) -> Option<Fact> {
-            if let Fact::Applied { reply_hash, index: 100.., .. } = &mut fact {
+        fn emit(&mut self, mut event: CheckEvent) -> Option<CheckEvent> {
+            if let CheckEvent::Applied { reply_hash, index: 100.., .. } = &mut event {
                 *reply_hash ^= self.0;
             }
-            Some(fact)
+            Some(event)
         }
     }
     fires::<Differs>(&quiet(), "agreement", "replies differ");
@@ -30,7 +30,7 @@ fn agreement_catches_replicas_that_reply_differently() {
 fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
     #[derive(Default)]
     struct AddsKey;
-    impl Sabotage for AddsKey {
+    impl InjectedBug for AddsKey {
         fn send(&mut self, mut message: Message) -> Option<Message> {
             if let Message::SnapshotChunk {
                 chunk: chainkv_core::Chunk { changes, summary: Some(_), .. },

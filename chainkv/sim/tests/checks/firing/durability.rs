@@ -1,7 +1,7 @@
-//! Sabotages that `durability` must catch.
+//! Injected bugs that `durability` must catch.
 
 use super::{fires, quick_restart, quiet};
-use crate::saboteur::Sabotage;
+use crate::injected_bug::InjectedBug;
 use chainkv_core::{Batch, segment_number};
 use reprise::{Disk, File, NodeId};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct SkipsSync;
 
-impl Sabotage for SkipsSync {
+impl InjectedBug for SkipsSync {
     fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
         if file.size().unwrap() < 5_000 { file.clone() } else { disk.open("state").unwrap() }
     }
@@ -24,7 +24,7 @@ fn durability_catches_a_missing_sync_with_no_fault_at_all() {
 fn durability_catches_one_replica_that_does_not_sync() {
     #[derive(Default)]
     struct OneSkipsSync(bool);
-    impl Sabotage for OneSkipsSync {
+    impl InjectedBug for OneSkipsSync {
         fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
             self.0 = me == NodeId(2);
         }
@@ -51,7 +51,7 @@ fn last_segment(disk: &dyn Disk) -> Option<(u64, Arc<dyn File>, Vec<u8>)> {
 fn durability_catches_a_recovery_that_cuts_off_good_entries() {
     #[derive(Default)]
     struct CutsLog;
-    impl Sabotage for CutsLog {
+    impl InjectedBug for CutsLog {
         fn before_boot(&mut self, _: NodeId, disk: &dyn Disk) {
             if let Some((number, file, bytes)) = last_segment(disk) {
                 file.resize(Batch::decode(&bytes, number, 0).unwrap().1 as u64).unwrap();
@@ -65,7 +65,7 @@ fn durability_catches_a_recovery_that_cuts_off_good_entries() {
 fn durability_catches_by_real_recovery_what_following_the_log_cannot() {
     #[derive(Default)]
     struct Scribbles;
-    impl Sabotage for Scribbles {
+    impl InjectedBug for Scribbles {
         fn sync(&mut self, _: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
             if file.size().unwrap() > 2_000 {
                 file.write(20, b"scribble").unwrap();

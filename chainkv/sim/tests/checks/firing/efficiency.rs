@@ -1,8 +1,8 @@
-//! Sabotages that `efficiency` must catch.
+//! Injected bugs that `efficiency` must catch.
 
 use super::{absence, fires, quiet, restarts, unloaded};
+use crate::injected_bug::{InjectedBug, encoded};
 use crate::plan;
-use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::{Message, Status};
 use reprise::plan::Plan;
 use reprise::{Disk, Host, NodeId, Span};
@@ -19,7 +19,7 @@ fn idle() -> Plan {
 fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
     #[derive(Default)]
     struct Dawdles(Vec<(NodeId, Message)>);
-    impl Sabotage for Dawdles {
+    impl InjectedBug for Dawdles {
         fn receive(
             &mut self,
             _: &mut dyn Host,
@@ -50,7 +50,7 @@ fn efficiency_catches_a_chain_that_never_settles() {
 fn efficiency_catches_reads_that_depend_on_retrying() {
     #[derive(Default)]
     struct LosesFirstReads(BTreeSet<Vec<u8>>);
-    impl Sabotage for LosesFirstReads {
+    impl InjectedBug for LosesFirstReads {
         fn send(&mut self, message: Message) -> Option<Message> {
             let is_first =
                 matches!(message, Message::Read { .. }) && self.0.insert(encoded(&message));
@@ -68,7 +68,7 @@ fn efficiency_catches_sound_members_that_are_left_out() {
         is_two: bool,
         hears_four: bool,
     }
-    impl Sabotage for Shy {
+    impl InjectedBug for Shy {
         fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
             self.is_two = me == NodeId(2);
         }
@@ -97,7 +97,7 @@ fn efficiency_catches_a_chain_that_changes_under_load() {
 fn efficiency_catches_a_storm() {
     #[derive(Default)]
     struct Repeats;
-    impl Sabotage for Repeats {
+    impl InjectedBug for Repeats {
         fn copies(&mut self, message: &Message) -> usize {
             if matches!(message, Message::Fetched { .. }) { 200 } else { 1 }
         }
@@ -109,7 +109,7 @@ fn efficiency_catches_a_storm() {
 fn efficiency_catches_a_handler_that_uses_the_disk() {
     #[derive(Default)]
     struct Lists;
-    impl Sabotage for Lists {
+    impl InjectedBug for Lists {
         fn receive(
             &mut self,
             host: &mut dyn Host,

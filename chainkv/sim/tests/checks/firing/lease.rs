@@ -1,9 +1,9 @@
-//! Sabotages that `lease` must catch.
+//! Injected bugs that `lease` must catch.
 
 use super::{fires, quiet};
+use crate::injected_bug::InjectedBug;
 use crate::plan;
-use crate::saboteur::Sabotage;
-use chainkv_core::{Fact, Message};
+use chainkv_core::{CheckEvent, Message};
 use reprise::{Host, NodeId};
 use serde_json::json;
 
@@ -11,14 +11,14 @@ use serde_json::json;
 fn lease_catches_a_tail_that_ignores_skew() {
     #[derive(Default)]
     struct TrustsClocks;
-    impl Sabotage for TrustsClocks {
+    impl InjectedBug for TrustsClocks {
         fn receive(
             &mut self,
             host: &mut dyn Host,
             from: NodeId,
             mut message: Message,
         ) -> Vec<(NodeId, Message)> {
-            if let Message::Probed { wall, .. } = &mut message {
+            if let Message::Renewed { wall, .. } = &mut message {
                 *wall = host.wall_time();
             }
             vec![(from, message)]
@@ -35,7 +35,7 @@ fn lease_catches_a_tail_that_ignores_skew() {
 fn lease_catches_a_lease_that_lasts_too_long() {
     #[derive(Default)]
     struct SlowClocks;
-    impl Sabotage for SlowClocks {
+    impl InjectedBug for SlowClocks {
         fn clock_percents(&self) -> (u64, i64) {
             (50, 50)
         }
@@ -52,7 +52,7 @@ fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
     /// Its clock leaps when a chain of four is confirmed, so it does not wait.
     #[derive(Default)]
     struct Impatient(u64);
-    impl Sabotage for Impatient {
+    impl InjectedBug for Impatient {
         fn send(&mut self, message: Message) -> Option<Message> {
             if matches!(&message, Message::Confirm { chain, .. } if chain.members.len() < 5) {
                 self.0 = 50;
@@ -84,7 +84,7 @@ fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
 fn lease_catches_a_round_that_one_answer_completes() {
     #[derive(Default)]
     struct OneForAll;
-    impl Sabotage for OneForAll {
+    impl InjectedBug for OneForAll {
         fn receive(
             &mut self,
             _: &mut dyn Host,
@@ -92,7 +92,7 @@ fn lease_catches_a_round_that_one_answer_completes() {
             message: Message,
         ) -> Vec<(NodeId, Message)> {
             match message {
-                Message::Probed { .. } => {
+                Message::Renewed { .. } => {
                     (0..5).map(|node| (NodeId(node), message.clone())).collect()
                 }
                 _ => vec![(from, message)],
@@ -106,10 +106,12 @@ fn lease_catches_a_round_that_one_answer_completes() {
 fn lease_catches_a_lease_read_that_passes_for_clock_free() {
     #[derive(Default)]
     struct Pretends;
-    impl Sabotage for Pretends {
-        fn announce(&mut self, fact: Fact) -> Option<Fact> {
-            Some(match fact {
-                Fact::ReadServed { read, .. } => Fact::ReadServed { read, leased: false },
+    impl InjectedBug for Pretends {
+        fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+            Some(match event {
+                CheckEvent::ReadServed { read, .. } => {
+                    CheckEvent::ReadServed { read, leased: false }
+                }
                 other => other,
             })
         }

@@ -1,7 +1,7 @@
-//! Sabotages that `linearizability` must catch.
+//! Injected bugs that `linearizability` must catch.
 
 use super::{fires, quiet};
-use crate::saboteur::Sabotage;
+use crate::injected_bug::InjectedBug;
 use chainkv_core::{Message, ReadId};
 use reprise::{Host, NodeId};
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ pub struct CachesReads {
     answers: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
-impl Sabotage for CachesReads {
+impl InjectedBug for CachesReads {
     fn send(&mut self, message: Message) -> Option<Message> {
         if let Message::Read { read, commands, .. } = &message {
             self.asked.insert(*read, commands.clone());
@@ -47,7 +47,7 @@ fn linearizability_catches_a_cached_read() {
 fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
     #[derive(Default)]
     struct Denies;
-    impl Sabotage for Denies {
+    impl InjectedBug for Denies {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             if bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
                 *bytes = b"-UNAVAILABLE\r\n".into();

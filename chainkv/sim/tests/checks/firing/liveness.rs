@@ -1,7 +1,7 @@
-//! Sabotages that `liveness` and `availability` must catch.
+//! Injected bugs that `liveness` and `availability` must catch.
 
 use super::{absence, fires, snapshot, unloaded};
-use crate::saboteur::Sabotage;
+use crate::injected_bug::InjectedBug;
 use crate::{plan, run};
 use chainkv_core::{Entry, Message};
 use reprise::plan::{Plan, Target};
@@ -17,7 +17,7 @@ fn crash_of(role: &str) -> Plan {
 fn liveness_catches_a_node_that_never_catches_up() {
     #[derive(Default)]
     struct NeverFetches;
-    impl Sabotage for NeverFetches {
+    impl InjectedBug for NeverFetches {
         fn send(&mut self, message: Message) -> Option<Message> {
             Some(message).filter(|message| !matches!(message, Message::Fetch { .. }))
         }
@@ -37,7 +37,7 @@ fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not()
     /// Asks for no more than the first few thousand bytes of a snapshot.
     #[derive(Default)]
     struct NeverFinishes;
-    impl Sabotage for NeverFinishes {
+    impl InjectedBug for NeverFinishes {
         fn send(&mut self, message: Message) -> Option<Message> {
             Some(message)
                 .filter(|it| !matches!(it, Message::SnapshotFetch { after } if after.bytes > 5_000))
@@ -50,7 +50,7 @@ fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not()
 fn liveness_catches_a_gateway_that_cannot_write_even_with_no_load() {
     #[derive(Default)]
     struct DropsWrites;
-    impl Sabotage for DropsWrites {
+    impl InjectedBug for DropsWrites {
         fn send(&mut self, message: Message) -> Option<Message> {
             match message {
                 Message::Submit(Entry::Request { .. }) => None,
@@ -65,7 +65,7 @@ fn liveness_catches_a_gateway_that_cannot_write_even_with_no_load() {
 fn liveness_catches_a_command_that_is_never_answered() {
     #[derive(Default)]
     struct Sulks;
-    impl Sabotage for Sulks {
+    impl InjectedBug for Sulks {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             if bytes.starts_with(b"$9\r\n") || bytes.starts_with(b"$-1\r\n") {
                 bytes.clear();
@@ -79,7 +79,7 @@ fn liveness_catches_a_command_that_is_never_answered() {
 fn availability_catches_a_node_that_waits_for_its_disk_in_a_handler() {
     #[derive(Default)]
     struct SyncsInline;
-    impl Sabotage for SyncsInline {
+    impl InjectedBug for SyncsInline {
         fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
             disk.sync().unwrap();
             file.clone()
@@ -95,7 +95,7 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     /// Seals nobody from its third second to its thirtieth.
     #[derive(Default)]
     struct Loyal(u32);
-    impl Sabotage for Loyal {
+    impl InjectedBug for Loyal {
         fn send(&mut self, message: Message) -> Option<Message> {
             self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
             let is_mute = (20..240).contains(&self.0) && matches!(message, Message::Seal { .. });

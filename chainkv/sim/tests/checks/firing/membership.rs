@@ -1,8 +1,8 @@
-//! Sabotages that `membership` must catch.
+//! Injected bugs that `membership` must catch.
 
 use super::{fires, quick_restart};
+use crate::injected_bug::{InjectedBug, encoded};
 use crate::plan;
-use crate::saboteur::{Sabotage, encoded};
 use chainkv_core::Message;
 use reprise::{Disk, Host, NodeId};
 use serde_json::json;
@@ -11,16 +11,16 @@ use serde_json::json;
 fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
     #[derive(Default)]
     struct AnswersAnyProbe;
-    impl Sabotage for AnswersAnyProbe {
+    impl InjectedBug for AnswersAnyProbe {
         fn receive(
             &mut self,
             host: &mut dyn Host,
             from: NodeId,
             message: Message,
         ) -> Vec<(NodeId, Message)> {
-            let Message::Probe { epoch, round } = message else { return vec![(from, message)] };
+            let Message::Renew { epoch, round } = message else { return vec![(from, message)] };
             let wall = host.wall_time();
-            host.send(from, &encoded(&Message::Probed { epoch, round, wall }));
+            host.send(from, &encoded(&Message::Renewed { epoch, round, wall }));
             vec![]
         }
     }
@@ -34,7 +34,7 @@ fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
 fn membership_catches_a_node_that_ruins_its_own_disk() {
     #[derive(Default)]
     struct LosesCheckpoint;
-    impl Sabotage for LosesCheckpoint {
+    impl InjectedBug for LosesCheckpoint {
         fn before_boot(&mut self, _: NodeId, disk: &dyn Disk) {
             disk.remove("state").ok();
         }
@@ -46,7 +46,7 @@ fn membership_catches_a_node_that_ruins_its_own_disk() {
 fn membership_catches_a_confirmation_of_an_epoch_that_was_not_promised() {
     #[derive(Default)]
     struct Miscounts;
-    impl Sabotage for Miscounts {
+    impl InjectedBug for Miscounts {
         fn send(&mut self, mut message: Message) -> Option<Message> {
             if let Message::Confirmed { epoch } = &mut message {
                 epoch.counter -= 1;

@@ -1,11 +1,11 @@
-//! One sabotage for each way in which a check can fire, and one file for each property.
+//! One injected bug for each way in which a check can fire, and one file for each property.
 
-/// A sabotage that edits the status in each heartbeat that is sent, given how many have been.
+/// An injected bug that edits the status in each heartbeat that is sent, given how many have been.
 macro_rules! says {
     ($edit:expr) => {
         #[derive(Default)]
         struct Says(u32);
-        impl Sabotage for Says {
+        impl InjectedBug for Says {
             fn send(&mut self, mut message: Message) -> Option<Message> {
                 if let Message::Heartbeat(status) = &mut message {
                     let edit: fn(&mut Status, u32) = $edit;
@@ -32,17 +32,17 @@ mod resource_limits;
 pub use durability::SkipsSync;
 pub use linearizability::CachesReads;
 
-use crate::saboteur::{Sabotage, Sabotaged};
+use crate::injected_bug::{InjectedBug, WithBug};
 use crate::{plan, run, slow_copies};
 use reprise::Span;
 use reprise::plan::{Plan, Violation};
 use serde_json::json;
 
-/// The plan must pass on the real store, and break this property under the sabotage.
+/// The plan must pass on the real store, and break this property under the injected bug.
 #[track_caller]
-fn fires<S: Sabotage>(plan: &Plan, property: &str, symptom: &str) -> Violation {
+fn fires<S: InjectedBug>(plan: &Plan, property: &str, symptom: &str) -> Violation {
     assert_eq!(run::<chainkv_sim::ChainKv>(plan).violation, None);
-    let violation = run::<Sabotaged<S>>(plan).violation.expect("the check should have fired");
+    let violation = run::<WithBug<S>>(plan).violation.expect("the check should have fired");
     println!("{violation:#?}");
     assert!(violation.property == property && violation.symptom.starts_with(symptom));
     violation

@@ -1,13 +1,13 @@
-//! Sabotages that `money` must catch.
+//! Injected bugs that `money` must catch.
 
 use super::{fires, quiet};
-use crate::saboteur::Sabotage;
+use crate::injected_bug::InjectedBug;
 
 #[test]
 fn money_catches_a_balance_that_is_off() {
     #[derive(Default)]
     struct Embezzles;
-    impl Sabotage for Embezzles {
+    impl InjectedBug for Embezzles {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             if bytes.starts_with(b"*4\r\n$3\r\n") && (b'2'..=b'9').contains(&bytes[8]) {
                 bytes[8] -= 1;

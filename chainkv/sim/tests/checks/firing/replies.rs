@@ -1,13 +1,13 @@
-//! Sabotages that `replies` must catch.
+//! Injected bugs that `replies` must catch.
 
 use super::{fires, quiet, replace, unloaded, with};
-use crate::saboteur::Sabotage;
+use crate::injected_bug::InjectedBug;
 
 #[test]
 fn replies_catches_a_value_with_a_damaged_byte() {
     #[derive(Default)]
     struct Garbles;
-    impl Sabotage for Garbles {
+    impl InjectedBug for Garbles {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             if bytes.starts_with(b"$12\r\nv") {
                 bytes[16] ^= 1;
@@ -21,7 +21,7 @@ fn replies_catches_a_value_with_a_damaged_byte() {
 fn replies_catches_a_status_with_the_wrong_role() {
     #[derive(Default)]
     struct Boasts;
-    impl Sabotage for Boasts {
+    impl InjectedBug for Boasts {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             if let Some(at) = bytes.windows(9).position(|line| line == b"role:tail") {
                 bytes[at..at + 9].copy_from_slice(b"role:head");
@@ -35,7 +35,7 @@ fn replies_catches_a_status_with_the_wrong_role() {
 fn replies_catches_a_false_status_at_rest() {
     #[derive(Default)]
     struct Modest;
-    impl Sabotage for Modest {
+    impl InjectedBug for Modest {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             replace(bytes, "lease:1", "lease:0");
         }
@@ -47,7 +47,7 @@ fn replies_catches_a_false_status_at_rest() {
 fn replies_catches_a_serving_node_that_accepts_recovery() {
     #[derive(Default)]
     struct Obliges;
-    impl Sabotage for Obliges {
+    impl InjectedBug for Obliges {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             replace(bytes, "-ERR a chain is serving", "+OK");
         }
@@ -59,7 +59,7 @@ fn replies_catches_a_serving_node_that_accepts_recovery() {
 fn replies_catches_a_wrong_password_that_is_accepted() {
     #[derive(Default)]
     struct Trusts;
-    impl Sabotage for Trusts {
+    impl InjectedBug for Trusts {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             replace(bytes, "-WRONGPASS", "+OK");
         }
@@ -71,7 +71,7 @@ fn replies_catches_a_wrong_password_that_is_accepted() {
 fn replies_catches_a_transaction_that_is_answered_in_part() {
     #[derive(Default)]
     struct Curt;
-    impl Sabotage for Curt {
+    impl InjectedBug for Curt {
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             replace(bytes, "*2\r\n+OK\r\n+OK", "*1\r\n+OK");
         }

@@ -1,9 +1,9 @@
-//! Sabotages that `resource_limits` must catch. Most are the real store, with other settings than the plan's.
+//! Injected bugs that `resource_limits` must catch. Most are the real store, with other settings than the plan's.
 
 use super::{fires, quiet, with};
+use crate::injected_bug::InjectedBug;
 use crate::plan;
-use crate::saboteur::Sabotage;
-use chainkv_core::Fact;
+use chainkv_core::CheckEvent;
 use reprise::{Disk, File};
 use serde_json::json;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ macro_rules! ignoring {
     ($plan:expr, $name:literal = $told:expr => $used:expr, $symptom:literal) => {{
         #[derive(Default)]
         struct Ignores;
-        impl Sabotage for Ignores {
+        impl InjectedBug for Ignores {
             const SETTINGS: &[(&str, u64)] = &[($name, $used)];
         }
         fires::<Ignores>(&with($plan, &[($name, $told)]), "resource_limits", $symptom);
@@ -59,10 +59,12 @@ fn resource_limits_catches_a_log_that_outlasts_its_checkpoints() {
     /// Claims checkpoints from before it has them, so the log that they cover stays.
     #[derive(Default)]
     struct Hoards;
-    impl Sabotage for Hoards {
-        fn announce(&mut self, fact: Fact) -> Option<Fact> {
-            Some(match fact {
-                Fact::Checkpointed { index } => Fact::Checkpointed { index: index + 1_000 },
+    impl InjectedBug for Hoards {
+        fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+            Some(match event {
+                CheckEvent::Checkpointed { index } => {
+                    CheckEvent::Checkpointed { index: index + 1_000 }
+                }
                 other => other,
             })
         }
@@ -78,7 +80,7 @@ fn resource_limits_catches_a_log_that_outlasts_its_checkpoints() {
 fn resource_limits_catches_log_that_is_pinned_with_no_transfer() {
     #[derive(Default)]
     struct Pins;
-    impl Sabotage for Pins {
+    impl InjectedBug for Pins {
         const SETTINGS: &[(&str, u64)] = &[("log_retain_bytes", 1 << 20)];
     }
     let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
@@ -89,7 +91,7 @@ fn resource_limits_catches_log_that_is_pinned_with_no_transfer() {
 fn resource_limits_catches_a_stray_log_file() {
     #[derive(Default)]
     struct Litters(bool);
-    impl Sabotage for Litters {
+    impl InjectedBug for Litters {
         fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
             if !std::mem::replace(&mut self.0, true) {
                 disk.create("log.000000000000").unwrap();

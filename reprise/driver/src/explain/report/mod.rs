@@ -20,7 +20,7 @@ use crate::explain::gather::{Excerpt, Summary};
 use crate::explain::words::{clock, join, shortened};
 use comparison::Comparison;
 use faults::FaultReport;
-use reprise_plan::{FailureKind, Odds, Span};
+use reprise_plan::{FailureKind, FailureProbability, Span};
 use serde::Serialize;
 use sources::SourceExcerpt;
 
@@ -60,7 +60,7 @@ pub struct Report {
     pub histories: Vec<History>,
     pub sources: Vec<SourceExcerpt>,
     /// How likely the failure was at each moment, if that was measured.
-    pub odds: Option<Odds>,
+    pub odds: Option<FailureProbability>,
     pub replay: String,
 }
 

@@ -60,14 +60,14 @@ impl Check<'_> {
         }
 
         // Otherwise the first run has met what other runs left in the same variables.
-        let mut may_repeat = first.left_residue;
+        let mut may_repeat = first.leaked_statics;
         while let Some((slot, tracing)) = reruns.pop_front() {
             let rerun = self.attempt(slot, tracing, &mut |_| Ok(()))?;
             if !agree(&first.run, &rerun.run) {
                 return self.disagreement(first, rerun);
             }
             // If the run left something behind, see whether it finds that the next time.
-            if slot == there && rerun.left_residue && std::mem::take(&mut may_repeat) {
+            if slot == there && rerun.leaked_statics && std::mem::take(&mut may_repeat) {
                 reruns.push_front((there, Tracing::Off));
             }
         }

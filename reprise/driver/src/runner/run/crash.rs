@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use crate::runner::build::{Frame, Symbols, is_of_tester};
-use reprise_plan::protocol::{Cause, Death, Leak, RAISED_AT};
+use reprise_plan::protocol::{Cause, CrashReport, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
 
@@ -16,8 +16,8 @@ const DEPENDENCIES: &str = "/deps/";
 const BACKTRACE_LINES_MAX: usize = 16;
 const SYMPTOM_CHARS_MAX: usize = 100;
 
-pub fn explained(crash: &Death<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
-    let Death { cause, detail, .. } = crash;
+pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
+    let CrashReport { cause, detail, .. } = crash;
     let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
     let handler = recording.last();
     let frames = backtrace(symbols.frames(&crash.frames));

@@ -47,8 +47,11 @@ impl Check<'_> {
 
     fn name_static(&mut self, suspect: &mut Suspect) -> Option<String> {
         let symbols = self.runner.build().symbols.clone();
-        let request = Request::Residue(symbols.statics().iter().map(|it| it.variable).collect());
-        let Reply::Residue(changes) = suspect.process.ask(&request, &mut |_| Ok(())).ok()?? else {
+        let request =
+            Request::LeakedStatics(symbols.statics().iter().map(|it| it.variable).collect());
+        let Reply::LeakedStatics(changes) =
+            suspect.process.ask(&request, &mut |_| Ok(())).ok()??
+        else {
             return None;
         };
         let statics = symbols.statics().iter().zip(changes);

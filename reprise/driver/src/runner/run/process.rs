@@ -3,7 +3,7 @@
 use super::RunError;
 use super::recording::Recording;
 use super::supervisor::{Supervisor, TICK, Watch};
-use reprise_plan::protocol::{Death, REPLY_MARK, Reply, Request, VERSION};
+use reprise_plan::protocol::{CrashReport, REPLY_MARK, Reply, Request, VERSION};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -155,7 +155,7 @@ impl Process {
         match *reply {
             Reply::Finished { cpu_micros, .. }
             | Reply::Stopped { cpu_micros, .. }
-            | Reply::Died(Death { cpu_micros, .. }) => self.charge(cpu_micros),
+            | Reply::Died(CrashReport { cpu_micros, .. }) => self.charge(cpu_micros),
             _ => Duration::ZERO,
         }
     }

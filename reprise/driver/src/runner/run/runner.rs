@@ -46,7 +46,7 @@ pub(super) struct Attempt {
     /// The process's place in the runner.
     pub slot: usize,
     /// See [`Reply::Finished`].
-    pub left_residue: bool,
+    pub leaked_statics: bool,
 }
 
 impl Runner {
@@ -188,9 +188,9 @@ impl Runner {
         let request = Request::Run(input.subject(), tracing, self.limits);
         let answer = self.ask(slot, &request, sink)?;
         let process = self.processes[slot].as_mut().expect("it was just asked");
-        let (mut run, left_residue, cpu_micros) = match answer {
-            Ok(Reply::Finished { outcome, left_residue, cpu_micros }) => {
-                (finished(outcome), left_residue, cpu_micros)
+        let (mut run, leaked_statics, cpu_micros) = match answer {
+            Ok(Reply::Finished { outcome, leaked_statics, cpu_micros }) => {
+                (finished(outcome), leaked_statics, cpu_micros)
             }
             Ok(Reply::Died(crash)) => {
                 let failure = crash::explained(&crash, &process.recording, &self.build.symbols);
@@ -208,7 +208,7 @@ impl Runner {
         if process.retired {
             process.end();
         }
-        Ok(Attempt { run, slot, left_residue })
+        Ok(Attempt { run, slot, leaked_statics })
     }
 
     /// Asks something that is not a run, so that a crash is an error and not a result.

@@ -1,6 +1,6 @@
 //! The connections on which this node receives.
 
-use super::{Hello, QUEUE_BYTES, Stranger};
+use super::{Hello, QUEUE_BYTES, Rejection};
 use crate::os::log::Log;
 use crate::os::socket::{Listener, Source, Stream};
 use crate::os::{HostError, Setup, Tls};
@@ -10,10 +10,10 @@ use mio::Registry;
 use std::collections::BTreeMap;
 
 /// Beyond this many connections that have not said hello, the oldest is dropped.
-const NAMELESS_MAX: usize = 256;
+const UNIDENTIFIED_MAX: usize = 256;
 const ACCEPTS_MAX: u64 = 32;
 /// The least time between two complaints about strangers, who may come back at once.
-const COMPLAINT_GAP: Span = Span::secs(10);
+const WARNING_GAP: Span = Span::secs(10);
 
 pub struct Inbound {
     pub listener: Listener,
@@ -21,7 +21,7 @@ pub struct Inbound {
     /// In order of arrival.
     links: BTreeMap<u64, Link>,
     next: u64,
-    complained_at: Option<Instant>,
+    warned_at: Option<Instant>,
 }
 
 struct Link {
@@ -47,7 +47,7 @@ impl Inbound {
             setup: setup.clone(),
             links: BTreeMap::new(),
             next: 0,
-            complained_at: None,
+            warned_at: None,
         })
     }
 
@@ -77,15 +77,15 @@ impl Inbound {
                 return true;
             }
             greeted |= link.from.is_none();
-            let stranger = match link.receive(&self.setup, buffer, &mut deliver) {
+            let rejection = match link.receive(&self.setup, buffer, &mut deliver) {
                 Ok(is_open) => return is_open,
-                Err(stranger) => stranger,
+                Err(rejection) => rejection,
             };
-            if self.complained_at.is_none_or(|at| now.since(at) > COMPLAINT_GAP) {
-                self.complained_at = Some(now);
+            if self.warned_at.is_none_or(|at| now.since(at) > WARNING_GAP) {
+                self.warned_at = Some(now);
                 let address = link.stream.socket.peer_addr().map(|address| address.to_string());
                 let address = address.unwrap_or_else(|_| "a connection".into());
-                Log(self.setup.node).warn(format_args!("turned away {address}: {stranger}"));
+                Log(self.setup.node).warn(format_args!("turned away {address}: {rejection}"));
             }
             false
         });
@@ -120,7 +120,7 @@ impl Inbound {
             let from = self.links[&number].from;
             let count = newer.entry(from).or_default();
             *count += 1;
-            if *count > if from.is_some() { 1 } else { NAMELESS_MAX } {
+            if *count > if from.is_some() { 1 } else { UNIDENTIFIED_MAX } {
                 self.links.remove(&number);
             }
         }
@@ -134,31 +134,31 @@ impl Link {
         setup: &Setup,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(NodeId, &[u8]),
-    ) -> Result<bool, Stranger> {
+    ) -> Result<bool, Rejection> {
         let Some(length) = self.stream.read(buffer) else { return Ok(false) };
         self.input.extend_from_slice(&buffer[..length]);
         self.parse(setup, deliver)?;
         let failure = self.stream.tls.as_mut().and_then(|tls| tls.failure.take());
-        failure.map_or(Ok(true), |failure| Err(Stranger::Tls(failure)))
+        failure.map_or(Ok(true), |failure| Err(Rejection::Tls(failure)))
     }
 
     fn parse(
         &mut self,
         setup: &Setup,
         deliver: &mut impl FnMut(NodeId, &[u8]),
-    ) -> Result<(), Stranger> {
+    ) -> Result<(), Rejection> {
         if self.from.is_none() && self.input.len() >= Hello::BYTES {
             let Hello { cluster, from, to, is_stream } =
                 Hello::decode(&self.input.split_to(Hello::BYTES))?;
             if cluster != setup.cluster {
-                return Err(Stranger::Cluster);
+                return Err(Rejection::Cluster);
             }
             if to != setup.node || from == to || from.index() >= setup.peers.count() {
-                return Err(Stranger::Address(from, to));
+                return Err(Rejection::Address(from, to));
             }
             let mut tls = setup.tls.iter().zip(&self.stream.tls);
             if tls.any(|(tls, session)| !tls.is_from(session, from)) {
-                return Err(Stranger::Impostor(from));
+                return Err(Rejection::Impostor(from));
             }
             (self.from, self.is_stream) = (Some(from), is_stream);
         }
@@ -166,7 +166,7 @@ impl Link {
         while let Some((length, rest)) = self.input.split_first_chunk() {
             let length = u32::from_le_bytes(*length) as usize;
             if length > QUEUE_BYTES {
-                return Err(Stranger::Oversized(length));
+                return Err(Rejection::Oversized(length));
             }
             let Some(message) = rest.get(..length) else { break };
             deliver(from, message);

@@ -36,7 +36,7 @@ struct Hello {
 
 /// Why a connection was turned away.
 #[derive(Debug, thiserror::Error)]
-enum Stranger {
+enum Rejection {
     #[error("it does not speak the peer protocol; is it a client, or has only one side TLS?")]
     Protocol,
     #[error("it speaks version {0} of the peer protocol, and this node speaks {VERSION}")]
@@ -62,11 +62,11 @@ impl Hello {
         [&magic[..], &VERSION.to_le_bytes(), &self.cluster.to_le_bytes(), &nodes].concat()
     }
 
-    fn decode(mut bytes: &[u8]) -> Result<Hello, Stranger> {
+    fn decode(mut bytes: &[u8]) -> Result<Hello, Rejection> {
         use bytes::Buf;
         let magic = bytes.get_u64_le().to_le_bytes();
         if ![MAGIC, STREAM_MAGIC].contains(&magic) {
-            return Err(Stranger::Protocol);
+            return Err(Rejection::Protocol);
         }
         match bytes.get_u16_le() {
             VERSION => Ok(Hello {
@@ -75,7 +75,7 @@ impl Hello {
                 to: NodeId(bytes.get_u8()),
                 is_stream: magic == STREAM_MAGIC,
             }),
-            other => Err(Stranger::Version(other)),
+            other => Err(Rejection::Version(other)),
         }
     }
 }

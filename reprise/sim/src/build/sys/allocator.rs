@@ -6,7 +6,7 @@
 //!
 //! In a [`Trial`], the order and the garbage are chosen separately, and allocations are counted.
 
-use crate::build::death::{die, end_trial};
+use crate::build::crash_report::{die, end_trial};
 use reprise_plan::protocol::{Cause, Trial};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

@@ -116,7 +116,7 @@ impl Statics {
     }
 
     /// Does `work` with these variables as the process began with them.
-    pub fn as_at_first<T>(&self, variables: &[Variable], work: impl FnOnce() -> T) -> T {
+    pub fn with_initial_values<T>(&self, variables: &[Variable], work: impl FnOnce() -> T) -> T {
         let swap = |span: Range<u64>, bytes: &[u8]| {
             let former = peek_bytes(span.clone());
             // SAFETY: the span lies in writable memory, and gets a value that it has held before.

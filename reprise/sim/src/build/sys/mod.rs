@@ -10,10 +10,10 @@
 compile_error!("simulation builds run on x86-64 Linux only");
 
 mod allocator;
-mod answerable;
 mod generators;
 mod image;
 mod process;
+mod shimmed;
 mod signals;
 mod wrappers;
 
@@ -28,5 +28,5 @@ pub use process::{
     silence_standard_streams, take_standard_streams, wait_for_hangup,
 };
 pub use signals::{
-    BLOATED, BLOCKED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
+    BLOCKED, MEMORY_EXCEEDED, SPINNING, catch_signals, catch_system_calls, trap_cycle_counter,
 };

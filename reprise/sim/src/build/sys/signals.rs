@@ -1,6 +1,6 @@
 //! Turning signals into explained deaths.
 
-use crate::build::death::{armed, die};
+use crate::build::crash_report::{armed, die};
 use crate::build::system_calls;
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_void, siginfo_t};
 use reprise_plan::protocol::{Cause, Leak};
@@ -13,7 +13,7 @@ pub const SPINNING: c_int = libc::SIGUSR1;
 /// The watchdog's signal for a handler that uses no CPU time, and may be waiting for ever.
 pub const BLOCKED: c_int = libc::SIGUSR2;
 /// The watchdog's signal for a process that has grown behind the allocator's back.
-pub const BLOATED: c_int = libc::SIGXFSZ;
+pub const MEMORY_EXCEEDED: c_int = libc::SIGXFSZ;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 /// A fault this close to the estimated end of the stack is an overflow.
@@ -31,7 +31,7 @@ pub fn catch_signals(stack_bytes: usize) {
         libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
     // SAFETY: the spare stack lives for ever.
     assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
-    catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, BLOATED]);
+    catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, MEMORY_EXCEEDED]);
     catch_system_calls();
     // A mask is inherited from whatever started the driver, and would change how a run dies.
     // SAFETY: all zeros is the empty set.
@@ -88,11 +88,13 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
         super::exit_now();
     }
     match signal {
-        SPINNING | BLOCKED | BLOATED if !armed() => {}
+        SPINNING | BLOCKED | MEMORY_EXCEEDED if !armed() => {}
         SPINNING => die(Cause::Spin, format_args!("ran on without returning")),
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
-        BLOATED => die(Cause::Memory, format_args!("took too much memory from the C library")),
+        MEMORY_EXCEEDED => {
+            die(Cause::Memory, format_args!("took too much memory from the C library"))
+        }
         SIGSYS => on_system_call(&mut context.uc_mcontext.gregs),
         SIGSEGV | SIGBUS => on_fault(info, register(libc::REG_RIP) as *const c_void),
         SIGILL => die(Cause::Signal, format_args!("an illegal instruction")),
@@ -107,7 +109,7 @@ fn on_system_call(registers: &mut [libc::greg_t]) {
     let arguments = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX];
     let arguments = arguments.map(|name| registers[name as usize] as usize);
     // SAFETY: the caller meant these arguments for this call.
-    let answer = unsafe { super::answerable::system_call(number, arguments) };
+    let answer = unsafe { super::shimmed::system_call(number, arguments) };
     registers[libc::REG_RAX as usize] = answer.unwrap_or_else(|| system_calls::trapped(number));
 }
 

@@ -5,7 +5,7 @@
 //! calls of `f` to `__wrap_f` and calls of `__real_f` to the C library. In a program linked
 //! without it, nothing refers to the wrappers and they are dropped.
 
-use crate::build::death::{armed, die};
+use crate::build::crash_report::{armed, die};
 use crate::build::output;
 use libc::{c_char, c_int, iovec};
 use reprise_plan::protocol::{Cause, Leak};
@@ -140,5 +140,5 @@ fn the_manifest_names_every_wrapper() {
         cosh tanh expf exp2f logf log2f log10f powf sinf cosf tanf expm1f log1pf asinf acosf atanf \
         atan2f sinhf coshf tanhf sincos sincosf";
     let mathematics: Vec<&str> = mathematics.split(' ').collect();
-    assert_eq!(listed, [super::answerable::ANSWERABLE, FORBIDDEN, &mathematics, &special].concat());
+    assert_eq!(listed, [super::shimmed::SHIMMED, FORBIDDEN, &mathematics, &special].concat());
 }

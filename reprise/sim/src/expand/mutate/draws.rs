@@ -9,16 +9,16 @@ impl<'a> Mutator<'a> {
     /// A time between these hundredths of the reaction time.
     pub fn reaction_times(&mut self, low: u64, high: u64) -> Span {
         let (low, high) = (self.reaction_time() * low / 100, self.reaction_time() * high / 100);
-        rounded(Range { low, high }.log_uniform(&mut self.dice))
+        rounded(Range { low, high }.log_uniform(&mut self.rng))
     }
 
     /// A uniform share of `span`, between these hundredths.
     pub fn share_of(&mut self, span: Span, low: u64, high: u64) -> Span {
-        rounded(span * self.dice.between(low, high) / 100)
+        rounded(span * self.rng.between(low, high) / 100)
     }
 
     pub fn salt(&mut self) -> u32 {
-        1 + self.dice.below(9_999) as u32
+        1 + self.rng.below(9_999) as u32
     }
 
     /// Adds a timed fault, within the profile's limits for its kind.
@@ -66,7 +66,7 @@ impl<'a> Mutator<'a> {
     /// Has most of the timed faults that began before `at`, and held after `since`, end at `end`.
     pub fn hand_over(&mut self, since: Span, at: Span, end: Span) {
         for fault in self.plan.faults.iter_mut().filter(|it| is_event(it) && it.on.is_none()) {
-            if fault.at < at && since < fault.at + fault.lasts && self.dice.percent(72) {
+            if fault.at < at && since < fault.at + fault.lasts && self.rng.percent(72) {
                 let rule = &self.swarm.rules.faults[fault.action.kind()];
                 fault.lasts = rule.lasts.clamp(end - fault.at);
             }
@@ -75,35 +75,35 @@ impl<'a> Mutator<'a> {
 
     /// Perhaps adds a brief burst or a longer window of load that covers `at`, `odds` times as readily as usual.
     pub fn add_load(&mut self, at: Span, odds: u32) {
-        let (bursts, spells) = (&self.swarm.rules.bursts, &self.swarm.rules.spells);
-        if bursts.count.high > 0 && self.dice.percent(12 * odds) {
+        let (bursts, load_windows) = (&self.swarm.rules.bursts, &self.swarm.rules.load_windows);
+        if bursts.count.high > 0 && self.rng.percent(12 * odds) {
             let brief = Range { low: bursts.lasts.low / 50, high: bursts.lasts.high / 4 };
-            let lasts = brief.log_uniform(&mut self.dice);
+            let lasts = brief.log_uniform(&mut self.rng);
             let at = at.saturating_sub(self.share_of(lasts, 10, 100));
-            let rate = bursts.rate.log_uniform(&mut self.dice);
+            let rate = bursts.rate.log_uniform(&mut self.rng);
             self.plan.workload.bursts.push(Burst { at, lasts, rate });
         }
-        if spells.percent > 0 && self.dice.percent(15 * odds) {
-            let lengths = Range { low: spells.lasts.low / 8, ..spells.lasts };
-            let lasts = rounded(lengths.log_uniform(&mut self.dice));
+        if load_windows.percent > 0 && self.rng.percent(15 * odds) {
+            let lengths = Range { low: load_windows.lasts.low / 8, ..load_windows.lasts };
+            let lasts = rounded(lengths.log_uniform(&mut self.rng));
             let at = at.saturating_sub(self.share_of(lasts, 0, 50));
-            let rate = spells.rate.log_uniform(&mut self.dice);
+            let rate = load_windows.rate.log_uniform(&mut self.rng);
             self.plan.workload.bursts.push(Burst { at, lasts, rate });
         }
     }
 
     /// A trigger on this probe, or on any.
     pub fn trigger(&mut self, probe: Option<usize>) -> Option<Trigger> {
-        let Some(probe) = probe else { return self.swarm.trigger(&mut self.dice) };
+        let Some(probe) = probe else { return self.swarm.trigger(&mut self.rng) };
         let probe = self.swarm.catalog.probes[probe].name.clone();
         Some(Trigger { probe, role: None, after_calls: self.calls(), delay: Span::ZERO })
     }
 
     pub fn calls(&mut self) -> u32 {
-        match self.dice.below(4) {
+        match self.rng.below(4) {
             0 => 0,
-            1 => self.dice.between(1, 30) as u32,
-            _ => self.dice.log_uniform(1, 40) as u32,
+            1 => self.rng.between(1, 30) as u32,
+            _ => self.rng.log_uniform(1, 40) as u32,
         }
     }
 
@@ -112,25 +112,25 @@ impl<'a> Mutator<'a> {
     }
 
     pub fn any_node(&mut self) -> NodeId {
-        NodeId(self.dice.below(self.swarm.catalog.nodes.into()) as u8)
+        NodeId(self.rng.below(self.swarm.catalog.nodes.into()) as u8)
     }
 
     /// One node or a few that have something in common: what was done to them, or a role.
     pub fn victims(&mut self, moment: &Moment, single_percent: u32) -> Vec<NodeId> {
-        let (catalog, dice) = (self.swarm.catalog, &mut self.dice);
+        let (catalog, rng) = (self.swarm.catalog, &mut self.rng);
         let everyone = || (0..catalog.nodes).map(NodeId);
         let struck: Vec<_> = (self.plan.faults.iter())
             .filter_map(|it| if let Target::Nodes(nodes) = &it.target { Some(nodes) } else { None })
             .collect();
-        let mut pool: Vec<NodeId> = match dice.below(5) {
+        let mut pool: Vec<NodeId> = match rng.below(5) {
             0 => vec![moment.node],
-            1 => dice.pick(&struck).map_or(Vec::new(), |&nodes| nodes.clone()),
+            1 => rng.pick(&struck).map_or(Vec::new(), |&nodes| nodes.clone()),
             2 => {
-                let lately = &struck[struck.len().saturating_sub(dice.between(1, 4) as usize)..];
+                let lately = &struck[struck.len().saturating_sub(rng.between(1, 4) as usize)..];
                 everyone().filter(|node| lately.iter().all(|nodes| !nodes.contains(node))).collect()
             }
             3 => {
-                let role = 1 << dice.below(catalog.roles.len().min(32) as u64);
+                let role = 1 << rng.below(catalog.roles.len().min(32) as u64);
                 everyone()
                     .filter(|node| moment.conditions[node.index()].roles & role != 0)
                     .collect()
@@ -140,9 +140,9 @@ impl<'a> Mutator<'a> {
         if pool.is_empty() {
             pool = everyone().collect();
         }
-        dice.shuffle(&mut pool);
+        rng.shuffle(&mut pool);
         let most = pool.len().min(usize::from(catalog.nodes).div_ceil(2)) as u64;
-        let count = if dice.percent(single_percent) { 1 } else { dice.between(most.min(2), most) };
+        let count = if rng.percent(single_percent) { 1 } else { rng.between(most.min(2), most) };
         pool.truncate(count as usize);
         pool.sort();
         pool
@@ -156,7 +156,7 @@ impl<'a> Mutator<'a> {
     /// One of these kinds, if any may be used. A kind that is listed twice is twice as likely.
     pub fn one_of(&mut self, kinds: &[&'static str]) -> Option<&'static str> {
         let usable: Vec<_> = kinds.iter().filter(|kind| self.kinds.contains(kind)).collect();
-        self.dice.pick(&usable).map(|&&kind| kind)
+        self.rng.pick(&usable).map(|&&kind| kind)
     }
 
     /// An action of one of these kinds, in the form that strikes just its target.
@@ -165,7 +165,7 @@ impl<'a> Mutator<'a> {
             "partition" => Action::Partition { from: None, one_way: false, clients: false },
             kind => {
                 let rule = &self.swarm.rules.faults[kind];
-                self.swarm.action(kind, rule, Target::All, &mut self.dice).1
+                self.swarm.action(kind, rule, Target::All, &mut self.rng).1
             }
         })
     }
@@ -175,7 +175,7 @@ impl<'a> Mutator<'a> {
         let earlier = |fault: &&Fault| Span::ZERO < fault.at && fault.at < at;
         let earlier: Vec<_> = self.plan.faults.iter().filter(earlier).collect();
         if let Action::Rollback { by } = action
-            && let Some(fault) = self.dice.pick(&earlier).filter(|_| self.dice.percent(70))
+            && let Some(fault) = self.rng.pick(&earlier).filter(|_| self.rng.percent(70))
         {
             *by = at - fault.at;
         }
@@ -183,22 +183,22 @@ impl<'a> Mutator<'a> {
 
     /// Any fault that concerns `victims`, and how long it lasts.
     pub fn any_fault(&mut self, victims: Target) -> Option<(Span, Target, Action)> {
-        if self.dice.percent(10)
+        if self.rng.percent(10)
             && let Some(action) = self.buggify()
         {
-            let target = if self.dice.percent(50) { Target::All } else { victims };
+            let target = if self.rng.percent(50) { Target::All } else { victims };
             return Some((self.lasts("buggify"), target, action));
         }
         let rules = &self.swarm.rules.faults;
         let weigh = |&kind: &&'a str| Some((kind, self.weight(kind, rules.get(kind)?)));
         let weights: Vec<_> = self.kinds.iter().filter_map(weigh).collect();
-        let mut ticket = self.dice.below(weights.iter().map(|(_, weight)| weight).sum());
+        let mut ticket = self.rng.below(weights.iter().map(|(_, weight)| weight).sum());
         let (kind, _) = weights.into_iter().find(|&(_, weight)| {
             let rest = ticket.checked_sub(weight);
             ticket = rest.unwrap_or(0);
             rest.is_none()
         })?;
-        let (target, action) = self.swarm.action(kind, &rules[kind], victims, &mut self.dice);
+        let (target, action) = self.swarm.action(kind, &rules[kind], victims, &mut self.rng);
         Some((self.lasts(kind), target, action))
     }
 
@@ -206,8 +206,8 @@ impl<'a> Mutator<'a> {
     fn weight(&self, kind: &str, rule: &FaultRule) -> u64 {
         let seeds = u64::from(rule.percent.max(1));
         let usual = seeds * 100_000_000_000 / rule.every.high.as_micros().max(1);
-        let mut dice = self.swarm.dice("favour", kind);
-        if dice.percent(30) { 1 } else { (usual.isqrt() + 1) * (100 << dice.below(4)) }
+        let mut rng = self.swarm.rng("favour", kind);
+        if rng.percent(30) { 1 } else { (usual.isqrt() + 1) * (100 << rng.below(4)) }
     }
 
     pub fn lasts(&mut self, kind: &str) -> Span {
@@ -215,14 +215,14 @@ impl<'a> Mutator<'a> {
             return self.reaction_times(10, 400);
         };
         let range = Range { high: rule.lasts.clamp(self.reaction_time() * 4), ..rule.lasts };
-        rounded(self.swarm.length(range, &mut self.dice))
+        rounded(self.swarm.length(range, &mut self.rng))
     }
 
     pub fn buggify(&mut self) -> Option<Action> {
         let (rules, sites) = (&self.swarm.rules.buggify, &self.swarm.catalog.buggify_sites);
-        let site = self.dice.pick(sites).filter(|_| self.kinds.contains(&"buggify"))?.name.clone();
+        let site = self.rng.pick(sites).filter(|_| self.kinds.contains(&"buggify"))?.name.clone();
         let chances = rules.sites.get(&site).unwrap_or(&rules.per_million);
-        let chance = chances.often_high(60, &mut self.dice);
+        let chance = chances.often_high(60, &mut self.rng);
         (chance > 0).then_some(Action::Buggify { site, per_million: Chance(chance) })
     }
 }

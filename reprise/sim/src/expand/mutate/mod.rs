@@ -12,7 +12,7 @@ mod quorum_shift;
 use super::Expansion;
 use crate::profile::{Range, Rules};
 use crate::validate::MIN_DIRECTED_INTERVAL;
-use crate::{Condition, Dice};
+use crate::{Condition, Rng};
 use reprise_plan::{
     Action, Catalog, Fault, NodeId, Plan, ReadAfterWrite, Seed, Span, Target, Workload,
 };
@@ -55,7 +55,7 @@ pub(crate) struct Mutator<'a> {
     swarm: Expansion<'a>,
     /// The kinds of fault that it may use.
     kinds: Vec<&'a str>,
-    pub dice: Dice,
+    pub rng: Rng,
     pub plan: Plan,
 }
 
@@ -74,7 +74,7 @@ impl<'a> Mutator<'a> {
         };
         let kinds = swarm.kinds_where(allowed);
         let plan = parent.cloned().unwrap_or_else(|| swarm.empty_plan());
-        let mut mutator = Mutator { dice: swarm.dice("mutate", ""), swarm, kinds, plan };
+        let mut mutator = Mutator { rng: swarm.rng("mutate", ""), swarm, kinds, plan };
         if parent.is_none() {
             rules.settings.keys().for_each(|name| mutator.vary_setting(name));
             mutator.read_after_write_from(Span::ZERO);
@@ -89,11 +89,11 @@ impl<'a> Mutator<'a> {
     /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
         // The very first start is a state that never comes back.
-        let (low, high) = if self.dice.percent(4) { (0, 40) } else { (40, 120) };
+        let (low, high) = if self.rng.percent(4) { (0, 40) } else { (40, 120) };
         let moment = Moment::plain(self.reaction_times(low, high), self.any_node());
-        let count = self.dice.log_uniform(4, FRESH_FAULTS_MAX.into());
+        let count = self.rng.log_uniform(4, FRESH_FAULTS_MAX.into());
         self.add_patterns(&moment, count, QUORUM_SHIFTS_IN_FRESH_PERCENT);
-        let sites = if self.dice.percent(35) { self.dice.log_uniform(1, 8) } else { 0 };
+        let sites = if self.rng.percent(35) { self.rng.log_uniform(1, 8) } else { 0 };
         for _ in 0..sites {
             if let Some(action) = self.buggify() {
                 self.add(Span::ZERO, self.reaction_time() * 100, Target::All, action);
@@ -116,11 +116,11 @@ impl<'a> Mutator<'a> {
 
     /// Sets a setting afresh. Many bugs need a setting at a limit, so nearly half of the draws are.
     pub fn vary_setting(&mut self, name: &str) {
-        let (rule, dice) = (&self.swarm.rules.settings[name], &mut self.dice);
+        let (rule, rng) = (&self.swarm.rules.settings[name], &mut self.rng);
         let range = rule.guided.unwrap_or(rule.range);
         self.plan.settings.remove(name);
-        if dice.percent(rule.percent.unwrap_or(100)) {
-            let value = if dice.percent(20) { range.low } else { range.often_high(25, dice) };
+        if rng.percent(rule.percent.unwrap_or(100)) {
+            let value = if rng.percent(20) { range.low } else { range.often_high(25, rng) };
             self.plan.settings.insert(name.into(), value);
         }
     }
@@ -134,20 +134,20 @@ impl<'a> Mutator<'a> {
         if self.plan.workload.read_after_write.is_some_and(|load| load.from <= from) {
             return;
         }
-        let is_on = self.dice.percent(self.swarm.rules.guided.read_after_write_percent);
+        let is_on = self.rng.percent(self.swarm.rules.guided.read_after_write_percent);
         self.plan.workload.read_after_write = is_on.then(|| ReadAfterWrite {
             from,
-            keys: self.dice.log_uniform(1, 64) as u32,
+            keys: self.rng.log_uniform(1, 64) as u32,
             write_every: self.perhaps_interval(REPEATED_WRITES_PERCENT, 4, 30),
             writes_for: self.reaction_times(25, 100),
             poll_every: self.perhaps_interval(100, 2, 10),
-            read_all: self.dice.percent(READ_ALL_PERCENT),
+            read_all: self.rng.percent(READ_ALL_PERCENT),
         });
     }
 
     /// With this chance an interval for directed load, in hundredths of the reaction time; else zero.
     pub fn perhaps_interval(&mut self, percent: u32, low: u64, high: u64) -> Span {
-        match self.dice.percent(percent) {
+        match self.rng.percent(percent) {
             true => self.reaction_times(low, high).max(MIN_DIRECTED_INTERVAL),
             false => Span::ZERO,
         }
@@ -161,13 +161,13 @@ impl<'a> Expansion<'a> {
         if self.rules.only_faults.is_some() {
             return;
         }
-        let (rules, mut dice) = (self.rules, self.dice("patterns", ""));
+        let (rules, mut rng) = (self.rules, self.rng("patterns", ""));
         let kinds = self.kinds_where(|kind, percent| self.uses(kind, percent));
-        for _ in 0..rules.aim.patterns.uniform(&mut dice) {
-            let (swarm, kinds, dice) = (*self, kinds.clone(), Dice::new(dice.roll()));
-            let mut mutator = Mutator { swarm, dice, kinds, plan: self.empty_plan() };
+        for _ in 0..rules.aim.patterns.uniform(&mut rng) {
+            let (swarm, kinds, rng) = (*self, kinds.clone(), Rng::new(rng.next_u64()));
+            let mut mutator = Mutator { swarm, rng, kinds, plan: self.empty_plan() };
             let last = rules.duration.as_micros() - 1;
-            let at = super::rounded(Span::micros(mutator.dice.between(last / 100, last)));
+            let at = super::rounded(Span::micros(mutator.rng.between(last / 100, last)));
             let moment = Moment::plain(at, mutator.any_node());
             mutator.add_long_pattern(&moment);
             let Plan { faults, workload, .. } = mutator.plan;
@@ -205,7 +205,7 @@ impl<'a> Expansion<'a> {
     fn light_workload(&self) -> Workload {
         let workload = self.workload(&[]);
         let fewer = Range { high: workload.keys, ..self.rules.workload.keys };
-        let keys = fewer.log_uniform(&mut self.dice("workload", "fewer_keys"));
+        let keys = fewer.log_uniform(&mut self.rng("workload", "fewer_keys"));
         Workload { keys, bursts: Vec::new(), ..workload }
     }
 }

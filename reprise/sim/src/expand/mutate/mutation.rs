@@ -11,16 +11,16 @@ impl Mutator<'_> {
     pub fn small_mutation(mut self, moment: &Moment) -> Plan {
         self.drop_after(moment.at + self.reaction_time() / 2);
         let at = moment.at.saturating_sub(self.reaction_times(1, 150));
-        if self.dice.percent(50) {
+        if self.rng.percent(50) {
             self.plan.luck_changes.retain(|change| change.at < at);
-            self.plan.luck_changes.push(LuckChange { at, luck: Seed(self.dice.roll()) });
-            if self.dice.percent(50) {
+            self.plan.luck_changes.push(LuckChange { at, luck: Seed(self.rng.next_u64()) });
+            if self.rng.percent(50) {
                 return self.close(moment.at);
             }
         }
-        if let Some(action) = self.buggify().filter(|_| self.dice.percent(25)) {
+        if let Some(action) = self.buggify().filter(|_| self.rng.percent(25)) {
             self.add(at, self.reaction_time() * 4, Target::All, action);
-        } else if self.dice.percent(25) {
+        } else if self.rng.percent(25) {
             self.tweak(moment);
         } else {
             self.adjust_a_late_fault();
@@ -30,10 +30,10 @@ impl Mutator<'_> {
 
     /// Has one of the last few faults end a little sooner or later, or make other draws.
     fn adjust_a_late_fault(&mut self) {
-        let late = self.plan.faults.len().saturating_sub(self.dice.log_uniform(1, 6) as usize);
+        let late = self.plan.faults.len().saturating_sub(self.rng.log_uniform(1, 6) as usize);
         let (shift, salt) = (self.reaction_times(0, 10), self.salt());
         let Some(fault) = self.plan.faults.get_mut(late) else { return };
-        match (self.swarm.rules.faults.get(fault.action.kind()), self.dice.below(3)) {
+        match (self.swarm.rules.faults.get(fault.action.kind()), self.rng.below(3)) {
             (Some(rule), 0) => fault.lasts = rule.lasts.clamp(fault.lasts + shift),
             (Some(rule), 1) => fault.lasts = rule.lasts.clamp(fault.lasts.saturating_sub(shift)),
             _ => fault.salt = salt,
@@ -43,12 +43,12 @@ impl Mutator<'_> {
     /// New faults and load around the moment, and changes to the old ones.
     pub fn large_mutation(mut self, moment: &Moment) -> Plan {
         self.cut_back(moment.at);
-        if self.dice.percent(45) {
+        if self.rng.percent(45) {
             self.thin_out();
         }
 
         // A rare moment is often the end of a chain of causes, and a bug needs one more among them.
-        let start = match self.dice.percent(35) {
+        let start = match self.rng.percent(35) {
             true => Moment {
                 at: moment.at.saturating_sub(self.reaction_times(1, 100)),
                 probe: None,
@@ -56,31 +56,31 @@ impl Mutator<'_> {
             },
             false => *moment,
         };
-        if self.dice.percent(20) {
+        if self.rng.percent(20) {
             self.add_load(start.at, 4);
         }
-        let tweaks = if self.dice.percent(65) { self.dice.log_uniform(1, 3) } else { 0 };
+        let tweaks = if self.rng.percent(65) { self.rng.log_uniform(1, 3) } else { 0 };
         (0..tweaks).for_each(|_| self.tweak(&start));
-        if tweaks == 0 || self.dice.percent(50) {
+        if tweaks == 0 || self.rng.percent(50) {
             self.add_a_few_faults(&start);
         }
         self.close(moment.at)
     }
 
     pub fn add_a_few_faults(&mut self, moment: &Moment) {
-        let count = self.dice.log_uniform(1, 5);
+        let count = self.rng.log_uniform(1, 5);
         self.add_patterns(moment, count, QUORUM_SHIFTS_IN_BRANCH_PERCENT);
     }
 
     /// Perhaps drops what the parent did after `at`, and perhaps changes its luck from then on.
     pub fn cut_back(&mut self, at: Span) {
         self.end_faults_by(self.plan.calm_at);
-        if self.dice.percent(50) {
+        if self.rng.percent(50) {
             self.drop_after(at);
         }
         self.plan.luck_changes.retain(|change| change.at <= at);
-        if self.dice.percent(30) {
-            let change = LuckChange { at: at + Span::micros(1), luck: Seed(self.dice.roll()) };
+        if self.rng.percent(30) {
+            let change = LuckChange { at: at + Span::micros(1), luck: Seed(self.rng.next_u64()) };
             self.plan.luck_changes.push(change);
         }
     }
@@ -107,28 +107,29 @@ impl Mutator<'_> {
     /// Drops some faults. A child that gets there with less takes its parent's place, so plans stay lean.
     pub fn thin_out(&mut self) {
         let count = self.plan.faults.len() as u64;
-        for left in (1..=count).rev().take(self.dice.log_uniform(1, count / 2 + 1) as usize) {
-            self.plan.faults.remove(self.dice.below(left) as usize);
+        for left in (1..=count).rev().take(self.rng.log_uniform(1, count / 2 + 1) as usize) {
+            self.plan.faults.remove(self.rng.below(left) as usize);
         }
     }
 
     /// Changes the workload, a setting, or one thing about a fault, most often a late one.
     pub fn tweak(&mut self, moment: &Moment) {
         let count = self.plan.faults.len() as u64;
-        if self.dice.percent(10) {
-            let other = Expansion { seed: Seed(self.dice.roll()), ..self.swarm }.light_workload();
+        if self.rng.percent(10) {
+            let other =
+                Expansion { seed: Seed(self.rng.next_u64()), ..self.swarm }.light_workload();
             let bursts = std::mem::take(&mut self.plan.workload.bursts);
             self.plan.workload = Workload { bursts, ..other };
             self.read_after_write_from(Span::ZERO);
             return;
         }
-        if count == 0 || self.dice.percent(12) {
+        if count == 0 || self.rng.percent(12) {
             let names: Vec<_> = self.swarm.rules.settings.keys().collect();
-            return self.dice.pick(&names).into_iter().for_each(|name| self.vary_setting(name));
+            return self.rng.pick(&names).into_iter().for_each(|name| self.vary_setting(name));
         }
-        let index = self.dice.below(count).max(self.dice.below(count)) as usize;
+        let index = self.rng.below(count).max(self.rng.below(count)) as usize;
         let old = self.plan.faults[index].clone();
-        self.plan.faults[index] = match self.dice.below(7) {
+        self.plan.faults[index] = match self.rng.below(7) {
             0 => return drop(self.plan.faults.remove(index)),
             1 => Fault { lasts: self.lasts(old.action.kind()), ..old },
             2 => Fault { target: self.target(moment), ..old },
@@ -136,7 +137,7 @@ impl Mutator<'_> {
                 let Some((lasts, target, action)) = self.any_fault(old.target) else { return };
                 Fault { lasts, target, action, crash_point: None, ..old }
             }
-            4 if self.dice.percent(50) => Fault { at: old.at + self.reaction_times(0, 50), ..old },
+            4 if self.rng.percent(50) => Fault { at: old.at + self.reaction_times(0, 50), ..old },
             4 => Fault { at: old.at.saturating_sub(self.reaction_times(0, 50)), ..old },
             _ => {
                 let on = old.on.map(|on| Trigger { after_calls: self.calls(), ..on });

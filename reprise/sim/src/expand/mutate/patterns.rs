@@ -17,15 +17,15 @@ impl Mutator<'_> {
             let left = enough.saturating_sub(self.plan.faults.len() as u64);
             let at = if left == 0 {
                 return;
-            } else if self.can_shift_quorum() && self.dice.percent(quorum_shift_percent) {
+            } else if self.can_shift_quorum() && self.rng.percent(quorum_shift_percent) {
                 self.add_quorum_shift(&moment)
-            } else if self.dice.percent(DELAYED_MESSAGES_PERCENT) {
+            } else if self.rng.percent(DELAYED_MESSAGES_PERCENT) {
                 self.add_delayed_messages(&moment)
-            } else if self.dice.percent(ROLLING_OUTAGE_PERCENT) {
-                let rounds = self.dice.between(1, left.min(4));
+            } else if self.rng.percent(ROLLING_OUTAGE_PERCENT) {
+                let rounds = self.rng.between(1, left.min(4));
                 self.add_rolling_outage(&moment, rounds)
             } else {
-                let count = self.dice.between(1, left.min(5));
+                let count = self.rng.between(1, left.min(5));
                 self.add_episode(&moment, count)
             };
             moment = Moment { conditions: moment.conditions, ..Moment::plain(at, moment.node) };
@@ -34,10 +34,10 @@ impl Mutator<'_> {
 
     /// Adds one of the patterns that a seed's own episodes do not form.
     pub fn add_long_pattern(&mut self, moment: &Moment) {
-        if self.dice.percent(40) {
+        if self.rng.percent(40) {
             self.add_delayed_messages(moment);
         } else {
-            let rounds = self.dice.between(2, 3);
+            let rounds = self.rng.between(2, 3);
             self.add_rolling_outage(moment, rounds);
         }
     }
@@ -56,12 +56,12 @@ impl Mutator<'_> {
             let mut rest: Vec<_> = everyone.filter(|node| !away.contains(node)).collect();
             let absences = ["partition", "partition", "crash", "power_loss", "pause"];
             if let Some(action) = self.plain(&absences) {
-                let lasts = if self.dice.percent(25) { lasts * 3 } else { lasts };
+                let lasts = if self.rng.percent(25) { lasts * 3 } else { lasts };
                 self.add(at, lasts, Target::Nodes(away), action);
             }
-            self.dice.shuffle(&mut rest);
+            self.rng.shuffle(&mut rest);
             let restarts = ["crash", "power_loss", "wipe", "rollback", "rollback"];
-            while self.dice.percent(52)
+            while self.rng.percent(52)
                 && let Some((node, mut action)) = rest.pop().zip(self.plain(&restarts))
             {
                 self.aim_rollback(&mut action, at);
@@ -76,8 +76,8 @@ impl Mutator<'_> {
     /// Holds messages back, and changes the world before they arrive.
     fn add_delayed_messages(&mut self, moment: &Moment) -> Span {
         let (kinds, node) = (&self.swarm.catalog.message_kinds, self.target(moment));
-        let kind = self.dice.pick(kinds).filter(|_| self.dice.percent(40));
-        let (from, to) = match self.dice.below(5) {
+        let kind = self.rng.pick(kinds).filter(|_| self.rng.percent(40));
+        let (from, to) = match self.rng.below(5) {
             0 => (Target::All, None),
             1 | 2 => (node.clone(), None),
             _ => (Target::All, Some(node.clone())),
@@ -90,10 +90,10 @@ impl Mutator<'_> {
         self.add_load(at, 1);
 
         let mut latest = moment.at;
-        for _ in 0..self.dice.log_uniform(1, 3) {
+        for _ in 0..self.rng.log_uniform(1, 3) {
             let kinds = ["crash", "crash", "power_loss", "pause", "partition"];
             let Some(action) = self.plain(&kinds) else { break };
-            let target = if self.dice.percent(60) { node.clone() } else { self.target(moment) };
+            let target = if self.rng.percent(60) { node.clone() } else { self.target(moment) };
             let at = at + self.share_of(lasts, 5, 95);
             let lasts = self.time_away(&action);
             self.add(at, lasts, target, action);
@@ -126,34 +126,34 @@ impl Mutator<'_> {
     fn add_episode(&mut self, moment: &Moment, count: u64) -> Span {
         let (mut at, mut on) = (moment.at, None);
         for number in 0..count {
-            let together = number > 0 && self.dice.percent(35);
+            let together = number > 0 && self.rng.percent(35);
             if !together {
                 on = None;
-                if number == 0 && moment.probe.is_some() && self.dice.percent(40) {
+                if number == 0 && moment.probe.is_some() && self.rng.percent(40) {
                     // A probe of the calm will now be hit at another time, so it is awaited early.
                     (at, on) = (at.min(self.plan.calm_at), self.trigger(moment.probe));
-                } else if number == 0 && self.dice.percent(15) {
+                } else if number == 0 && self.rng.percent(15) {
                     at = at.saturating_sub(self.reaction_times(0, 25));
-                } else if self.dice.percent(35) {
+                } else if self.rng.percent(35) {
                     on = self.trigger(None);
                 } else {
                     at = self.soon_after(at);
                 }
-                if on.is_none() && self.dice.percent(30) {
+                if on.is_none() && self.rng.percent(30) {
                     let overlap =
-                        if self.dice.percent(50) { self.reaction_times(0, 50) } else { Span::ZERO };
+                        if self.rng.percent(50) { self.reaction_times(0, 50) } else { Span::ZERO };
                     self.hand_over(at.saturating_sub(self.reaction_time() / 2), at, at + overlap);
                 }
                 self.add_load(at, 1);
             }
 
             let earlier: Vec<_> = self.plan.faults.iter().filter(|it| is_event(it)).collect();
-            if let Some(&fault) = self.dice.pick(&earlier).filter(|_| self.dice.percent(15)) {
+            if let Some(&fault) = self.rng.pick(&earlier).filter(|_| self.rng.percent(15)) {
                 let Fault { on, lasts, target, action, .. } = fault.clone();
                 self.add_on(at, on, lasts, target, action);
                 continue;
             }
-            let on_prober = on.is_some() && !together && self.dice.percent(60);
+            let on_prober = on.is_some() && !together && self.rng.percent(60);
             let victims = if on_prober { Target::Prober } else { self.target(moment) };
             let Some((lasts, target, mut action)) = self.any_fault(victims) else { break };
             self.aim_rollback(&mut action, at);
@@ -168,7 +168,7 @@ impl Mutator<'_> {
         let ends = begun.map(|fault| fault.at + fault.lasts);
         let ends: Vec<_> =
             ends.filter(|end| (at..at + self.reaction_time() * 2).contains(end)).collect();
-        let from = self.dice.pick(&ends).filter(|_| self.dice.percent(25)).map_or(at, |&end| end);
-        from + rounded(self.swarm.length(self.swarm.rules.aim.episode_gap, &mut self.dice))
+        let from = self.rng.pick(&ends).filter(|_| self.rng.percent(25)).map_or(at, |&end| end);
+        from + rounded(self.swarm.length(self.swarm.rules.aim.episode_gap, &mut self.rng))
     }
 }

@@ -19,46 +19,46 @@ impl Mutator<'_> {
     /// Returns when the last crossing is.
     pub fn add_quorum_shift(&mut self, moment: &Moment) -> Span {
         let mut nodes: Vec<_> = (0..self.swarm.catalog.nodes).map(NodeId).collect();
-        self.dice.shuffle(&mut nodes);
-        let principal = self.principal(moment);
-        nodes.sort_by_key(|&node| node != principal);
+        self.rng.shuffle(&mut nodes);
+        let node_to_isolate = self.node_to_isolate(moment);
+        nodes.sort_by_key(|&node| node != node_to_isolate);
 
-        let delay = if self.dice.percent(30) { self.reaction_times(0, 1) } else { Span::ZERO };
+        let delay = if self.rng.percent(30) { self.reaction_times(0, 1) } else { Span::ZERO };
         let mut at = moment.at + Span::micros(1) + delay;
         self.hand_over(at, at, at);
         let mut apart = (nodes.len() - 1) / 2;
         let mut lasts = self.cut_off(&nodes[..apart], at);
         let freezes = ["pause", "suspend", "suspend"];
-        if let Some(action) = self.plain(&freezes).filter(|_| self.dice.percent(60)) {
+        if let Some(action) = self.plain(&freezes).filter(|_| self.rng.percent(60)) {
             // It wakes on the new side of the partition, and carries on with what it was doing.
             let lasts = lasts + self.reaction_times(1, 25);
-            self.add(at, lasts, Target::Nodes(vec![principal]), action);
+            self.add(at, lasts, Target::Nodes(vec![node_to_isolate]), action);
         }
         loop {
             at += lasts;
             let most = (nodes.len() - apart - 1) as u64;
-            let crossing = if self.dice.percent(50) { 1 } else { self.dice.between(1, most) };
+            let crossing = if self.rng.percent(50) { 1 } else { self.rng.between(1, most) };
             let joined = apart + crossing as usize;
             nodes[apart..joined].iter().for_each(|&node| self.perhaps_forget(node, at, lasts));
             nodes.rotate_left(joined);
             apart = nodes.len() - joined;
             lasts = self.cut_off(&nodes[..apart], at);
-            if self.dice.percent(80) {
+            if self.rng.percent(80) {
                 return at;
             }
-            self.dice.shuffle(&mut nodes[apart..]);
+            self.rng.shuffle(&mut nodes[apart..]);
         }
     }
 
     /// The moment's node, or one that alone has some role then, as a leader or a candidate does.
-    pub fn principal(&mut self, moment: &Moment) -> NodeId {
+    pub fn node_to_isolate(&mut self, moment: &Moment) -> NodeId {
         let conditions = &moment.conditions[..self.swarm.catalog.nodes.into()];
         let is_alone = |&node: &usize| {
             let others = conditions.iter().enumerate().filter(|&(other, _)| other != node);
             conditions[node].roles & !others.fold(0, |roles, (_, it)| roles | it.roles) != 0
         };
         let alone: Vec<_> = (0..conditions.len()).filter(is_alone).collect();
-        let pick = self.dice.pick(&alone).filter(|_| self.dice.percent(65));
+        let pick = self.rng.pick(&alone).filter(|_| self.rng.percent(65));
         pick.map_or(moment.node, |&node| NodeId(node as u8))
     }
 
@@ -74,11 +74,11 @@ impl Mutator<'_> {
 
     /// A restart, most often with a disk that knows nothing of the last `interval`.
     fn perhaps_forget(&mut self, node: NodeId, at: Span, interval: Span) {
-        let Some(mut action) = self.plain(&RESTARTS).filter(|_| self.dice.percent(90)) else {
+        let Some(mut action) = self.plain(&RESTARTS).filter(|_| self.rng.percent(90)) else {
             return;
         };
         match &mut action {
-            Action::Rollback { by } if self.dice.percent(70) => *by = interval,
+            Action::Rollback { by } if self.rng.percent(70) => *by = interval,
             action => self.aim_rollback(action, at),
         }
         let lasts = self.reaction_times(0, 2);

@@ -8,7 +8,7 @@ use crate::digest::hash_bytes;
 use crate::expand::Moment;
 use crate::luck::mix;
 use crate::profile::Signal;
-use crate::{Answer, Condition, Describe, DiskPoint, Handler, StandIn, Survival, Watcher};
+use crate::{Answer, Condition, Describe, DiskPoint, Handler, OsShim, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -52,7 +52,7 @@ pub(in crate::explore) struct Extractor<'a> {
     nodes: Vec<Node>,
     counters: Counters,
     margins: Margins,
-    /// The markers since the last survey. A node can be described only once its handler returns.
+    /// The markers since the last sample. A node can be described only once its handler returns.
     undescribed: Vec<(u64, Moment)>,
     /// The latest marker on any node, if no write has been acknowledged since.
     unacknowledged: Option<u64>,
@@ -222,8 +222,8 @@ impl<'a> Extractor<'a> {
 }
 
 impl Watcher for Extractor<'_> {
-    fn stand_in(&self) -> Option<&'static dyn StandIn> {
-        self.supervisor.stand_in()
+    fn os_shim(&self) -> Option<&'static dyn OsShim> {
+        self.supervisor.os_shim()
     }
 
     fn entering(&mut self, handler: &Handler) {
@@ -266,7 +266,7 @@ impl Watcher for Extractor<'_> {
         }
     }
 
-    fn surveys(&self) -> bool {
+    fn wants_samples(&self) -> bool {
         self.signals != 0
     }
 
@@ -305,8 +305,10 @@ impl Watcher for Extractor<'_> {
         (self.present.at, self.present.node) = (point.at, node);
         // Recovery is other code, and a disk that a power loss has harmed is another disk.
         let is_booting = self.node().booted == self.events;
-        let feature =
-            mix(point.shape, u64::from(self.condition().scar) << 1 | u64::from(is_booting));
+        let feature = mix(
+            point.shape,
+            u64::from(self.condition().torn_write_kind) << 1 | u64::from(is_booting),
+        );
         let detail = Detail::Disk { before: point.call, skip, unsynced: point.unsynced };
         self.hit_with(Signal::CrashPoints, feature, detail);
     }
@@ -341,7 +343,7 @@ impl Watcher for Extractor<'_> {
         self.hit_margin(hash_bytes(name.as_bytes()), value);
     }
 
-    fn surveyed(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
+    fn sampled(&mut self, conditions: &[Condition], survival: Survival, describe: Describe<'_>) {
         self.may_stop |= survival != Survival::Everything;
         let before = self.present.conditions;
         self.present.conditions[..conditions.len()].copy_from_slice(conditions);

@@ -20,9 +20,9 @@ const EVERY_NODE_PERCENT: u32 = 35;
 const AFTER_RARE_FEATURE_PERCENT: u32 = 40;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let entry = match context.dice.percent(AFTER_RARE_FEATURE_PERCENT) {
+    let entry = match context.rng.percent(AFTER_RARE_FEATURE_PERCENT) {
         true => context.rare_feature()?,
-        false => context.features.least_tried(Signal::CrashPoints, 8, context.dice)?,
+        false => context.features.least_tried(Signal::CrashPoints, 8, context.rng)?,
     };
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
     let at = moment.at.saturating_sub(Span::micros(1));
@@ -31,7 +31,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         Detail::Disk { before, skip, unsynced } => {
             (before, skip, outcomes(unsynced).into_iter().nth(entry.mutations as usize))
         }
-        _ => (Some(CrashPoint::ANY_CALL.into()), mutator.dice.log_uniform(0, 12) as u32, None),
+        _ => (Some(CrashPoint::ANY_CALL.into()), mutator.rng.log_uniform(0, 12) as u32, None),
     };
 
     // A process that is only killed leaves its changes in the cache, for a later cut to lose.
@@ -39,7 +39,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         Some(_) => &["power_loss"],
         None => &["power_loss", "power_loss", "power_loss", "crash", "sync_failure"],
     })?;
-    let target = match mutator.dice.percent(EVERY_NODE_PERCENT) {
+    let target = match mutator.rng.percent(EVERY_NODE_PERCENT) {
         true => Target::All,
         false => Target::Nodes(vec![moment.node]),
     };
@@ -54,7 +54,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     // Damage often shows only once the node has written more, and restarted again or taken over.
     let back = Moment { at: at + down_for + mutator.reaction_times(5, 50), ..moment };
     mutator.add_load(back.at, 3);
-    if mutator.dice.percent(40) {
+    if mutator.rng.percent(40) {
         super::lost_writes::fail_over(&mut mutator, &back);
     }
     Some(mutator.close(back.at))

@@ -9,7 +9,7 @@ use reprise_plan::Plan;
 const FROM_RARE_FEATURE_PERCENT: u32 = 25;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    if context.dice.percent(FROM_RARE_FEATURE_PERCENT)
+    if context.rng.percent(FROM_RARE_FEATURE_PERCENT)
         && let Some(entry) = context.rare_feature()
     {
         let mut mutator = context.mutate(&entry);
@@ -24,25 +24,25 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
 /// Puts this share of the settings, and of the workload's sizes, at a limit.
 fn move_to_limits(mutator: &mut Mutator<'_>, percent: u32) {
-    let (rules, dice) = (mutator.rules(), &mut mutator.dice);
+    let (rules, rng) = (mutator.rules(), &mut mutator.rng);
     for (name, rule) in rules.settings.iter().filter(|(_, rule)| rule.percent != Some(0)) {
         // A setting with a range of its own for short runs is a size, which is best small.
         let low_percent = if rule.guided.is_some() { 90 } else { 55 };
         let range = rule.guided.unwrap_or(rule.range);
         // A range of one value is a switch, whose other position is the default.
-        if range.low < range.high && dice.percent(percent) {
-            let value = if dice.percent(low_percent) { range.low } else { range.high };
+        if range.low < range.high && rng.percent(percent) {
+            let value = if rng.percent(low_percent) { range.low } else { range.high };
             mutator.plan.settings.insert(name.clone(), value);
         }
     }
     let (limits, load) = (&rules.workload, &mut mutator.plan.workload);
-    if dice.percent(percent / 2) {
+    if rng.percent(percent / 2) {
         load.keys = limits.keys.low;
     }
-    if dice.percent(percent) {
+    if rng.percent(percent) {
         load.value_bytes_max = limits.value_bytes_max.high.max(load.value_bytes_min);
     }
-    if dice.percent(percent) {
+    if rng.percent(percent) {
         load.rate = limits.rate.high;
     }
 }

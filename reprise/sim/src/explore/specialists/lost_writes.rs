@@ -8,9 +8,9 @@ use crate::profile::Signal;
 use reprise_plan::{Action, CrashPoint, Fate, NodeId, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let is_after_write = context.dice.percent(35);
+    let is_after_write = context.rng.percent(35);
     let entry = match is_after_write {
-        true => context.features.rare(Signal::Acknowledgements, 8, context.dice)?,
+        true => context.features.rare(Signal::Acknowledgements, 8, context.rng)?,
         false => context.rare_feature()?,
     };
     let (mut mutator, mut moment) = (context.mutate(&entry), entry.moment);
@@ -18,7 +18,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         mutator.keep_until(moment.at);
         moment.at += Span::micros(1);
         cut_power(&mut mutator, &moment)?;
-    } else if mutator.dice.percent(50) {
+    } else if mutator.rng.percent(50) {
         mutator.keep_until(moment.at);
         moment.at += leave_changes_in_cache(&mut mutator, &moment)?;
         cut_power(&mut mutator, &moment)?;
@@ -34,7 +34,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 /// in its cache makes promises that a power loss will break. Returns how long it is given for that.
 fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
     let action = mutator.plain(&["disk_stall", "disk_stall", "sync_failure", "crash"])?;
-    let target = match mutator.dice.percent(40) {
+    let target = match mutator.rng.percent(40) {
         true => Target::Nodes(vec![moment.node]),
         false => Target::All,
     };
@@ -52,30 +52,30 @@ fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
     let action = mutator.plain(&["power_loss"])?;
     let (away, rest) = minority_without(mutator, moment.node);
     mutator.hand_over(moment.at, moment.at, moment.at);
-    let target = if mutator.dice.percent(60) { Target::All } else { Target::Nodes(rest) };
+    let target = if mutator.rng.percent(60) { Target::All } else { Target::Nodes(rest) };
     let (down_for, point) = (
         mutator.reaction_times(0, 5),
         CrashPoint { unsynced: vec![Fate::Dropped], ..CrashPoint::default() },
     );
     mutator.add_at_crash_point((moment.at, down_for), target, action, point);
-    if let Some(wipe) = mutator.plain(&["wipe"]).filter(|_| mutator.dice.percent(25))
+    if let Some(wipe) = mutator.plain(&["wipe"]).filter(|_| mutator.rng.percent(25))
         && !away.is_empty()
     {
         mutator.add(moment.at, down_for, Target::Nodes(away), wipe);
         return Some(down_for);
     }
-    let stays_away = mutator.can_shift_quorum() && mutator.dice.percent(50);
+    let stays_away = mutator.can_shift_quorum() && mutator.rng.percent(50);
     Some(if stays_away { mutator.cut_off(&away, moment.at) } else { down_for })
 }
 
 /// Makes other nodes serve, the moment's among them. Returns when the last failover begins.
 pub(super) fn fail_over(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
     let (mut at, mut next) = (moment.at, moment.at);
-    if mutator.dice.percent(50) {
+    if mutator.rng.percent(50) {
         // After a restart, only what is on the disks can answer.
         next += cut_power(mutator, moment).unwrap_or_default();
     }
-    let rounds = if mutator.can_shift_quorum() { mutator.dice.between(1, 2) } else { 0 };
+    let rounds = if mutator.can_shift_quorum() { mutator.rng.between(1, 2) } else { 0 };
     for _ in 0..rounds {
         at = next;
         mutator.hand_over(at, at, at);
@@ -88,7 +88,7 @@ pub(super) fn fail_over(mutator: &mut Mutator<'_>, moment: &Moment) -> Span {
 /// The largest minority that leaves out `node`, and the other nodes.
 fn minority_without(mutator: &mut Mutator<'_>, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
     let mut nodes: Vec<NodeId> = mutator.nodes().collect();
-    mutator.dice.shuffle(&mut nodes);
+    mutator.rng.shuffle(&mut nodes);
     nodes.sort_by_key(|&other| other == node);
     let mut rest = nodes.split_off((nodes.len() - 1) / 2);
     rest.sort();

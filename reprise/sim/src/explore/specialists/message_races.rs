@@ -10,16 +10,16 @@ use crate::profile::Signal;
 use reprise_plan::{Action, Chance, NodeId, Pick, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let entry = match context.dice.percent(50) {
-        true => context.features.rare(Signal::Messages, 4, context.dice)?,
-        false => context.features.least_tried(Signal::Messages, 2, context.dice)?,
+    let entry = match context.rng.percent(50) {
+        true => context.features.rare(Signal::Messages, 4, context.rng)?,
+        false => context.features.least_tried(Signal::Messages, 2, context.rng)?,
     };
     let Detail::Message { from, kind, sent_at } = entry.detail else { return None };
     let (mut mutator, to) = (context.mutate(&entry), entry.moment.node);
     mutator.cut_back(sent_at);
 
     let kind = context.catalog.message_kinds.iter().find(|known| *known == kind).cloned();
-    let (senders, receivers) = match mutator.dice.below(4) {
+    let (senders, receivers) = match mutator.rng.below(4) {
         0 => (Target::All, Some(Target::Nodes(vec![to]))),
         1 => (Target::Nodes(vec![from]), None),
         _ => (Target::Nodes(vec![from]), Some(Target::Nodes(vec![to]))),
@@ -42,12 +42,12 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 /// Restarts or removes the message's sender, its receiver or a leader. Returns when that ends.
 fn change_cluster(mutator: &mut Mutator<'_>, moment: &Moment, ends: [NodeId; 2]) -> Span {
     let mut at = moment.at;
-    for _ in 0..mutator.dice.log_uniform(0, 3) {
+    for _ in 0..mutator.rng.log_uniform(0, 3) {
         let kinds = ["crash", "crash", "crash", "power_loss", "pause", "partition", "partition"];
         let Some(action) = mutator.plain(&kinds) else { break };
-        let node = match mutator.dice.below(5) as usize {
+        let node = match mutator.rng.below(5) as usize {
             end @ 0..4 => ends[end % 2],
-            _ => mutator.principal(moment),
+            _ => mutator.node_to_isolate(moment),
         };
         let (starts, lasts) = (at + mutator.reaction_times(0, 25), mutator.time_away(&action));
         mutator.add(starts, lasts, Target::Nodes(vec![node]), action);

@@ -5,7 +5,7 @@
 //! add its line below. A profile can then set its share, or switch it off, under `[guided.shares]`.
 
 use super::feature_map::{Entry, FeatureMap};
-use crate::Dice;
+use crate::Rng;
 use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
 use reprise_plan::{Catalog, Plan, Seed};
@@ -44,7 +44,7 @@ pub(super) struct Context<'a> {
     pub rules: &'a Rules,
     pub catalog: &'a Catalog,
     pub features: &'a mut FeatureMap,
-    pub dice: &'a mut Dice,
+    pub rng: &'a mut Rng,
 }
 
 /// The signals whose rare features are worth going back to.
@@ -55,7 +55,7 @@ const DRAWS: usize = 16;
 impl<'a> Context<'a> {
     /// Begins a plan with new settings, a new workload and no faults.
     pub fn new_plan(&mut self) -> Mutator<'a> {
-        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), None)
+        Mutator::new(self.rules, self.catalog, Seed(self.rng.next_u64()), None)
     }
 
     /// Begins a plan as a copy of the one that shows a feature, with reads after writes from then on.
@@ -66,14 +66,14 @@ impl<'a> Context<'a> {
     }
 
     pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {
-        Mutator::new(self.rules, self.catalog, Seed(self.dice.roll()), Some(parent))
+        Mutator::new(self.rules, self.catalog, Seed(self.rng.next_u64()), Some(parent))
     }
 
     /// A feature that few runs have shown. Signals take turns, so that one with countless features
     /// cannot crowd out the rest.
     pub fn rare_feature(&mut self) -> Option<Entry> {
         let known = RARE_SIGNALS.into_iter().filter(|&signal| self.features.count(signal) > 0);
-        let signal = *self.dice.pick(&known.collect::<Vec<_>>())?;
-        self.features.rare(signal, DRAWS, self.dice)
+        let signal = *self.rng.pick(&known.collect::<Vec<_>>())?;
+        self.features.rare(signal, DRAWS, self.rng)
     }
 }

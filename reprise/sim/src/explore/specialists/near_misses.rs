@@ -6,10 +6,10 @@ use crate::expand::{Moment, Mutator, is_event};
 use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let entry = context.features.near_miss(context.dice)?;
+    let entry = context.features.near_miss(context.rng)?;
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
     mutator.keep_until(moment.at);
-    for _ in 0..mutator.dice.log_uniform(1, 3) {
+    for _ in 0..mutator.rng.log_uniform(1, 3) {
         change_a_little(&mut mutator, &moment);
     }
     Some(mutator.close(moment.at))
@@ -17,15 +17,15 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
 fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
     let earlier = moment.at.saturating_sub(mutator.reaction_times(5, 100));
-    match mutator.dice.below(10) {
+    match mutator.rng.below(10) {
         0..=2 => shift_a_late_fault(mutator),
         8 | 9 => strike_node_later(mutator, moment),
         3 => {
             let names: Vec<_> = mutator.rules().settings.keys().collect();
-            mutator.dice.pick(&names).into_iter().for_each(|name| mutator.vary_setting(name));
+            mutator.rng.pick(&names).into_iter().for_each(|name| mutator.vary_setting(name));
         }
         4 => {
-            let luck = Seed(mutator.dice.roll());
+            let luck = Seed(mutator.rng.next_u64());
             mutator.plan.luck_changes.retain(|change| change.at < earlier);
             mutator.plan.luck_changes.push(LuckChange { at: earlier, luck });
         }
@@ -35,7 +35,7 @@ fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
             mutator.plan.workload.read_after_write.iter_mut().for_each(|it| it.poll_every = every);
         }
         6 => {
-            let target = match mutator.dice.percent(60) {
+            let target = match mutator.rng.percent(60) {
                 true => Target::Nodes(vec![moment.node]),
                 false => mutator.target(moment),
             };
@@ -49,8 +49,8 @@ fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
 
 /// Moves the start or the end of one of the last few faults.
 fn shift_a_late_fault(mutator: &mut Mutator<'_>) {
-    let (back, shift) = (mutator.dice.log_uniform(0, 4) as usize, mutator.reaction_times(1, 25));
-    let (is_later, moves_start) = (mutator.dice.percent(50), mutator.dice.percent(60));
+    let (back, shift) = (mutator.rng.log_uniform(0, 4) as usize, mutator.reaction_times(1, 25));
+    let (is_later, moves_start) = (mutator.rng.percent(50), mutator.rng.percent(60));
     let shifted = |time: Span| if is_later { time + shift } else { time.saturating_sub(shift) };
     let rules = mutator.rules();
     let Some(fault) = mutator.plan.faults.iter_mut().rev().filter(|it| is_event(it)).nth(back)

@@ -10,11 +10,11 @@ const SMALL_MUTATION_PERCENT: u32 = 20;
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature()?;
     let (mut mutator, moment) = (context.mutate(&entry), &entry.moment);
-    Some(if mutator.can_shift_quorum() && mutator.dice.percent(QUORUM_SHIFT_PERCENT) {
+    Some(if mutator.can_shift_quorum() && mutator.rng.percent(QUORUM_SHIFT_PERCENT) {
         mutator.keep_until(moment.at);
         mutator.add_quorum_shift(moment);
         mutator.close(moment.at)
-    } else if mutator.dice.percent(SMALL_MUTATION_PERCENT) {
+    } else if mutator.rng.percent(SMALL_MUTATION_PERCENT) {
         mutator.small_mutation(moment)
     } else {
         mutator.large_mutation(moment)

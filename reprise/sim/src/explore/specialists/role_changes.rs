@@ -13,7 +13,7 @@ const KINDS: [&str; 7] =
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature()?;
-    let is_new = context.dice.percent(NEW_PLAN_PERCENT);
+    let is_new = context.rng.percent(NEW_PLAN_PERCENT);
     let mut mutator = if is_new { context.new_plan() } else { context.mutate(&entry) };
     let (mut at, roles) = (entry.moment.at, &context.catalog.roles);
     if is_new {
@@ -24,19 +24,19 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     }
 
     let mut role = exclusive_role(&mut mutator, roles, &entry.moment)?;
-    let first = match mutator.dice.percent(50) {
+    let first = match mutator.rng.percent(50) {
         true => Target::Role(role.clone()),
-        false => Target::Nodes(vec![mutator.principal(&entry.moment)]),
+        false => Target::Nodes(vec![mutator.node_to_isolate(&entry.moment)]),
     };
     let mut end = at + take_away(&mut mutator, at, None, first)?;
-    for _ in 0..mutator.dice.log_uniform(1, 8) {
+    for _ in 0..mutator.rng.log_uniform(1, 8) {
         // The faults wait their turn in order of time.
         at += mutator.reaction_times(1, 10);
-        if mutator.dice.percent(20) {
+        if mutator.rng.percent(20) {
             role = exclusive_role(&mut mutator, roles, &entry.moment)?;
         }
         let delay =
-            if mutator.dice.percent(35) { Span::ZERO } else { mutator.reaction_times(0, 15) };
+            if mutator.rng.percent(35) { Span::ZERO } else { mutator.reaction_times(0, 15) };
         let on = Trigger { role: Some(role.clone()), delay, ..Trigger::default() };
         end += take_away(&mut mutator, at, Some(on), Target::Prober)? * 2 / 3;
     }
@@ -54,7 +54,7 @@ fn exclusive_role(mutator: &mut Mutator<'_>, roles: &[String], moment: &Moment) 
     let roles = roles.iter().take(32).enumerate();
     let weighted: Vec<_> =
         roles.flat_map(|(bit, it)| std::iter::repeat_n(it, weight(bit))).collect();
-    mutator.dice.pick(&weighted).map(|&role| role.clone())
+    mutator.rng.pick(&weighted).map(|&role| role.clone())
 }
 
 /// Returns about how long the next change of role will take.
@@ -66,7 +66,7 @@ fn take_away(
 ) -> Option<Span> {
     let (action, lasts) = (mutator.plain(&KINDS)?, mutator.reaction_times(25, 100));
     // What the node has already sent would otherwise still arrive.
-    if let Some(action) = mutator.plain(&["break_connections"]).filter(|_| mutator.dice.percent(50))
+    if let Some(action) = mutator.plain(&["break_connections"]).filter(|_| mutator.rng.percent(50))
     {
         mutator.add_on(at, on.clone(), Span::ZERO, target.clone(), action);
     }

@@ -12,9 +12,9 @@ const DURING_FAILOVER_PERCENT: u32 = 50;
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature()?;
     let (mut mutator, moment) = (context.mutate(&entry), entry.moment);
-    let reader = moment.local_reader.filter(|_| mutator.dice.percent(85));
-    let reader = reader.unwrap_or_else(|| mutator.principal(&moment));
-    match mutator.dice.percent(DURING_FAILOVER_PERCENT) && !context.catalog.roles.is_empty() {
+    let reader = moment.local_reader.filter(|_| mutator.rng.percent(85));
+    let reader = reader.unwrap_or_else(|| mutator.node_to_isolate(&moment));
+    match mutator.rng.percent(DURING_FAILOVER_PERCENT) && !context.catalog.roles.is_empty() {
         true => cut_off_during_failover(mutator, reader, &moment, &context.catalog.roles),
         false => cut_off_at_once(mutator, reader, &moment),
     }
@@ -27,7 +27,7 @@ fn cut_off_during_failover(
     roles: &[String],
 ) -> Option<Plan> {
     mutator.cut_back(moment.at);
-    if mutator.dice.percent(60) {
+    if mutator.rng.percent(60) {
         mutator.add_a_few_faults(moment);
     }
     // Another node may be the reader by then, so the fault aims at the role that the reader alone has.
@@ -43,9 +43,9 @@ fn cut_off_during_failover(
     // A failover begins with the rarest role, such as candidate.
     let rarest = bits
         .filter(|bit| !is_readers(bit))
-        .min_by_key(|&bit| (holders(bit) > 1, mutator.dice.below(3) + holders(bit) as u64))?;
+        .min_by_key(|&bit| (holders(bit) > 1, mutator.rng.below(3) + holders(bit) as u64))?;
 
-    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 25) };
+    let delay = if mutator.rng.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 25) };
     let on = Trigger { role: Some(roles[rarest].clone()), delay, ..Trigger::default() };
     let (away, lasts) = (mutator.plain(&["partition"])?, mutator.reaction_times(40, 100));
     mutator.add_on(moment.at.min(mutator.plan.calm_at), Some(on), lasts, target, away);
@@ -53,21 +53,21 @@ fn cut_off_during_failover(
 }
 
 fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) -> Option<Plan> {
-    let delay = if mutator.dice.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 50) };
+    let delay = if mutator.rng.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 50) };
     let moment = Moment { at: moment.at + Span::micros(1) + delay, ..*moment };
     mutator.keep_until(moment.at);
-    if mutator.dice.percent(50) {
+    if mutator.rng.percent(50) {
         mutator.hand_over(moment.at, moment.at, moment.at);
     }
     let mut side = vec![reader];
-    while side.len() < mutator.nodes().count() / 2 && mutator.dice.percent(35) {
+    while side.len() < mutator.nodes().count() / 2 && mutator.rng.percent(35) {
         let node = mutator.any_node();
         side.extend((!side.contains(&node)).then_some(node));
     }
     let lasts = mutator.reaction_times(60, 150);
     let away = mutator.plain(&["partition"])?;
     mutator.add(moment.at, lasts, Target::Nodes(side), away);
-    while mutator.dice.percent(50) {
+    while mutator.rng.percent(50) {
         mislead(&mut mutator, reader, &moment, lasts);
     }
     Some(mutator.close(moment.at + lasts / 2))
@@ -77,7 +77,7 @@ fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) ->
 fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Span) {
     let (at, only_reader) = (moment.at, Target::Nodes(vec![reader]));
     let before = at.saturating_sub(mutator.reaction_times(0, 25));
-    match mutator.dice.below(4) {
+    match mutator.rng.below(4) {
         0 => {
             let Some(action) = mutator.plain(&["pause", "suspend", "suspend"]) else { return };
             let frozen_for = mutator.share_of(lasts, 30, 100);
@@ -87,9 +87,9 @@ fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Sp
             let kinds = ["clock_offset", "clock_drift", "clock_break"];
             let Some(action) = mutator.plain(&kinds) else { return };
             let from =
-                if mutator.dice.percent(50) { before } else { at + mutator.share_of(lasts, 0, 50) };
+                if mutator.rng.percent(50) { before } else { at + mutator.share_of(lasts, 0, 50) };
             let target =
-                if mutator.dice.percent(65) { only_reader } else { mutator.target(moment) };
+                if mutator.rng.percent(65) { only_reader } else { mutator.target(moment) };
             mutator.add(from, lasts * 2, target, action);
         }
         2 => {

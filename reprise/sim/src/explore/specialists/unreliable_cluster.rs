@@ -9,14 +9,14 @@ use reprise_plan::{Action, Chance, Pick, Plan, Target};
 const ROLE_CHANGES_PERCENT: u32 = 50;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
-    let plan = match context.dice.percent(ROLE_CHANGES_PERCENT) {
+    let plan = match context.rng.percent(ROLE_CHANGES_PERCENT) {
         true => super::role_changes::propose(context),
         false => None,
     };
     let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
     let mut mutator = context.mutate_plan(&plan);
     let from = mutator.reaction_times(25, 50);
-    for _ in 0..mutator.dice.between(1, 3) {
+    for _ in 0..mutator.rng.between(1, 3) {
         let action = bad_condition(&mut mutator, &context.catalog.message_kinds)?;
         // The profile limits how long one fault lasts, so several follow each other.
         let longest = context.rules.faults[action.kind()].lasts.high.max(mutator.reaction_time());
@@ -31,9 +31,9 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 }
 
 fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> {
-    let kind = mutator.dice.pick(kinds).filter(|_| mutator.dice.percent(30)).cloned();
+    let kind = mutator.rng.pick(kinds).filter(|_| mutator.rng.percent(30)).cloned();
     let highest = if kind.is_some() { 900_000 } else { 450_000 };
-    let per_million = Chance(mutator.dice.between(100_000, highest) as u32);
+    let per_million = Chance(mutator.rng.between(100_000, highest) as u32);
     let (pick, by) = (Pick { per_million, to: None, kind }, mutator.reaction_times(5, 100));
     Some(
         match mutator.one_of(&["loss", "loss", "reorder", "reorder", "duplicate", "disk_slow"])? {

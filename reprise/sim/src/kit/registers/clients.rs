@@ -1,6 +1,6 @@
 //! The clients.
 
-use super::judge::Judge;
+use super::checker::HistoryChecker;
 use super::{LIVENESS, Op, Reply, Request, Value};
 use crate::kit::Calls;
 use crate::{Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Setup};
@@ -26,7 +26,7 @@ pub struct RegisterClients {
     distribution: KeyDistribution,
     encode: fn(&Request) -> Vec<u8>,
     calls: Calls<Attempt, Reply>,
-    judge: Judge,
+    checker: HistoryChecker,
     /// Whom each client asks first, once it has an opinion.
     contacts: BTreeMap<u32, NodeId>,
     /// What each key was last seen to hold, so that swaps often succeed.
@@ -77,7 +77,7 @@ impl RegisterClients {
             distribution: KeyDistribution::new(setup.workload),
             encode,
             calls: Calls::new(TIMEOUT, |bytes| decode(bytes)),
-            judge: Judge::new(),
+            checker: HistoryChecker::new(),
             contacts: BTreeMap::new(),
             seen: vec![0; keys as usize],
             changed: BTreeSet::new(),
@@ -115,13 +115,13 @@ impl RegisterClients {
 
     /// Checks linearizability, and then liveness.
     pub fn finish(&mut self) -> Result<(), Violation> {
-        self.judge.verdict()?;
+        self.checker.verdict()?;
         self.check_liveness()
     }
 
     /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
     pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        world.reported(self.judge.verdict())?;
+        world.reported(self.checker.verdict())?;
         world.reported(self.check_liveness())
     }
 
@@ -157,7 +157,7 @@ impl RegisterClients {
         if let Some(directed) = arrival.directed {
             return self.follow(clients, arrival.client, directed);
         }
-        let key = self.distribution.pick(&mut arrival.dice.clone(), self.keys, clients.now());
+        let key = self.distribution.pick(&mut arrival.rng.clone(), self.keys, clients.now());
         let op = match arrival.operation {
             0 => Op::Read { key },
             1 => Op::Write { key, value: self.fresh_value() },
@@ -211,11 +211,11 @@ impl RegisterClients {
     /// A value that no other request has. It is large, so that an explanation can recognise its
     /// bytes in messages and files.
     fn fresh_value(&self) -> Value {
-        FIRST_VALUE + self.judge.calls()
+        FIRST_VALUE + self.checker.calls()
     }
 
     fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {
-        let request = Request { id: self.judge.call(clients, client, op), op };
+        let request = Request { id: self.checker.call(clients, client, op), op };
         let first = NodeId((client % u32::from(self.nodes)) as u8);
         let node = match source {
             Source::Directed(directed) => directed.node(),
@@ -243,7 +243,7 @@ impl RegisterClients {
         let next = NodeId((node.0 + 1) % self.nodes);
         match reply {
             Some(Reply::Done(output)) => {
-                self.judge.end(clients, id, node, Some(output));
+                self.checker.end(clients, id, node, Some(output));
                 if may_move {
                     self.contacts.insert(client, node);
                 }
@@ -255,7 +255,7 @@ impl RegisterClients {
                 let node = leader.unwrap_or(next);
                 return self.send(clients, Attempt { node, refusals: refusals + 1, ..attempt });
             }
-            Some(Reply::Refused { .. }) => self.judge.end(clients, id, node, None),
+            Some(Reply::Refused { .. }) => self.checker.end(clients, id, node, None),
             None => {
                 self.unanswered += 1;
                 // Not if it has already found a better node since this request left.

@@ -2,11 +2,11 @@
 //!
 //! [`RegisterClients`] sends each [`Request`] to the node that last answered, and follows a
 //! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once faults
-//! stop it reads every key and writes one, and at the end it judges the whole history. It also
+//! stop it reads every key and writes one, and at the end it checks the whole history. It also
 //! carries out [`Directed`](crate::kit::Directed) operations, whose reads reach followers and deposed leaders.
 
+mod checker;
 mod clients;
-mod judge;
 mod model;
 mod order;
 

@@ -1,8 +1,8 @@
 //! Finds the order in which operations took effect, if there is one, with no search.
 //!
 //! No value is written twice, so each reply names the write that it saw. A write, the operations
-//! that saw it, the swap that replaced it, those that saw that, and so on, form a *reign*, into which
-//! nothing else can come. Only the reigns are left to be sorted (Gibbons and Korach, 1997).
+//! that saw it, the swap that replaced it, those that saw that, and so on, form a *zone*, into which
+//! nothing else can come. Only the zones are left to be sorted (Gibbons and Korach, 1997).
 
 use super::model::Registers;
 use super::{Op, Value};
@@ -42,21 +42,21 @@ pub(super) fn likely_order(history: &History<Registers>) -> Vec<OpId> {
 
     let unwritten = witnesses.keys().chain(swaps.keys()).filter(|(_, value)| *value == 0);
     let unwritten: Vec<_> = unwritten.map(|&(key, _)| (None, key, 0)).collect();
-    let mut reigns = Vec::new();
+    let mut zones = Vec::new();
     for (write, key, mut value) in unwritten.into_iter().chain(writes) {
-        let mut reign = Vec::from_iter(write);
+        let mut zone = Vec::from_iter(write);
         loop {
-            reign.extend(witnesses.remove(&(key, value)).unwrap_or_default());
+            zone.extend(witnesses.remove(&(key, value)).unwrap_or_default());
             let Some((swap, next)) = swaps.remove(&(key, value)) else { break };
-            reign.push(swap);
+            zone.push(swap);
             value = next;
         }
         // It had begun by its first return, and had not ended before its last call.
-        let intervals = reign.iter().map(|&id| history.interval(id));
+        let intervals = zone.iter().map(|&id| history.interval(id));
         let last_call = intervals.clone().map(|(call, _)| call).max();
         let moment = intervals.filter_map(|(_, returned)| returned).chain(last_call).min();
-        reigns.push((write.and(moment), reign));
+        zones.push((write.and(moment), zone));
     }
-    reigns.sort();
-    reigns.into_iter().flat_map(|(_, reign)| reign).collect()
+    zones.sort();
+    zones.into_iter().flat_map(|(_, zone)| zone).collect()
 }

@@ -82,7 +82,7 @@ impl World<'_> {
 
     /// Drops input that has been read, and tells the peer once that has made a fair amount of room.
     pub(super) fn consume(&mut self, id: SocketId, count: usize) {
-        let (threshold, socket) = (self.physics.tcp_buffer_bytes.div_ceil(4), self.socket(id));
+        let (threshold, socket) = (self.sim_settings.tcp_buffer_bytes.div_ceil(4), self.socket(id));
         socket.input.drain(..count);
         socket.consumed += count;
         if socket.consumed >= threshold && socket.error.is_none() {

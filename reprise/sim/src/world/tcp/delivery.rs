@@ -103,16 +103,16 @@ impl World<'_> {
         };
         self.faults_on_link(from, to).iter().find_map(|&index| {
             let state = &self.faults[index];
-            let mut dice = state.dice_for(luck);
+            let mut rng = state.rng_for(luck);
             // A stream has no kinds of message, so a fault that names one leaves it alone.
             let pick = state.fault.action.pick();
-            if pick.is_some_and(|it| it.kind.is_some() || !dice.per_million(it.per_million.0)) {
+            if pick.is_some_and(|it| it.kind.is_some() || !rng.per_million(it.per_million.0)) {
                 return None;
             }
             let until = match state.fault.action {
                 Action::Partition { .. } | Action::Loss(_) => return Some((index, None)),
                 Action::Reorder { by, .. } => {
-                    (sent_at + dice.between(0, by.as_micros())).min(self.calm_at)
+                    (sent_at + rng.between(0, by.as_micros())).min(self.calm_at)
                 }
                 Action::Swizzle => {
                     self.swizzled_until(index, from).max(self.swizzled_until(index, to))

@@ -18,7 +18,7 @@ pub(crate) use events::{PEER_PORT, conn_of, socket_of};
 
 use super::clients::LUCK_SLOTS;
 use super::{Due, Power, World};
-use crate::Dice;
+use crate::Rng;
 use crate::luck::{Draws, Latency, Purpose};
 use reprise_host::{NodeId, Party, SocketError, SocketId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -139,7 +139,7 @@ impl World<'_> {
             input: VecDeque::new(),
             input_ended: false,
             consumed: 0,
-            window: self.physics.tcp_buffer_bytes,
+            window: self.sim_settings.tcp_buffer_bytes,
             unsent: VecDeque::new(),
             output_ended: false,
             in_flight: VecDeque::new(),
@@ -168,10 +168,10 @@ impl World<'_> {
         let link = entity(owner) << 32 | entity(to);
         let key = self.key(Purpose::Tcp, link);
         let luck = self.tcp.draws.entry(link).or_default().next(key, self.now);
-        let latency = if owner == to { LOOPBACK } else { self.physics.network };
-        let (mut arrives_at, mut dice) = (sent_at + latency.draw(luck), Dice::new(luck));
+        let latency = if owner == to { LOOPBACK } else { self.sim_settings.network };
+        let (mut arrives_at, mut rng) = (sent_at + latency.draw(luck), Rng::new(luck));
         let (cause, splits) =
-            (self.recorder.current(), dice.percent(self.physics.stream_split_percent));
+            (self.recorder.current(), rng.percent(self.sim_settings.stream_split_percent));
 
         let socket = self.socket(id);
         let was_idle = socket.in_flight.is_empty();
@@ -181,9 +181,9 @@ impl World<'_> {
         };
         match payload {
             Payload::Bytes(mut first) if splits && first.len() > 1 => {
-                let rest = first.split_off(dice.between(1, first.len() as u64 - 1) as usize);
+                let rest = first.split_off(rng.between(1, first.len() as u64 - 1) as usize);
                 push(Payload::Bytes(first), arrives_at);
-                arrives_at += latency.draw(dice.roll());
+                arrives_at += latency.draw(rng.next_u64());
                 push(Payload::Bytes(rest), arrives_at);
             }
             payload => push(payload, arrives_at),

@@ -1,6 +1,6 @@
 //! Makes the real store misbehave by standing between it and its host.
 
-use chainkv_core::{Fact, Message, Replica};
+use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
 use reprise::plan::{PlanError, Violation};
 use reprise::{
@@ -15,7 +15,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 /// One process's misbehaviour. By default there is none.
-pub trait Sabotage: Default + 'static {
+pub trait InjectedBug: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
     const SETTINGS: &[(&str, u64)] = &[];
 
@@ -42,8 +42,8 @@ pub trait Sabotage: Default + 'static {
 
     fn reply(&mut self, _bytes: &mut Vec<u8>) {}
 
-    fn announce(&mut self, fact: Fact) -> Option<Fact> {
-        Some(fact)
+    fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+        Some(event)
     }
 
     /// The file to sync in place of the one asked for.
@@ -60,16 +60,16 @@ pub trait Sabotage: Default + 'static {
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
 }
 
-/// The system that judges, and the one whose nodes are booted.
-pub struct Sabotaged<S>(ChainKv, ChainKv, PhantomData<S>);
+/// The system that checks, and the one whose nodes are booted.
+pub struct WithBug<S>(ChainKv, ChainKv, PhantomData<S>);
 
-pub struct Victim<S> {
+pub struct BuggyNode<S> {
     replica: Replica,
-    sabotage: S,
+    bug: S,
 }
 
-impl<S: Sabotage> System for Sabotaged<S> {
-    type Node = Victim<S>;
+impl<S: InjectedBug> System for WithBug<S> {
+    type Node = BuggyNode<S>;
 
     fn spec() -> Spec {
         ChainKv::spec()
@@ -79,16 +79,16 @@ impl<S: Sabotage> System for Sabotaged<S> {
         let mut settings = setup.settings.clone();
         settings.extend(S::SETTINGS.iter().map(|&(name, value)| (name.into(), value)));
         let booted = ChainKv::new(&Setup { settings: &settings, ..*setup })?;
-        Ok(Sabotaged(ChainKv::new(setup)?, booted, PhantomData))
+        Ok(WithBug(ChainKv::new(setup)?, booted, PhantomData))
     }
 
-    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Victim<S>> + 'static {
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<BuggyNode<S>> + 'static {
         let boot = self.1.booter();
         move |node, host| {
-            let mut sabotage = S::default();
-            sabotage.before_boot(node, &*host.disk());
-            let replica = boot(node, &mut Tap { host, sabotage: &mut sabotage })?;
-            Some(Victim { replica, sabotage })
+            let mut bug = S::default();
+            bug.before_boot(node, &*host.disk());
+            let replica = boot(node, &mut InterceptingHost { host, bug: &mut bug })?;
+            Some(BuggyNode { replica, bug })
         }
     }
 
@@ -122,7 +122,7 @@ impl<S: Sabotage> System for Sabotaged<S> {
         self.0.stats(stats);
     }
 
-    fn has_role(node: &Victim<S>, role: &str) -> bool {
+    fn has_role(node: &BuggyNode<S>, role: &str) -> bool {
         ChainKv::has_role(&node.replica, role)
     }
 
@@ -131,19 +131,19 @@ impl<S: Sabotage> System for Sabotaged<S> {
     }
 }
 
-impl<S: Sabotage> Node for Victim<S> {
+impl<S: InjectedBug> Node for BuggyNode<S> {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        let Victim { replica, sabotage } = self;
+        let BuggyNode { replica, bug } = self;
         if let Event::Message { from, bytes } = event
             && let Some(message) = Message::decode(bytes)
         {
-            for (from, message) in sabotage.receive(host, from, message) {
+            for (from, message) in bug.receive(host, from, message) {
                 let event = Event::Message { from, bytes: &encoded(&message) };
-                replica.handle(&mut Tap { host, sabotage }, event);
+                replica.handle(&mut InterceptingHost { host, bug }, event);
             }
         } else if !matches!(&event, Event::JobDone(output) if output.is::<()>()) {
-            // That would be the output of a job of the sabotage's own.
-            replica.handle(&mut Tap { host, sabotage }, event);
+            // That would be the output of a job of the injected bug's own.
+            replica.handle(&mut InterceptingHost { host, bug }, event);
         }
     }
 }
@@ -154,18 +154,18 @@ pub fn encoded(message: &Message) -> Vec<u8> {
     bytes
 }
 
-struct Tap<'a, S> {
+struct InterceptingHost<'a, S> {
     host: &'a mut dyn Host,
-    sabotage: &'a mut S,
+    bug: &'a mut S,
 }
 
-impl<S: Sabotage> Host for Tap<'_, S> {
+impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     fn now(&mut self) -> Instant {
-        Instant(self.host.now().0 * self.sabotage.clock_percents().0 / 100)
+        Instant(self.host.now().0 * self.bug.clock_percents().0 / 100)
     }
 
     fn wall_time(&mut self) -> WallTime {
-        WallTime(self.host.wall_time().0 * self.sabotage.clock_percents().1 / 100)
+        WallTime(self.host.wall_time().0 * self.bug.clock_percents().1 / 100)
     }
 
     fn random(&mut self) -> u64 {
@@ -173,19 +173,18 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 
     fn set_timer(&mut self, timer: TimerId, after: Span) {
-        self.host.set_timer(timer, after * 100 / self.sabotage.clock_percents().0);
+        self.host.set_timer(timer, after * 100 / self.bug.clock_percents().0);
     }
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
-        if let Some(message) = self.sabotage.send(Message::decode(bytes).unwrap()) {
-            (0..self.sabotage.copies(&message))
-                .for_each(|_| self.host.send(to, &encoded(&message)));
+        if let Some(message) = self.bug.send(Message::decode(bytes).unwrap()) {
+            (0..self.bug.copies(&message)).for_each(|_| self.host.send(to, &encoded(&message)));
         }
     }
 
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
         let mut bytes = bytes.to_vec();
-        self.sabotage.reply(&mut bytes);
+        self.bug.reply(&mut bytes);
         if !bytes.is_empty() {
             self.host.write(conn, &bytes);
         }
@@ -208,7 +207,7 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 
     fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
-        let synced = self.sabotage.sync(&*self.host.disk(), file);
+        let synced = self.bug.sync(&*self.host.disk(), file);
         if Arc::ptr_eq(&synced, file) {
             return self.host.write_and_sync(file, offset, bytes, token);
         }
@@ -216,8 +215,8 @@ impl<S: Sabotage> Host for Tap<'_, S> {
         self.host.sync(&synced, token);
     }
 
-    fn errand(&mut self, job: Job) {
-        self.host.errand(job);
+    fn spawn_io(&mut self, job: Job) {
+        self.host.spawn_io(job);
     }
 
     fn spawn(&mut self, job: Job) {
@@ -229,7 +228,7 @@ impl<S: Sabotage> Host for Tap<'_, S> {
     }
 }
 
-impl<S: Sabotage> Instruments for Tap<'_, S> {
+impl<S: InjectedBug> Instruments for InterceptingHost<'_, S> {
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
         self.host.log(level, message);
     }
@@ -242,9 +241,9 @@ impl<S: Sabotage> Instruments for Tap<'_, S> {
         self.host.buggify(site)
     }
 
-    fn announce(&mut self, fact: &dyn Any) {
-        if let Some(fact) = self.sabotage.announce(fact.downcast_ref::<Fact>().unwrap().clone()) {
-            self.host.announce(&fact);
+    fn emit(&mut self, event: &dyn Any) {
+        if let Some(event) = self.bug.emit(event.downcast_ref::<CheckEvent>().unwrap().clone()) {
+            self.host.emit(&event);
         }
     }
 }

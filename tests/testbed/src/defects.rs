@@ -1,7 +1,7 @@
 //! Every way of dying and of leaking that safe code can manage, each behind a setting of its name.
 //!
-//! A mishap strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
-//! `mishap_needs_restart`, only in a follower that has restarted, so that it takes a fault.
+//! A defect strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
+//! `defect_needs_restart`, only in a follower that has restarted, so that it takes a fault.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -14,18 +14,18 @@ use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 const FIRST_TICKET: u32 = 3;
-const NEEDS_RESTART: &str = "mishap_needs_restart";
+const NEEDS_RESTART: &str = "defect_needs_restart";
 /// The follower's timer that the endless loops of events use.
 pub const RUNAWAY: TimerId = TimerId(1);
 
 /// Gives a number that the node then sends to a peer, so that a leak reaches the trace.
-type Mishap = fn(&mut dyn Host, u32) -> u64;
+type Defect = fn(&mut dyn Host, u32) -> u64;
 
 macro_rules! by_name {
     ($($name:ident)*) => { &[$((stringify!($name), $name)),*] };
 }
 
-const ALL: &[(&str, Mishap)] = by_name! {
+const ALL: &[(&str, Defect)] = by_name! {
     die_by_panic die_by_abort die_by_stack_overflow die_by_exit die_by_output die_by_memory
     die_by_spin die_by_deadlock die_by_standstill die_by_event_storm
     chatter logging
@@ -38,32 +38,32 @@ const ALL: &[(&str, Mishap)] = by_name! {
 };
 
 #[derive(Clone, Copy)]
-pub struct Mishaps {
-    chosen: Option<Mishap>,
+pub struct Defects {
+    chosen: Option<Defect>,
     needs_restart: bool,
 }
 
-impl Mishaps {
+impl Defects {
     pub fn settings() -> impl Iterator<Item = &'static str> {
         ALL.iter().map(|&(name, _)| name).chain([NEEDS_RESTART])
     }
 
-    pub fn new(settings: &BTreeMap<String, u64>) -> Mishaps {
-        let chosen = ALL.iter().find(|(name, _)| settings[*name] != 0).map(|&(_, mishap)| mishap);
-        Mishaps { chosen, needs_restart: settings[NEEDS_RESTART] != 0 }
+    pub fn new(settings: &BTreeMap<String, u64>) -> Defects {
+        let chosen = ALL.iter().find(|(name, _)| settings[*name] != 0).map(|&(_, defect)| defect);
+        Defects { chosen, needs_restart: settings[NEEDS_RESTART] != 0 }
     }
 
     pub fn strike(self, host: &mut dyn Host, ticket: u32, restarted: bool) {
         let is_due = ticket >= FIRST_TICKET && (restarted || !self.needs_restart);
-        if let Some(mishap) = self.chosen.filter(|_| is_due) {
-            let number = mishap(host, ticket);
+        if let Some(defect) = self.chosen.filter(|_| is_due) {
+            let number = defect(host, ticket);
             host.send(crate::node::LEADER, number.to_string().as_bytes());
         }
     }
 
     /// Keeps an endless loop of events going.
     pub fn on_runaway(self, host: &mut dyn Host) {
-        self.chosen.map(|mishap| mishap(host, 0));
+        self.chosen.map(|defect| defect(host, 0));
     }
 }
 

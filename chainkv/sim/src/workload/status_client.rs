@@ -11,27 +11,27 @@ use reprise::{Clients, ConnId, NodeId};
 
 /// Even at rest the chain may happen to be changing, so only this many bad visits to one node in a
 /// row count.
-const BAD_VISITS_MIN: u32 = 3;
+const BAD_POLLS_MIN: u32 = 3;
 
-pub struct Visitor {
+pub struct StatusClient {
     password: Option<&'static str>,
     visits: usize,
-    nodes: [Visited; NODES],
+    nodes: [NodeState; NODES],
 }
 
 #[derive(Default)]
-struct Visited {
+struct NodeState {
     conn: Option<ConnId>,
     unread: Vec<u8>,
     /// How many replies have come in this visit, and the first complaint about one.
     replies: usize,
-    complaint: Option<(&'static str, String)>,
+    problem: Option<(&'static str, String)>,
     bad_visits: u32,
 }
 
-impl Visitor {
-    pub fn new(password: Option<&'static str>) -> Visitor {
-        Visitor { password, visits: 0, nodes: Default::default() }
+impl StatusClient {
+    pub fn new(password: Option<&'static str>) -> StatusClient {
+        StatusClient { password, visits: 0, nodes: Default::default() }
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -47,7 +47,7 @@ impl Visitor {
         visited.conn.into_iter().for_each(|conn| clients.close(conn));
         let conn = clients.connect(FIRST_OWN_CLIENT, node);
         *visited =
-            Visited { conn: Some(conn), bad_visits: visited.bad_visits, ..Visited::default() };
+            NodeState { conn: Some(conn), bad_visits: visited.bad_visits, ..NodeState::default() };
 
         let ids: Vec<_> = chain.members.iter().map(|it| format!("{:016x}", it.boot.0)).collect();
         let mut bytes = Vec::new();
@@ -89,13 +89,12 @@ impl Visitor {
                 (Some(0), Frame::Bulk(status)) => {
                     let status = String::from_utf8_lossy(status);
                     let line = replies::false_line(node, chains, &status);
-                    visited.complaint =
-                        line.map(|line| ("status is false", format!("said {line}")));
+                    visited.problem = line.map(|line| ("status is false", format!("said {line}")));
                 }
                 (Some(1), Frame::Error(_)) => visited.end(node)?,
                 (Some(1), Frame::Status(_)) => {
                     let what = "obeyed CHAINKV RECOVER".into();
-                    visited.complaint = Some(("recovery forced on a serving chain", what));
+                    visited.problem = Some(("recovery forced on a serving chain", what));
                     visited.end(node)?;
                 }
                 _ => return Err(replies::unasked(node, &unread)),
@@ -107,16 +106,16 @@ impl Visitor {
     }
 }
 
-impl Visited {
+impl NodeState {
     fn end(&mut self, node: NodeId) -> Result<(), Violation> {
-        self.bad_visits = if self.complaint.is_some() { self.bad_visits + 1 } else { 0 };
+        self.bad_visits = if self.problem.is_some() { self.bad_visits + 1 } else { 0 };
         let Some((symptom, what)) =
-            self.complaint.take().filter(|_| self.bad_visits >= BAD_VISITS_MIN)
+            self.problem.take().filter(|_| self.bad_visits >= BAD_POLLS_MIN)
         else {
             return Ok(());
         };
         let summary =
-            format!("at rest, {node} failed {BAD_VISITS_MIN} visits in a row; it last {what}");
+            format!("at rest, {node} failed {BAD_POLLS_MIN} visits in a row; it last {what}");
         Err(Violation {
             nodes: vec![node],
             ..Violation::new(replies::PROPERTY.0, symptom, summary)

@@ -1,4 +1,4 @@
-//! What a replica announces to the simulator's checks.
+//! What a replica emits to the simulator's checks.
 
 use crate::{BootId, Chain, ReadId, RequestId};
 use reprise_host::ConnId;
@@ -8,7 +8,7 @@ use reprise_host::ConnId;
 /// A connection's commands are numbered from zero, counting those that are answered locally.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Fact {
+pub enum CheckEvent {
     /// The process finished recovery under this ID.
     Booted(BootId),
     /// It began a planned stop, as an operator asked.
@@ -21,11 +21,11 @@ pub enum Fact {
     Applied { request: RequestId, index: u64, executed: u32, reply_hash: u64 },
     /// As the tail, it received a read, perhaps from its own gateway.
     ReadArrived(ReadId),
-    /// As the tail, it is about to answer a read, under the lease or after a probe round.
+    /// As the tail, it is about to answer a read, under the lease or after a renewal round.
     ReadServed { read: ReadId, leased: bool },
     /// It is about to give a client reads of the state after the log's entry `index`.
     ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
-    /// As the tail, it took a lease from this probe round.
+    /// As the tail, it took a lease from this renewal round.
     LeaseGranted { round: u64 },
     /// As the head, it created the START of this chain.
     ChainStarted(Chain),

@@ -1,8 +1,8 @@
-//! Wrappers, as in `wrappers`, for the C functions that the stand-in may answer.
+//! Wrappers, as in `wrappers`, for the C functions that the OS shim may answer.
 
 use super::generators::{Destructor, adopt_destructor};
-use crate::build::death::{armed, die};
-use crate::build::stand_in;
+use crate::build::crash_report::{armed, die};
+use crate::build::os_shim;
 use libc::{CLOCK_REALTIME, c_char, c_int, c_long, c_uint, c_void, time_t, timespec, timeval};
 use reprise_plan::protocol::{Cause, Leak};
 use std::ffi::CStr;
@@ -34,7 +34,7 @@ macro_rules! answer {
             }
         };)*
         #[cfg(test)]
-        pub const ANSWERABLE: &[&str] = &[$(stringify!($name)),*];
+        pub const SHIMMED: &[&str] = &[$(stringify!($name)),*];
     };
 }
 
@@ -44,13 +44,13 @@ answer! {
     }
 
     [Clock] fn gettimeofday(time: *mut timeval, zone: *mut c_void) -> c_int {
-        let (tv_sec, tv_usec) = stand_in::clock(CLOCK_REALTIME).filter(|_| zone.is_null())?;
+        let (tv_sec, tv_usec) = os_shim::clock(CLOCK_REALTIME).filter(|_| zone.is_null())?;
         *time.as_mut()? = timeval { tv_sec, tv_usec };
         Some(0)
     }
 
     [Clock] fn time(time: *mut time_t) -> time_t {
-        let (seconds, _) = stand_in::clock(CLOCK_REALTIME)?;
+        let (seconds, _) = os_shim::clock(CLOCK_REALTIME)?;
         if !time.is_null() {
             time.write(seconds);
         }
@@ -67,7 +67,7 @@ answer! {
 
     [Entropy] fn arc4random() -> u32 {
         let mut bytes = [0; 4];
-        stand_in::entropy(&mut bytes, 0).map(|()| u32::from_le_bytes(bytes))
+        os_shim::entropy(&mut bytes, 0).map(|()| u32::from_le_bytes(bytes))
     }
 
     [File] fn open(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
@@ -101,7 +101,7 @@ answer! {
     }
 }
 
-/// The result of a system call that the stand-in answers.
+/// The result of a system call that the OS shim answers.
 ///
 /// # Safety
 /// The arguments are fit for that call.
@@ -117,21 +117,21 @@ pub unsafe fn system_call(number: c_long, [a, b, c]: [usize; 3]) -> Option<c_lon
 /// # Safety
 /// `length` bytes are writable at `buffer`.
 unsafe fn draw(buffer: *mut u8, length: usize, flags: c_uint) -> Option<isize> {
-    if length == 0 || !stand_in::is_answering() {
-        return stand_in::is_answering().then_some(0);
+    if length == 0 || !os_shim::is_active() {
+        return os_shim::is_active().then_some(0);
     }
     // SAFETY: the caller promised this, and the bytes are initialised first.
     let buffer = unsafe {
         buffer.write_bytes(0, length);
         std::slice::from_raw_parts_mut(buffer, length)
     };
-    stand_in::entropy(buffer, flags).map(|()| length as isize)
+    os_shim::entropy(buffer, flags).map(|()| length as isize)
 }
 
 /// # Safety
 /// `time` is writable.
 unsafe fn read_clock(clock: c_int, time: *mut timespec) -> Option<c_int> {
-    let (tv_sec, micros) = stand_in::clock(clock)?;
+    let (tv_sec, micros) = os_shim::clock(clock)?;
     // SAFETY: the caller promised this.
     unsafe { time.write(timespec { tv_sec, tv_nsec: micros * 1_000 }) };
     Some(0)
@@ -142,5 +142,5 @@ unsafe fn read_clock(clock: c_int, time: *mut timespec) -> Option<c_int> {
 unsafe fn open_device(path: *const c_char) -> Option<c_int> {
     // SAFETY: the caller promised this.
     let is_device = [c"/dev/urandom", c"/dev/random"].contains(&unsafe { CStr::from_ptr(path) });
-    (is_device && stand_in::is_answering()).then_some(RANDOM_DEVICE)
+    (is_device && os_shim::is_active()).then_some(RANDOM_DEVICE)
 }

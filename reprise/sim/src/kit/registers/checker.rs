@@ -8,7 +8,7 @@ use crate::linearizability::{DEFAULT_BUDGET, History, OpId, Outcome, Verdict, ch
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
 
-pub(super) struct Judge {
+pub(super) struct HistoryChecker {
     history: History<Registers>,
     /// By operation.
     notes: Vec<Note>,
@@ -21,9 +21,9 @@ struct Note {
     answer: Option<(NodeId, Span, u64)>,
 }
 
-impl Judge {
-    pub fn new() -> Judge {
-        Judge { history: History::new(Registers), notes: Vec::new() }
+impl HistoryChecker {
+    pub fn new() -> HistoryChecker {
+        HistoryChecker { history: History::new(Registers), notes: Vec::new() }
     }
 
     pub fn calls(&self) -> u32 {

@@ -7,7 +7,7 @@
 use super::World;
 use crate::clock::true_wall_time;
 use crate::luck::{Draws, Purpose};
-use crate::{Drawn, StandIn};
+use crate::{EntropyUsed, OsShim};
 use reprise_host::{NodeId, Span, WallTime};
 use reprise_plan::Actor;
 
@@ -15,21 +15,21 @@ use reprise_plan::Actor;
 const PARTIES: usize = 64;
 const FIRST_CLIENT: usize = 17;
 
-pub(crate) struct Answers {
-    stand_in: &'static dyn StandIn,
+pub(crate) struct SimulatedOs {
+    os_shim: &'static dyn OsShim,
     draws: [Draws; PARTIES],
     /// The present party, and its count if this handler draws. Only then does that move on.
     pending: (usize, Draws),
 }
 
-impl Answers {
-    pub fn new(stand_in: &'static dyn StandIn) -> Box<Answers> {
+impl SimulatedOs {
+    pub fn new(os_shim: &'static dyn OsShim) -> Box<SimulatedOs> {
         let draws = [Draws::default(); PARTIES];
-        Box::new(Answers { stand_in, draws, pending: (0, Draws::default()) })
+        Box::new(SimulatedOs { os_shim, draws, pending: (0, Draws::default()) })
     }
 
-    pub fn take_drawn(&mut self) -> Option<Drawn> {
-        let drawn = Some(self.stand_in.take_drawn()).filter(|drawn| drawn.bytes > 0)?;
+    pub fn take_entropy_used(&mut self) -> Option<EntropyUsed> {
+        let drawn = Some(self.os_shim.take_entropy_used()).filter(|drawn| drawn.bytes > 0)?;
         self.draws[self.pending.0] = self.pending.1;
         Some(drawn)
     }
@@ -52,11 +52,11 @@ impl World<'_> {
             Actor::Node(node) => self.clocks(node, self.now),
             _ => (Span::micros(self.now), true_wall_time(self.now)),
         };
-        let Some(answers) = &mut self.recorder.answers else { return };
-        answers.pending = (party, answers.draws[party]);
-        let entropy = answers.pending.1.next(key, self.now);
-        answers.stand_in.set_entropy(entropy);
-        answers.stand_in.set_clocks(monotonic, wall);
+        let Some(os_calls) = &mut self.recorder.os_calls else { return };
+        os_calls.pending = (party, os_calls.draws[party]);
+        let entropy = os_calls.pending.1.next(key, self.now);
+        os_calls.os_shim.set_entropy(entropy);
+        os_calls.os_shim.set_clocks(monotonic, wall);
         for word in [entropy, monotonic.as_micros(), wall.0 as u64] {
             self.recorder.digest.add(word);
         }
@@ -64,9 +64,9 @@ impl World<'_> {
 
     /// Moves the clocks on, for a handler that may have waited.
     pub(super) fn offer_clocks(&self, node: NodeId) {
-        if let Some(answers) = &self.recorder.answers {
+        if let Some(os_calls) = &self.recorder.os_calls {
             let (monotonic, wall) = self.clocks(node, self.machines[node.index()].local_time);
-            answers.stand_in.set_clocks(monotonic, wall);
+            os_calls.os_shim.set_clocks(monotonic, wall);
         }
     }
 

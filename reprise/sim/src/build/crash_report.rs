@@ -1,7 +1,7 @@
 //! Ending the process with an explanation.
 
 use crate::build::{channel, output, sys, watchdog};
-use reprise_plan::protocol::{Cause, Death, RAISED_AT, Reply};
+use reprise_plan::protocol::{Cause, CrashReport, RAISED_AT, Reply};
 use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
@@ -65,7 +65,7 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
     let mut frames = [0; FRAMES_MAX];
     let frames = sys::walk_stack(&mut frames);
     output::with_tail(|output| {
-        channel::reply(&Reply::Died(Death {
+        channel::reply(&Reply::Died(CrashReport {
             cause,
             detail: detail.into(),
             frames: frames.into(),

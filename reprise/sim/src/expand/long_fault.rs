@@ -1,7 +1,7 @@
 //! One long fault that a system should be able to live with, while little else goes wrong.
 //!
 //! Other faults are short and crowded, so a system that merely waits for each to end would pass.
-//! A siege gives checks the time to demand that it serves meanwhile.
+//! A long fault gives checks the time to demand that it serves meanwhile.
 
 use super::actions::slow_disk;
 use super::{Expansion, rounded};
@@ -14,22 +14,21 @@ const KINDS: [&str; 5] = ["crash", "pause", "partition", "disk_stall", "disk_slo
 const PAIR_PERCENT: u32 = 35;
 
 impl Expansion<'_> {
-    /// Puts a siege in the middle of the plan's longest lull, if that has room for one.
-    pub(super) fn add_siege(&self, plan: &mut Plan) {
-        let (rules, mut dice) = (&self.rules.siege, self.dice("siege", ""));
+    /// Puts a long fault in the middle of the plan's longest idle gap, if that has room for one.
+    pub(super) fn add_long_fault(&self, plan: &mut Plan) {
+        // The topic's name keys the draws, so changing it would change what every seed means.
+        let (rules, mut rng) = (&self.rules.long_fault, self.rng("siege", ""));
         let used =
             KINDS.into_iter().filter(|&kind| self.uses(kind, self.rules.faults[kind].percent));
-        let Some(&kind) = dice.pick(&used.collect::<Vec<_>>()) else { return };
-        let (from, room) = longest_lull(plan);
-        if self.rules.only_faults.is_some()
-            || room < rules.lasts.low
-            || !dice.percent(rules.percent)
+        let Some(&kind) = rng.pick(&used.collect::<Vec<_>>()) else { return };
+        let (from, room) = longest_idle_gap(plan);
+        if self.rules.only_faults.is_some() || room < rules.lasts.low || !rng.percent(rules.percent)
         {
             return;
         }
-        let mut victim = self.one_node(&mut dice);
-        if self.catalog.nodes >= 5 && dice.percent(PAIR_PERCENT) {
-            let second = NodeId(dice.below(self.catalog.nodes.into()) as u8);
+        let mut victim = self.one_node(&mut rng);
+        if self.catalog.nodes >= 5 && rng.percent(PAIR_PERCENT) {
+            let second = NodeId(rng.below(self.catalog.nodes.into()) as u8);
             victim = Target::AnyOf(vec![victim, Target::Nodes(vec![second])]);
         }
         let (target, action) = match kind {
@@ -37,12 +36,12 @@ impl Expansion<'_> {
             "pause" => (victim, Action::Pause),
             "disk_stall" => (victim, Action::DiskStall),
             "disk_slow" => {
-                let target = if dice.percent(50) { Target::All } else { victim };
-                (target, slow_disk(&self.rules.faults[kind], &mut dice))
+                let target = if rng.percent(50) { Target::All } else { victim };
+                (target, slow_disk(&self.rules.faults[kind], &mut rng))
             }
-            _ => self.partition(victim, &mut dice),
+            _ => self.partition(victim, &mut rng),
         };
-        let lasts = rounded(rules.lasts.uniform(&mut dice).min(room));
+        let lasts = rounded(rules.lasts.uniform(&mut rng).min(room));
         let at = from + rounded(room.saturating_sub(lasts) / 2);
         plan.faults.push(Fault {
             at,
@@ -59,7 +58,7 @@ impl Expansion<'_> {
 
 /// The start and the length of the longest time in which no fault is due to be in force, apart
 /// from buggify sites and small errors of clocks, which hold nobody up.
-fn longest_lull(plan: &Plan) -> (Span, Span) {
+fn longest_idle_gap(plan: &Plan) -> (Span, Span) {
     let is_mild = |fault: &&Fault| {
         matches!(
             fault.action,

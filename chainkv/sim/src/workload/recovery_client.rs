@@ -16,7 +16,7 @@ pub const RESTING_CLIENTS: u32 = FIRST_OWN_CLIENT + 100;
 /// How long after its recovery the store is taken to be at rest.
 const SETTLING: Span = Span::secs(5);
 
-/// Clock-free reads that are sent together, so that some arrive during another's probe round.
+/// Clock-free reads that are sent together, so that some arrive during another's renewal round.
 const RESTING_READS: u32 = 3;
 
 /// Something that must be achieved by the deadline.
@@ -32,7 +32,7 @@ pub enum Goal {
     ReadBack(Keys),
 }
 
-pub struct Prover {
+pub struct RecoveryClient {
     /// The unmet goals, most basic first, each with its latest attempt.
     goals: Vec<(Goal, Option<OpId>)>,
     stage: Stage,
@@ -48,10 +48,10 @@ enum Stage {
     Resting { from: Span, writes: u32 },
 }
 
-impl Prover {
-    pub(super) fn new() -> Prover {
+impl RecoveryClient {
+    pub(super) fn new() -> RecoveryClient {
         let goals = service_goals().chain([(Goal::WholeChain, None)]).collect();
-        Prover { goals, stage: Stage::AwaitingChain, progress_at: None }
+        RecoveryClient { goals, stage: Stage::AwaitingChain, progress_at: None }
     }
 
     /// The most basic goal that is not met.
@@ -128,7 +128,8 @@ impl Goal {
         let canary = |node: NodeId| Key::new(Space::Canary, node.0.into());
         let (node, mode, command) = match self {
             Goal::Write(node) => {
-                let value = Value::text(clients.dice(FIRST_OWN_CLIENT).roll() as u32, UNIQUE_BYTES);
+                let value =
+                    Value::text(clients.rng(FIRST_OWN_CLIENT).next_u64() as u32, UNIQUE_BYTES);
                 (node, ReadMode::Auto, Command::Set(canary(node), value, Condition::Always))
             }
             Goal::Read(node, mode) => (node, mode, Command::Get(canary(node))),

@@ -6,24 +6,24 @@ use reprise_host::NodeId;
 use reprise_plan::Action;
 
 /// The longest that a change of role goes unnoticed, if no probe marks it.
-const SURVEY_EVERY: u64 = 50_000;
+const SAMPLE_EVERY: u64 = 50_000;
 
 impl World<'_> {
-    /// Has the next survey, if there is to be one, follow the present event.
+    /// Has the next sample, if there is to be one, follow the present event.
     #[inline]
-    pub fn survey_soon(&mut self) {
-        if self.next_survey != NEVER {
-            self.next_survey = 0;
+    pub fn sample_soon(&mut self) {
+        if self.next_sample != NEVER {
+            self.next_sample = 0;
         }
     }
 
-    pub fn is_surveyed(&self) -> bool {
-        self.next_survey != NEVER
+    pub fn is_sampled(&self) -> bool {
+        self.next_sample != NEVER
     }
 
     /// Checks see the world through a shared reference, so margins wait here for the watcher.
     pub(super) fn note_margin(&self, name: &'static str, value: u64) {
-        if self.is_surveyed() {
+        if self.is_sampled() {
             self.margins.borrow_mut().push((name, value));
         }
     }
@@ -36,14 +36,14 @@ impl World<'_> {
     }
 
     #[cold]
-    pub fn survey(&mut self, roles: impl Fn(NodeId) -> u32, describe: Describe<'_>) {
-        self.next_survey = self.now + SURVEY_EVERY;
+    pub fn sample_nodes(&mut self, roles: impl Fn(NodeId) -> u32, describe: Describe<'_>) {
+        self.next_sample = self.now + SAMPLE_EVERY;
         let mut nodes = [Condition::default(); 16];
         for (node, condition) in self.nodes().zip(&mut nodes) {
             let machine = &self.machines[node.index()];
             condition.down = machine.power != Power::Running;
             condition.stopped = machine.was_paused;
-            condition.scar = machine.mount.drive().files.scar;
+            condition.torn_write_kind = machine.mount.drive().files.torn_write_kind;
             // A process that was cut off has run on, so its state never existed.
             condition.roles = if condition.down { 0 } else { roles(node) };
         }
@@ -52,6 +52,6 @@ impl World<'_> {
                 state.nodes.iter().for_each(|node| nodes[node.index()].cut_off = true);
             }
         }
-        self.recorder.watcher.surveyed(&nodes[..self.node_count.into()], self.survival, describe);
+        self.recorder.watcher.sampled(&nodes[..self.node_count.into()], self.survival, describe);
     }
 }
