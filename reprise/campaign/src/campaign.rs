@@ -177,3 +177,25 @@ pub struct Campaign {
     /// Whether it has reached its goal. If not, it is running or can be resumed.
     pub finished: bool,
 }
+
+/// Whether a campaign is still being worked on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CampaignStatus {
+    /// A process or a farm is working on it.
+    Running,
+    /// It was interrupted or cancelled before it reached its goal.
+    Stopped,
+    /// It has reached its goal.
+    Finished,
+}
+
+impl fmt::Display for CampaignStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            CampaignStatus::Running => "running",
+            CampaignStatus::Stopped => "stopped",
+            CampaignStatus::Finished => "finished",
+        })
+    }
+}

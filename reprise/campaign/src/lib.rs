@@ -24,7 +24,7 @@ mod tally;
 mod throttle;
 
 pub use batch::{Analysis, Batch, Example};
-pub use campaign::{Campaign, CampaignId, Goal, Mode, ParseCampaignError, Profile};
+pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
 pub use error::Error;
 pub use finding::{EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
 pub use grouping::{Grouping, Notice};

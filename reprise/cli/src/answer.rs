@@ -1,10 +1,13 @@
 //! What a command gives back.
 
-/// A job done, told both ways. One of the two goes to standard output.
+use reprise_driver::runner::Run;
+use reprise_plan::{Failure, FailureKind};
+
+/// A command's result, as text and as JSON. One of the two goes to standard output.
 #[derive(Debug)]
 pub struct Answer {
-    /// Whether a failure was found or reproduced, which makes the exit status 1.
-    pub found: bool,
+    /// What decides the exit status.
+    pub exit: Exit,
     /// Whole lines, for people.
     pub text: String,
     /// One object, for `--json`.
@@ -12,28 +15,44 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// Whether `verify` could not tell, which makes the exit status 3.
-    pub fn is_inconclusive(&self) -> bool {
-        self.json["verdict"] == "inconclusive"
-    }
-
-    /// Whether all that it reports is runs that the simulator could not finish. Those are neither
-    /// passes nor bugs, so the exit status is that of a job that could not be done.
-    pub fn is_only_unsupported(&self) -> bool {
-        let failures = match self.json["findings"].as_array() {
-            Some(findings) => &findings[..],
-            None => std::slice::from_ref(&self.json["violation"]),
-        };
-        let unsupported = serde_json::json!(reprise_plan::FailureKind::Unsupported);
-        self.found && !failures.is_empty() && failures.iter().all(|it| it["kind"] == unsupported)
-    }
-
     /// Gives a service's answer now that it is ready, since it will run until it is stopped.
     /// Returns what the service's command should, which prints nothing more.
     pub fn print_now(self, cx: &crate::Context) -> Answer {
         use std::io::Write;
         let text = if cx.json { format!("{}\n", self.json) } else { self.text };
         let _ = std::io::stdout().write_all(text.as_bytes());
-        Answer { found: false, text: String::new(), json: serde_json::Value::Null }
+        Answer { exit: Exit::Clean, text: String::new(), json: serde_json::Value::Null }
+    }
+}
+
+/// What a command that did its job has concluded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// Nothing was found.
+    Clean,
+    /// A failure was found or reproduced.
+    Found,
+    /// The only failures are runs that the simulator could not finish. Those are neither passes
+    /// nor bugs.
+    Unsupported,
+    /// `verify` could not tell.
+    Inconclusive,
+}
+
+impl Exit {
+    /// For a command that has found something, of which these failures are the part to be shown.
+    pub fn for_failures<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> Exit {
+        let mut kinds = failures.into_iter().map(|failure| failure.kind).peekable();
+        let is_unsupported =
+            kinds.peek().is_some() && kinds.all(|kind| kind == FailureKind::Unsupported);
+        if is_unsupported { Exit::Unsupported } else { Exit::Found }
+    }
+
+    pub fn for_run(run: &Run) -> Exit {
+        run.failure.as_ref().map_or(Exit::Clean, |failure| Exit::for_failures([failure]))
+    }
+
+    pub fn found_if(found: bool) -> Exit {
+        if found { Exit::Found } else { Exit::Clean }
     }
 }

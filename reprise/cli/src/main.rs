@@ -17,7 +17,7 @@ mod subject;
 mod system_file;
 mod view;
 
-use answer::Answer;
+use answer::{Answer, Exit};
 use clap::Parser;
 use context::Context;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -56,8 +56,6 @@ fn main() -> ExitCode {
     match command.run(&context) {
         Ok(answer) if answer.json.is_null() => ExitCode::SUCCESS,
         Ok(answer) => {
-            let is_inconclusive = answer.is_inconclusive();
-            let is_unsupported = answer.is_only_unsupported();
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
             match std::io::stdout().write_all(text.as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
@@ -65,11 +63,13 @@ fn main() -> ExitCode {
                     print_error(&format!("cannot write the answer: {error}"), false);
                     COULD_NOT.into()
                 }
-                _ if is_unsupported => COULD_NOT.into(),
-                _ if answer.found => FOUND.into(),
-                _ if is_inconclusive && context.bisect => BISECT_SKIP.into(),
-                _ if is_inconclusive => INCONCLUSIVE.into(),
-                _ => ExitCode::SUCCESS,
+                _ => match answer.exit {
+                    Exit::Clean => ExitCode::SUCCESS,
+                    Exit::Found => FOUND.into(),
+                    Exit::Unsupported => COULD_NOT.into(),
+                    Exit::Inconclusive if context.bisect => BISECT_SKIP.into(),
+                    Exit::Inconclusive => INCONCLUSIVE.into(),
+                },
             }
         }
         Err(error) => {

@@ -1,12 +1,12 @@
 //! The farm, which spreads a hunt over many machines. Its two sides share only the [`api`].
 //!
 //! - A [`coordinator`] is a stateless server. It keeps everything in the [`database`], and serves
-//!   the [`dashboard`].
+//!   the `dashboard`.
 //! - A [`worker`] leases work from a coordinator, and runs builds in a [`sandbox`].
 
 pub mod api;
 pub mod coordinator;
-pub mod dashboard;
+mod dashboard;
 pub mod database;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

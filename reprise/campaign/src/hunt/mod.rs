@@ -5,13 +5,13 @@
 
 mod cores;
 mod corpus;
-mod meter;
 mod pool;
 mod search;
 
 use crate::{Campaign, CampaignId, Error, Grouping, Mode, Notice, State, Throttle};
 use corpus::HuntCorpus;
-use meter::CpuMeter;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use pool::ThreadPool;
 use reprise_driver::runner::{Build, Runner};
 use reprise_plan::{Plan, Seed};
@@ -259,4 +259,48 @@ impl Hunt<'_> {
         error.map_or(published, Err)?;
         if pool.is_stopped() { Ok(()) } else { self.state.finish(pool.campaign.id) }
     }
+}
+
+/// Measures the real time, and the CPU time that runs do not report themselves.
+struct CpuMeter {
+    read_at: Instant,
+    own: Duration,
+    all_at_start: Duration,
+}
+
+impl CpuMeter {
+    fn start() -> CpuMeter {
+        CpuMeter {
+            read_at: Instant::now(),
+            own: cpu(UsageWho::RUSAGE_SELF),
+            all_at_start: total_cpu(),
+        }
+    }
+
+    /// The real time since this was last asked.
+    fn elapsed(&mut self) -> Duration {
+        let before = std::mem::replace(&mut self.read_at, Instant::now());
+        self.read_at - before
+    }
+
+    /// This process's own CPU time since this was last asked.
+    fn own_cpu(&mut self) -> Duration {
+        let before = std::mem::replace(&mut self.own, cpu(UsageWho::RUSAGE_SELF));
+        self.own.saturating_sub(before)
+    }
+
+    /// All CPU time since the start. A child's counts only once it has ended.
+    fn all_cpu(&self) -> Duration {
+        total_cpu().saturating_sub(self.all_at_start)
+    }
+}
+
+fn total_cpu() -> Duration {
+    cpu(UsageWho::RUSAGE_SELF) + cpu(UsageWho::RUSAGE_CHILDREN)
+}
+
+fn cpu(whose: UsageWho) -> Duration {
+    let usage = getrusage(whose).expect("a process may ask about itself");
+    let micros = (usage.user_time() + usage.system_time()).num_microseconds();
+    Duration::from_micros(micros.unsigned_abs())
 }

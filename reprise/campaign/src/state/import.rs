@@ -3,7 +3,8 @@
 use super::column::Json;
 use super::{State, replace_file};
 use crate::{
-    Batch, Campaign, CampaignId, Error, Example, Finding, Goal, Recheck, SeedRange, Tally, Totals,
+    Batch, Campaign, CampaignId, CampaignStatus, Error, Example, Finding, Goal, Recheck, SeedRange,
+    Tally, Totals,
 };
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureFeatures, Signature};
@@ -44,8 +45,8 @@ pub struct Origin {
     pub submitted: i64,
     /// Where that is.
     pub url: String,
-    /// How it stood when it was copied: running, stopped or finished.
-    pub status: String,
+    /// Its status when it was copied.
+    pub status: CampaignStatus,
     /// Whether another farm's campaign of that name has been copied since, and so has taken it.
     #[serde(default)]
     pub displaced: bool,
@@ -95,7 +96,7 @@ impl State {
         }
         // A copy is never resumed here. One that is cut short says so, until it is made again.
         self.finish(id)?;
-        self.set_origin(id, &Origin { status: "stopped".into(), ..origin.clone() })?;
+        self.set_origin(id, &Origin { status: CampaignStatus::Stopped, ..origin.clone() })?;
         self.forget_results(id)?;
         self.record(id, &batch)?;
         self.replace_findings(id, &findings)?;

@@ -2,7 +2,7 @@
 
 use crate::farm::FarmChoice;
 use crate::show::{self, Table, grouped};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use reprise_farm::api::Client;
 use serde_json::json;
 
@@ -34,7 +34,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
             (show::status(&state, campaign), show::profile_name(&campaign.goal));
         table.row([
             show::campaign_name(&state, campaign.id),
-            status.clone(),
+            status.to_string(),
             show::ago(campaign.started),
             campaign.build_id.short().into(),
             profile.into(),
@@ -58,5 +58,5 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     } else {
         table.to_string()
     };
-    Ok(Answer { found: false, text, json: json!({ "campaigns": campaigns }) })
+    Ok(Answer { exit: Exit::Clean, text, json: json!({ "campaigns": campaigns }) })
 }

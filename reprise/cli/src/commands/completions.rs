@@ -1,6 +1,6 @@
 //! `reprise completions`
 
-use crate::{Answer, Arguments};
+use crate::{Answer, Arguments, Exit};
 use clap::CommandFactory;
 use clap_complete::Shell;
 
@@ -15,5 +15,5 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut Arguments::command(), "reprise", &mut script);
     let text = String::from_utf8(script)?;
-    Ok(Answer { found: false, json: serde_json::json!({ "script": text }), text })
+    Ok(Answer { exit: Exit::Clean, json: serde_json::json!({ "script": text }), text })
 }

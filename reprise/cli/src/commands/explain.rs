@@ -4,7 +4,7 @@ use super::shrink::{default_path, write_plan};
 use crate::jobs::Jobs;
 use crate::show::{counted, quoted, spinner, styled, width};
 use crate::subject::{Named, Subject, SubjectChoice};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use reprise_driver::explain::{BuildReplayer, Case, Length, Options, explain};
 use reprise_driver::runner::{Input, Run, Runner};
@@ -103,7 +103,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         "report": explanation.json(),
         "html": args.html,
     });
-    Ok(Answer { found: run.failure.is_some(), text, json })
+    Ok(Answer { exit: Exit::for_run(&run), text, json })
 }
 
 /// Where to find source files that a build does not carry: those of an unmodified executable, and

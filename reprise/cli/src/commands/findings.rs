@@ -2,7 +2,7 @@
 
 use crate::farm::FarmChoice;
 use crate::show::{self, Table, grouped};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use reprise_campaign::Label;
 use reprise_farm::api::Client;
 use serde_json::json;
@@ -36,5 +36,5 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         findings.push(show::finding_json(&state, &stored, label));
     }
     let text = if findings.is_empty() { "No findings.\n".into() } else { table.to_string() };
-    Ok(Answer { found: false, text, json: json!({ "findings": findings }) })
+    Ok(Answer { exit: Exit::Clean, text, json: json!({ "findings": findings }) })
 }

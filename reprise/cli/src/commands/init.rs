@@ -1,7 +1,7 @@
 //! `reprise init`
 
 use crate::show::{note, quoted};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, ensure};
 use reprise_driver::runner::DEFAULT_STATE;
 use serde_json::json;
@@ -109,7 +109,11 @@ fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
         quoted(&checkout.join("docs/tutorial.md"))
     );
     let [path, checkout] = [package, checkout].map(Path::to_string_lossy);
-    Answer { found: false, text, json: json!({ "name": name, "path": path, "checkout": checkout }) }
+    Answer {
+        exit: Exit::Clean,
+        text,
+        json: json!({ "name": name, "path": path, "checkout": checkout }),
+    }
 }
 
 /// reprise's crates are in no registry, so a package depends on them by path.

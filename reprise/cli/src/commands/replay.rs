@@ -3,7 +3,7 @@
 use crate::show::{self, grouped, note};
 use crate::subject::{Named, Subject, SubjectChoice};
 use crate::view::View;
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, ensure};
 use console::style;
 use reprise_driver::runner::{Input, Run, Runner};
@@ -102,5 +102,5 @@ fn answer(cx: &Context, subject: &Subject, run: &Run, recorded_hash: Option<Trac
         "simulated_seconds": run.simulated.as_micros() as f64 / 1e6,
         "stats": stats,
     });
-    Answer { found: run.failure.is_some(), text, json }
+    Answer { exit: Exit::for_run(run), text, json }
 }

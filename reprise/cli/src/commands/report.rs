@@ -2,7 +2,7 @@
 
 use crate::campaign_choice::CampaignChoice;
 use crate::show::{self, Detail};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use reprise_campaign::Report;
 
 #[derive(clap::Args)]
@@ -17,5 +17,5 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let state = cx.state()?;
     let report = Report::read(&state, args.campaign.get(cx, &state)?.id)?;
     // Looking at the database finds nothing new.
-    Ok(Answer { found: false, ..show::summary(cx, &state, &report, &args.detail)? })
+    Ok(Answer { exit: Exit::Clean, ..show::summary(cx, &state, &report, &args.detail)? })
 }

@@ -2,7 +2,7 @@
 
 use crate::campaign_choice::CampaignChoice;
 use crate::show::{campaign_name, note, quoted};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, ensure};
 use reprise_driver::triage::FindingId;
 use serde_json::json;
@@ -46,7 +46,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
         note(format_args!("To repeat one: {}", cx.command(replay)));
     }
     Ok(Answer {
-        found: false,
+        exit: Exit::Clean,
         text: failing.iter().map(|seed| format!("{seed}\n")).collect(),
         json: json!({
             "campaign": name,

@@ -3,7 +3,7 @@
 use crate::jobs::Jobs;
 use crate::show::{self, counted, quoted};
 use crate::subject::{Subject, SubjectChoice};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_driver::runner::{Input, Runner};
@@ -81,13 +81,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         "runs": shrunk.runs,
         "cpu_seconds": shrunk.cpu.as_secs_f64(),
     });
-    Ok(Answer { found: true, text, json })
+    Ok(Answer { exit: Exit::for_failures([&shrunk.failure]), text, json })
 }
 
 fn passes(subject: &Subject) -> Answer {
     let (build, faults) = (subject.build.id(), subject.plan.faults.len());
     Answer {
-        found: false,
+        exit: Exit::Clean,
         text: format!("{} passes on build {}: nothing to shrink.\n", subject.named, build.short()),
         json: json!({
             "build_id": build,

@@ -5,7 +5,7 @@ use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use reprise_campaign::{Profile, RecheckTask, StoredFinding};
@@ -222,7 +222,12 @@ fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verificat
         ]);
     }
     let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen));
-    Answer { found: seen.verdict == Verdict::NotFixed, text, json }
+    let exit = match seen.verdict {
+        Verdict::Fixed => Exit::Clean,
+        Verdict::NotFixed => Exit::for_failures(seen.counterexample.iter().map(|it| &it.failure)),
+        Verdict::Inconclusive => Exit::Inconclusive,
+    };
+    Answer { exit, text, json }
 }
 
 fn conclusion(seen: &Verification) -> String {

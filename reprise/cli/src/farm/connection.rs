@@ -5,7 +5,7 @@ use crate::jobs::interrupted;
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result};
 use indicatif::HumanDuration;
-use reprise_campaign::{Campaign, Origin, State};
+use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
 use reprise_driver::runner::Build;
 use reprise_farm::api::{Client, Ending, Error, Status};
 use std::cell::{Cell, OnceCell};
@@ -118,18 +118,18 @@ impl Farm {
             name: status.id.to_string(),
             submitted: status.submitted,
             url: self.url.clone(),
-            status: status_word(status).into(),
+            status: campaign_status(status),
             displaced: false,
         };
         Ok(state.import(import, &origin)?)
     }
 }
 
-/// Where a farm's campaign stands, in the words used of a local one.
-pub fn status_word(status: &Status) -> &'static str {
+/// The status of a farm's campaign, as it would be for a local one.
+pub fn campaign_status(status: &Status) -> CampaignStatus {
     match status.ending {
-        _ if !status.finished => "running",
-        Some(Ending::Cancelled | Ending::Broken(_)) => "stopped",
-        _ => "finished",
+        _ if !status.finished => CampaignStatus::Running,
+        Some(Ending::Cancelled | Ending::Broken(_)) => CampaignStatus::Stopped,
+        _ => CampaignStatus::Finished,
     }
 }

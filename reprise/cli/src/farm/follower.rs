@@ -2,7 +2,7 @@
 
 use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Notice, Progress, Report, State};
 use reprise_farm::api::{Client, Ending, Error, FarmId, Status};
@@ -48,8 +48,12 @@ impl<'a> Follower<'a> {
         let answer = show::summary(cx, state, &Report::read(state, campaign.id)?, detail)?;
         // Finding nothing is only good news if the search was made, or was stopped by this user.
         match &status.ending {
-            Some(ending @ Ending::Broken(_)) if !answer.found => bail!("{id} {ending}"),
-            Some(Ending::Cancelled) if !answer.found && !self.farm.is_interrupted() => {
+            Some(ending @ Ending::Broken(_)) if answer.exit == Exit::Clean => {
+                bail!("{id} {ending}")
+            }
+            Some(Ending::Cancelled)
+                if answer.exit == Exit::Clean && !self.farm.is_interrupted() =>
+            {
                 bail!("{id} was cancelled, after {}", show::counted(status.seeds_checked, "seed"))
             }
             Some(ending @ (Ending::Broken(_) | Ending::TooManyFailures)) => {

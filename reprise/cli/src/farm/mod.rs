@@ -6,5 +6,5 @@ pub mod corpus;
 mod follower;
 
 pub use choice::FarmChoice;
-pub use connection::{Farm, status_word};
+pub use connection::{Farm, campaign_status};
 pub use follower::{Follower, FollowerRole};

@@ -1,8 +1,8 @@
 //! What is on a farm.
 
 use super::{Table, ago, grouped, label, profile_name};
-use crate::farm::status_word;
-use crate::{Answer, Context};
+use crate::farm::campaign_status;
+use crate::{Answer, Context, Exit};
 use console::style;
 use reprise_farm::api::{FindingSummary, Priority, Status};
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ pub fn detached(cx: &Context, url: &str, status: &Status) -> Answer {
         let command = cx.command(format_args!("{verb} {} --farm {url}", status.id));
         text += &format!("  {:16}{}\n", style(why).dim(), style(command).cyan());
     }
-    Answer { found: false, text, json: campaign_json(status) }
+    Answer { exit: Exit::Clean, text, json: campaign_json(status) }
 }
 
 /// Campaigns, given the latest first and listed the latest last.
@@ -36,7 +36,7 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
         table.row([
             status.id.to_string(),
             status.owner.clone(),
-            if is_background { "background" } else { status_word(status) }.into(),
+            if is_background { "background".into() } else { campaign_status(status).to_string() },
             ago(status.submitted),
             status.build_id.short().into(),
             grouped(status.seeds_checked),
@@ -46,14 +46,14 @@ pub fn campaigns(statuses: &[Status]) -> Answer {
     }
     let text = if statuses.is_empty() { "No campaigns.\n".into() } else { table.to_string() };
     let campaigns: Vec<_> = statuses.iter().rev().map(campaign_json).collect();
-    Answer { found: false, text, json: json!({ "campaigns": campaigns }) }
+    Answer { exit: Exit::Clean, text, json: json!({ "campaigns": campaigns }) }
 }
 
 /// A campaign for scripts, with the fields of a local one and a few more.
 pub fn campaign_json(status: &Status) -> Value {
     json!({
         "campaign": status.id,
-        "status": status_word(status),
+        "status": campaign_status(status),
         "started": status.submitted,
         "build_id": status.build_id,
         "profile": profile_name(&status.goal),
@@ -84,5 +84,5 @@ pub fn findings(cx: &Context, url: &str, findings: &[FindingSummary]) -> Answer 
         [] => "No findings.\n".into(),
         _ => format!("{table}\nTo explain or replay one, first copy its campaign:\n  {copy}\n"),
     };
-    Answer { found: false, text, json: json!({ "findings": findings }) }
+    Answer { exit: Exit::Clean, text, json: json!({ "findings": findings }) }
 }

@@ -5,11 +5,12 @@ use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
 use super::junit::junit;
 use super::words::{abridged, counted, grouped, percent, time, width};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
-    Campaign, CampaignId, Goal, GuidedTotals, IgnoredFinding, Label, Mode, Report, State, Totals,
+    Campaign, CampaignId, CampaignStatus, Goal, GuidedTotals, IgnoredFinding, Label, Mode, Report,
+    State, Totals,
 };
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -27,12 +28,12 @@ pub struct Detail {
 }
 
 /// Where a campaign stands.
-pub fn status(state: &State, campaign: &Campaign) -> String {
+pub fn status(state: &State, campaign: &Campaign) -> CampaignStatus {
     match state.origin(campaign.id) {
         Some(origin) => origin.status,
-        None if campaign.finished => "finished".into(),
-        None if state.is_running(campaign.id) => "running".into(),
-        None => "stopped".into(),
+        None if campaign.finished => CampaignStatus::Finished,
+        None if state.is_running(campaign.id) => CampaignStatus::Running,
+        None => CampaignStatus::Stopped,
     }
 }
 
@@ -52,9 +53,10 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
     let status = status(state, &report.campaign);
     if let Some(path) = &detail.junit {
         let name = campaign_name(state, report.campaign.id);
-        std::fs::write(path, junit(cx, &name, report, status == "finished")).with_context(
-            || format!("--junit: {name} is on record, but {} cannot be written", path.display()),
-        )?;
+        std::fs::write(path, junit(cx, &name, report, status == CampaignStatus::Finished))
+            .with_context(|| {
+                format!("--junit: {name} is on record, but {} cannot be written", path.display())
+            })?;
     }
     let mut text = overview(state, report);
     if detail.full {
@@ -70,8 +72,10 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
             (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked),
         )?;
     }
-    text += &verdict(cx, state, report, &status);
-    Ok(Answer { found: has_found(report), text, json: to_json(state, report, &status) })
+    text += &verdict(cx, state, report, status);
+    let failures = report.findings.iter().map(|it| &it.finding.failure);
+    let exit = if has_found(report) { Exit::for_failures(failures) } else { Exit::Clean };
+    Ok(Answer { exit, text, json: to_json(state, report, status) })
 }
 
 /// What one checked reference seed costs.
@@ -171,7 +175,7 @@ fn has_found(report: &Report) -> bool {
         || report.findings.iter().any(|it| !it.finding.ignored)
 }
 
-fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String {
+fn verdict(cx: &Context, state: &State, report: &Report, status: CampaignStatus) -> String {
     let Report { campaign, totals, findings, .. } = report;
     let seeds = counted(totals.seeds_checked, "checked seed");
     let runs = counted(totals.guided.runs, "short run");
@@ -192,7 +196,7 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
         style(format!("No new failure in {checked}.{ignored}")).yellow()
     } else if is_clean {
         let verdict = style(format!("No failure in {checked}."));
-        if status == "finished" { verdict.green() } else { verdict }
+        if status == CampaignStatus::Finished { verdict.green() } else { verdict }
     } else {
         let failed = match campaign.goal.mode {
             Mode::Mixed => format!("{} in", counted(totals.seeds_failed, "failure")),
@@ -203,18 +207,18 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: &str) -> String
         if has_found(report) { verdict.red() } else { verdict.yellow() }
     };
     let rest = match (status, state.origin(campaign.id)) {
-        ("running", Some(origin)) => {
+        (CampaignStatus::Running, Some(origin)) => {
             let follow =
                 cx.command(format_args!("hunt --resume {} --farm {}", origin.name, origin.url));
             format!(" The hunt was still running; to follow it:\n  {}", style(follow).cyan())
         }
-        ("running", None) => " The hunt is still running.".into(),
-        ("stopped", Some(_)) => " The hunt was stopped early.".into(),
-        ("stopped", None) => {
+        (CampaignStatus::Running, None) => " The hunt is still running.".into(),
+        (CampaignStatus::Stopped, Some(_)) => " The hunt was stopped early.".into(),
+        (CampaignStatus::Stopped, None) => {
             let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
             format!(" The hunt was stopped early; to go on:\n  {}", style(resume).cyan())
         }
-        ("finished", None) if totals.seeds_failed == 0 => {
+        (CampaignStatus::Finished, None) if totals.seeds_failed == 0 => {
             let longer = cx.command(format_args!("hunt --budget {}", next_budget(totals.cpu)));
             let report = cx.command(format_args!("report {} --full", campaign.id));
             let (longer, report) = (style(longer).cyan(), style(report).cyan());
@@ -232,7 +236,7 @@ fn next_budget(cpu: Duration) -> u64 {
     (seconds + unit / 2) / unit * unit
 }
 
-fn to_json(state: &State, report: &Report, status: &str) -> Value {
+fn to_json(state: &State, report: &Report, status: CampaignStatus) -> Value {
     let Report { campaign, totals, findings, earlier, stats, coverage } = report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
     let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));

@@ -21,7 +21,6 @@
 mod batch;
 mod error;
 mod project;
-mod report;
 mod simulation;
 mod story;
 

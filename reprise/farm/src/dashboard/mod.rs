@@ -13,7 +13,6 @@ mod frame;
 mod overview;
 mod parts;
 mod words;
-mod workers;
 
 pub use campaign::campaign;
 pub use finding::finding;

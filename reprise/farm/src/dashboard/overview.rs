@@ -7,7 +7,6 @@ use crate::dashboard::parts::{
     Tone, badge, campaign_address, card, empty, findings, meter, stage, tile,
 };
 use crate::dashboard::words::{ago, rate, span};
-use crate::dashboard::workers::workers;
 use maud::{Markup, html};
 use reprise_campaign::Label;
 use reprise_campaign::numbers::{abridged, counted, grouped};
@@ -122,4 +121,43 @@ fn campaigns(farm: &Overview) -> Markup {
     let none = || empty("There are none yet. Submit one with `reprise hunt --farm URL`.");
     let content = if campaigns.is_empty() { none() } else { table };
     card("campaigns", "Campaigns", "all that are under way, then the latest", content)
+}
+
+const WORKERS_SHOWN: usize = 40;
+
+/// There may be thousands of workers, so the list is cut short. Live ones with an error come first.
+fn workers(farm: &Overview) -> Markup {
+    let mut workers: Vec<_> = farm.workers.iter().collect();
+    workers.sort_by_key(|worker| (!worker.alive, worker.trouble.is_none()));
+    let table = html! {
+        table {
+            tr {
+                th { "Worker" } th {} th { "Machine" } th.number { "Cores" } th.number { "Leases" }
+                th.number { "Seeds checked" } th.number { "Heard from" }
+            }
+            @for worker in workers.iter().take(WORKERS_SHOWN) { tr {
+                td.wide {
+                    (worker.name)
+                    @if let Some(trouble) = &worker.trouble { small title=(trouble) { (trouble) } }
+                }
+                td {
+                    @if !worker.alive { (badge(Tone::Warn, "silent")) }
+                    @else if worker.leases > 0 { (badge(Tone::Busy, "working")) }
+                    @else { (badge(Tone::Quiet, "idle")) }
+                }
+                td.name.soft { (worker.machine) }
+                td.number { (worker.cores) }
+                td.number { (worker.leases) }
+                td.number { (grouped(worker.seeds_checked)) }
+                td.number.soft { (ago(farm.now, worker.seen)) }
+            } }
+        }
+    };
+    let note = html! {
+        @if workers.len() > WORKERS_SHOWN { (WORKERS_SHOWN) " of " (grouped(workers.len() as u64)) " shown · " }
+        (counted(farm.leases_expired, "lease")) " taken back from silent workers"
+    };
+    let none =
+        || empty("No worker has called in the last hour. Start one with `reprise farm work`.");
+    card("workers", "Workers", note, if workers.is_empty() { none() } else { table })
 }

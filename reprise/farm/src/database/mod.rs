@@ -14,7 +14,6 @@ mod error;
 mod grouper;
 mod quota;
 mod read;
-mod settings;
 mod sql;
 mod state;
 mod tokens;
@@ -23,13 +22,13 @@ mod transaction;
 pub use corpora::Corpora;
 pub use error::Error;
 pub use grouper::Grouper;
-pub use settings::Settings;
 pub use tokens::Tokens;
 pub use transaction::TransactionStats;
 
 use sql::{Json, Pool, values};
 use state::Farm;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
 const LAYOUT: i64 = 7;
@@ -70,5 +69,30 @@ impl Database {
     /// Replaces the default settings. All of a farm's coordinators should have the same.
     pub fn with_settings(self, settings: Settings) -> Database {
         Database { settings, ..self }
+    }
+}
+
+/// How a farm behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long a worker may be silent before its leases are issued again.
+    pub lease_life: Duration,
+    /// How long a build is kept after its last use, unless a finding needs it.
+    pub keep_builds: Duration,
+    /// The compressed bytes of lately used builds that one user may have.
+    pub build_quota: u64,
+    /// The time between canaries, if there are to be any.
+    pub canary_every: Option<Duration>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            // Long enough to give up on one silent coordinator and reach another, twice over.
+            lease_life: Duration::from_secs(20),
+            keep_builds: Duration::from_secs(7 * 24 * 3600),
+            build_quota: 1 << 30,
+            canary_every: Some(Duration::from_secs(600)),
+        }
     }
 }

@@ -7,12 +7,14 @@ use crate::worker::core::Core;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::{Spool, SpooledReport};
 use crate::worker::uploader::Uploader;
-use crate::worker::work_dir::WorkDir;
+use reprise_campaign::Lock;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 /// How a worker is set up.
 pub struct Config {
@@ -116,4 +118,32 @@ fn deliver_spool(client: &Client, identity: &Exchange, file: &Path) {
         );
     }
     let _ = std::fs::remove_file(file);
+}
+
+/// The first numbered folder that no living worker has, so that many can share a state directory.
+struct WorkDir {
+    path: PathBuf,
+    _lock: Option<Lock>,
+}
+
+impl WorkDir {
+    /// A disk that is full or read-only gives a home in which nothing can be written.
+    fn claim(state: &Path) -> WorkDir {
+        let workers = state.join("workers");
+        first_free(&workers).unwrap_or_else(|error| {
+            tracing::warn!(%error, folder = %workers.display(), "working without a spool or a cache");
+            WorkDir { path: "/dev/null".into(), _lock: None }
+        })
+    }
+}
+
+fn first_free(workers: &Path) -> io::Result<WorkDir> {
+    for number in 0.. {
+        let path = workers.join(number.to_string());
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        if let Some(lock) = Lock::take(&path.join("lock"))? {
+            return Ok(WorkDir { path, _lock: Some(lock) });
+        }
+    }
+    unreachable!("there are more numbers than workers")
 }

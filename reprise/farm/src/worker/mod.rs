@@ -19,7 +19,6 @@ mod lease_table;
 mod main_loop;
 mod spool;
 mod uploader;
-mod work_dir;
 
 pub use executor::run_helper_if_asked;
 pub use main_loop::{Config, Error, work};

@@ -1,8 +1,8 @@
 //! `reprise farm audit`
 
-use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::{Table, grouped};
+use crate::{Answer, Exit};
 use console::style;
 use reprise_farm::api::{Client, FarmId};
 use serde_json::json;
@@ -38,7 +38,7 @@ pub fn run(mut args: Args) -> anyhow::Result<Answer> {
         _ => style(problems.join("\n")).red(),
     };
     Ok(Answer {
-        found: !problems.is_empty(),
+        exit: Exit::found_if(!problems.is_empty()),
         text: format!("{table}\n{}\n", verdict.bold()),
         json: json!({ "sound": problems.is_empty(), "problems": problems, "campaigns": audits }),
     })

@@ -1,9 +1,9 @@
 //! `reprise farm cancel`
 
-use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::counted;
 use crate::show::farm::campaign_json;
+use crate::{Answer, Exit};
 use reprise_farm::api::{Ending, FarmId};
 
 #[derive(clap::Args)]
@@ -22,5 +22,5 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     };
     let kept = counted(status.seeds_checked, "seed");
     let text = format!("{} {what}; the results of {kept} are kept.\n", status.id);
-    Ok(Answer { found: false, text, json: campaign_json(&status) })
+    Ok(Answer { exit: Exit::Clean, text, json: campaign_json(&status) })
 }

@@ -2,7 +2,7 @@
 
 use super::service::ParentLink;
 use crate::jobs::{interrupted, wait_for};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use reprise_farm::coordinator::{Config, Coordinator, Settings, Tls};
 use serde_json::json;
@@ -106,8 +106,11 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let coordinator = Coordinator::start(Config { database, listen: args.listen, tls, settings })?;
     let url = coordinator.url();
-    let ready =
-        Answer { found: false, text: format!("Serving on {url}\n"), json: json!({ "url": url }) };
+    let ready = Answer {
+        exit: Exit::Clean,
+        text: format!("Serving on {url}\n"),
+        json: json!({ "url": url }),
+    };
     let given = ready.print_now(cx);
     wait_for(&stop);
     coordinator.stop();

@@ -1,8 +1,8 @@
 //! `reprise farm status`
 
-use crate::Answer;
 use crate::farm::FarmChoice;
 use crate::show::{self, Table, ago, counted, grouped};
+use crate::{Answer, Exit};
 use console::style;
 use reprise_farm::api::{Client, Interval, Overview, WorkerView};
 use serde_json::json;
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
         "canary": overview.canary,
         "campaigns": running.json["campaigns"],
     });
-    Ok(Answer { found: false, text, json })
+    Ok(Answer { exit: Exit::Clean, text, json })
 }
 
 /// Over the last minute of whole intervals.

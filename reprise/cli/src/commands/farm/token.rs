@@ -3,7 +3,7 @@
 use super::serve::DatabaseChoice;
 use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, ago, note};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Result, anyhow, bail};
 use reprise_farm::api::{Client, NewToken, Role, TokenInfo};
 use reprise_farm::coordinator::Database;
@@ -79,7 +79,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             note(format_args!("Token {id}, for {name} as {role}. It cannot be shown again."));
             let secret = token.secret.0;
             let json = json!({ "id": id, "name": name, "role": role, "token": secret });
-            Ok(Answer { found: false, text: format!("{secret}\n"), json })
+            Ok(Answer { exit: Exit::Clean, text: format!("{secret}\n"), json })
         }
         Action::List(access) => Ok(list(&match access.open(cx)? {
             TokenStore::Farm(farm) => farm.ask(Client::tokens)?,
@@ -91,7 +91,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
                 TokenStore::Database(db) => db.revoke_token(id)?,
             }
             let text = format!("Token {id} is revoked.\n");
-            Ok(Answer { found: false, text, json: json!({ "revoked": id }) })
+            Ok(Answer { exit: Exit::Clean, text, json: json!({ "revoked": id }) })
         }
     }
 }
@@ -102,5 +102,5 @@ fn list(tokens: &[TokenInfo]) -> Answer {
         let state = if *revoked { "revoked" } else { "" };
         table.row([id.to_string(), name.clone(), role.to_string(), ago(*created), state.into()]);
     }
-    Answer { found: false, text: table.to_string(), json: json!({ "tokens": tokens }) }
+    Answer { exit: Exit::Clean, text: table.to_string(), json: json!({ "tokens": tokens }) }
 }

@@ -4,7 +4,7 @@ use super::serve::{DATABASE_FILE, DEFAULT_ADDRESS, address, farm_folder};
 use super::service::{self, Service};
 use crate::jobs::interrupted;
 use crate::show::{counted, quoted};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
 use nix::sys::prctl::set_child_subreaper;
@@ -63,7 +63,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             "worker_pids": workers.iter().map(|worker| worker.child.id()).collect::<Vec<_>>(),
         });
         let text = welcome(cx, &folder, &url, &token, workers.len());
-        Answer { found: false, text, json }.print_now(cx)
+        Answer { exit: Exit::Clean, text, json }.print_now(cx)
     });
     while answer.is_ok() && !stop.load(Relaxed) {
         workers.iter_mut().chain([&mut coordinator]).for_each(Service::restart_if_dead);

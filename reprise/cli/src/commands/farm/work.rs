@@ -3,7 +3,7 @@
 use super::service::ParentLink;
 use crate::farm::FarmChoice;
 use crate::jobs::{Jobs, interrupted};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use reprise_farm::worker::Config;
 use serde_json::json;
 use std::time::Duration;
@@ -50,7 +50,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     };
     reprise_farm::coordinator::init_logging();
     reprise_farm::worker::work(config, &stop)?;
-    Ok(Answer { found: false, text: String::new(), json: json!({ "stopped": name }) })
+    Ok(Answer { exit: Exit::Clean, text: String::new(), json: json!({ "stopped": name }) })
 }
 
 fn host_name() -> anyhow::Result<String> {

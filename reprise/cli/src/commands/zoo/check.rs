@@ -3,7 +3,7 @@
 use super::Args;
 use super::bug::{self, Bug};
 use crate::show::{self, Table, note};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Result, bail};
 use console::style;
 use reprise_driver::runner::Source;
@@ -101,7 +101,7 @@ fn answer(results: &[(String, Result<Option<Proof>>)]) -> Answer {
     let ending =
         if ok { format!("{}\n", style("The zoo is sound.").green().bold()) } else { problems };
     Answer {
-        found: !ok,
+        exit: Exit::found_if(!ok),
         text: format!("{table}\n{ending}"),
         json: json!({ "ok": ok, "bugs": rows }),
     }

@@ -3,7 +3,7 @@
 use super::{Args, Bug};
 use crate::jobs::interrupted;
 use crate::show::{self, Table, grouped, note};
-use crate::{Answer, Context};
+use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
@@ -166,7 +166,7 @@ fn answer(apart: &Context, rows: &[Row<'_>]) -> Answer {
         let command = apart.command(format_args!("explain {id} --build {build}"));
         text += &format!("  {command}  # {}\n", row.bug.name);
     }
-    Answer { found: rows.iter().any(|row| row.catch.is_some()), text, json }
+    Answer { exit: Exit::found_if(rows.iter().any(|row| row.catch.is_some())), text, json }
 }
 
 fn median(values: impl Iterator<Item = f64>) -> f64 {

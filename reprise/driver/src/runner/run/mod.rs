@@ -1,14 +1,13 @@
 //! Running a build under supervision.
 
-mod again;
 mod check;
 mod crash;
 mod diagnosis;
 mod diff;
 mod experiments;
+mod history;
 mod leaked_static;
 mod mismatch;
-mod pasts;
 mod process;
 mod recorded;
 mod recording;

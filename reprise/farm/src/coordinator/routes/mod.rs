@@ -1,12 +1,8 @@
 //! Every request that a coordinator answers. `crate::api` describes those under `/v1`.
 
-mod builds;
-mod campaigns;
-mod corpora;
-mod health;
 mod pages;
 mod sign_in;
-mod tokens;
+mod v1;
 
 use crate::api::ExchangeReply;
 use crate::coordinator::api_error::ApiError;
@@ -14,6 +10,7 @@ use crate::coordinator::app::App;
 use crate::coordinator::auth::{User, Worker};
 use crate::coordinator::body::Message;
 use crate::coordinator::metrics;
+use crate::database::Error;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
@@ -21,30 +18,31 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use std::sync::Arc;
+use std::time::Duration;
 
 type Shared = State<Arc<App>>;
 type Answer<T> = Result<Json<T>, ApiError>;
 
 pub(crate) fn router(app: Arc<App>) -> Router {
     Router::new()
-        .route("/healthz", get(health::alive))
-        .route("/readyz", get(health::ready))
+        .route("/healthz", get(alive))
+        .route("/readyz", get(ready))
         .route("/metrics", get(metrics::scrape))
-        .route("/v1/builds/{id}", get(builds::download).put(builds::upload))
-        .route("/v1/builds/{id}/size", get(builds::size))
-        .route("/v1/campaigns", get(campaigns::list).post(campaigns::submit))
-        .route("/v1/campaigns/{id}", get(campaigns::status))
-        .route("/v1/campaigns/{id}/audit", get(campaigns::audit))
-        .route("/v1/campaigns/{id}/cancel", post(campaigns::cancel))
-        .route("/v1/campaigns/{id}/export", get(campaigns::export))
-        .route("/v1/campaigns/{id}/failing", get(campaigns::failing))
-        .route("/v1/campaigns/{id}/results", get(campaigns::results))
-        .route("/v1/corpora", post(corpora::upload))
-        .route("/v1/corpora/{name}", get(corpora::download))
+        .route("/v1/builds/{id}", get(v1::download_build).put(v1::upload_build))
+        .route("/v1/builds/{id}/size", get(v1::build_size))
+        .route("/v1/campaigns", get(v1::list_campaigns).post(v1::submit))
+        .route("/v1/campaigns/{id}", get(v1::status))
+        .route("/v1/campaigns/{id}/audit", get(v1::audit))
+        .route("/v1/campaigns/{id}/cancel", post(v1::cancel))
+        .route("/v1/campaigns/{id}/export", get(v1::export))
+        .route("/v1/campaigns/{id}/failing", get(v1::failing))
+        .route("/v1/campaigns/{id}/results", get(v1::results))
+        .route("/v1/corpora", post(v1::upload_corpus))
+        .route("/v1/corpora/{name}", get(v1::download_corpus))
         .route("/v1/exchange", post(exchange))
         .route("/v1/overview", get(overview))
-        .route("/v1/tokens", get(tokens::list).post(tokens::create))
-        .route("/v1/tokens/{id}/revoke", post(tokens::revoke))
+        .route("/v1/tokens", get(v1::list_tokens).post(v1::create_token))
+        .route("/v1/tokens/{id}/revoke", post(v1::revoke_token))
         .merge(pages::router())
         .fallback(async || no_such_request(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(async || no_such_request(StatusCode::METHOD_NOT_ALLOWED))
@@ -72,4 +70,20 @@ async fn exchange(
 
 async fn overview(State(app): Shared, _: User) -> Result<Response, ApiError> {
     Ok(Json(&*app.overview().await?).into_response())
+}
+
+/// Sweeps write to the database each second.
+const SWEEP_AGE_MAX: Duration = Duration::from_secs(5);
+
+/// The liveness check. It ignores the database, which restarting a coordinator would not repair.
+async fn alive() -> &'static str {
+    "alive\n"
+}
+
+/// The readiness check: whether this coordinator can write to the database.
+async fn ready(State(app): Shared) -> Result<&'static str, ApiError> {
+    match app.swept.lock().expect("nothing panics over it").elapsed() {
+        age if age < SWEEP_AGE_MAX => Ok("ready\n"),
+        age => Err(Error::Unavailable(format!("no write for {} s", age.as_secs())).into()),
+    }
 }

@@ -4,15 +4,16 @@
 //! travel with the next query or the commit, so a transaction costs a few round trips however
 //! many rows it writes. A query whose answer can wait travels the same way.
 
-mod later;
 mod postgres;
 mod sqlite;
 mod value;
 
-pub(crate) use later::Later;
 pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
 use crate::database::Error;
+use std::cell::Cell;
+use std::marker::PhantomData;
+use std::rc::Rc;
 use std::sync::{Mutex, PoisonError};
 
 pub(crate) struct Statement {
@@ -77,7 +78,7 @@ pub(crate) struct Sql {
     connection: Box<dyn Connection>,
     queued: Vec<Statement>,
     /// Where to put the rows of the queries among those, by their places.
-    awaited: Vec<(usize, later::Slot)>,
+    awaited: Vec<(usize, Slot)>,
 }
 
 impl Pool {
@@ -218,5 +219,30 @@ impl Sql {
             slot.set(Some(std::mem::take(&mut answers[place])));
         }
         Ok(())
+    }
+}
+
+type Slot = Rc<Cell<Option<Vec<Row>>>>;
+
+/// The answer to a query that has been queued, and is there once the queue has been sent.
+pub(crate) struct Later<T> {
+    query: &'static str,
+    slot: Slot,
+    columns: PhantomData<T>,
+}
+
+impl<T: Columns> Later<T> {
+    fn new(query: &'static str) -> (Later<T>, Slot) {
+        let slot = Slot::default();
+        (Later { query, slot: Rc::clone(&slot), columns: PhantomData }, slot)
+    }
+
+    pub fn rows(self) -> Result<Vec<T>, Error> {
+        self.slot.take().expect("the query has been sent").into_iter().map(T::read_row).collect()
+    }
+
+    pub fn one(self) -> Result<T, Error> {
+        let query = self.query;
+        self.rows()?.pop().ok_or_else(|| Error::Inconsistent(format!("no row for {query}")))
     }
 }

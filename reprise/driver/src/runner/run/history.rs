@@ -1,13 +1,40 @@
-//! Looking for a failure that has been seen before.
+//! Varying what a process has run before, to expose state that leaks from one run to the next.
 //!
-//! A mismatch may need what a different run left in a static, such as a cache of the first run's
-//! setting. A hunt's processes have such a past, and new ones must be given one.
+//! Suppose that a static variable caches a setting of the first run in its process. Two processes
+//! that began with the same seed then agree for ever, and both are wrong. So a hunt gives a seed's
+//! two processes different histories. A replay starts with new processes, and has to give them
+//! some history before the same mismatch can show.
 
+use super::check::Check;
 use super::mismatch::MISMATCH;
 use super::runner::PERSISTENT;
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::Tracing;
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
+
+/// For so many of a runner's first seeds, one run is its process's first and the other is not.
+const EARLY_SEEDS: usize = 8;
+
+impl Check<'_> {
+    /// Prepares the process in which a seed is about to have its second run.
+    pub fn vary_history(&mut self, slot: usize, other_was_new: bool) -> Result<(), RunError> {
+        let Input::Seed { seed, profile } = *self.input else { return Ok(()) };
+        if self.runner.checks > EARLY_SEEDS {
+            return Ok(());
+        }
+        if !other_was_new {
+            self.runner.processes[slot] = None;
+        } else if self.runner.needs_process(slot) {
+            // It usually changes the same variables, and so spares the seed a third run.
+            let other_run = Input::seed(Seed(!seed.0), profile);
+            match self.runner.attempt(slot, &other_run, Tracing::Off, &mut |_| Ok(())) {
+                Err(RunError::Invalid(_)) => {}
+                attempt => self.spend(attempt?.run.cpu),
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Each is also another chance for a nondeterminism that shows only now and then.
 const HISTORIES: u64 = 24;

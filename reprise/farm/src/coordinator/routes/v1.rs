@@ -1,0 +1,154 @@
+//! The handlers of users' requests under `/v1`: builds, campaigns, corpora and tokens.
+//!
+//! Builds are streamed through temporary files, so none is ever whole in memory.
+
+use super::{Answer, Shared};
+use crate::api::{
+    Audit, BUILD_BYTES_MAX, CorpusPart, FarmId, NewToken, Results, Status, Submission, TokenInfo,
+};
+use crate::coordinator::api_error::ApiError;
+use crate::coordinator::app::Queue;
+use crate::coordinator::auth::{Admin, Anyone, User};
+use crate::coordinator::body::{Message, Named, receive};
+use crate::coordinator::build_cache::scratch_trouble;
+use crate::database::Database;
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::IntoResponse;
+use reprise_campaign::Import;
+use reprise_driver::runner::BuildId;
+use reprise_plan::Seed;
+use std::io::Write;
+use std::sync::Arc;
+
+pub(super) async fn build_size(
+    State(app): Shared,
+    _: User,
+    Named(id): Named<BuildId>,
+) -> Answer<Option<u64>> {
+    app.ask(Queue::Write, move |db| db.build_size(&id)).await.map(Json)
+}
+
+pub(super) async fn upload_build(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<BuildId>,
+    body: Body,
+) -> Answer<()> {
+    let mut file = tempfile::tempfile().map_err(scratch_trouble)?;
+    let keep = |chunk: Bytes| Ok(file.write_all(&chunk).map_err(scratch_trouble)?);
+    receive(body, BUILD_BYTES_MAX, keep).await?;
+    let (build, owner) = (id.to_string(), user.name.clone());
+    app.ask(Queue::Bulk, move |db| db.store_build(&owner, &id, file)).await?;
+    tracing::info!(build, by = user.name, "build uploaded");
+    Ok(Json(()))
+}
+
+pub(super) async fn download_build(
+    State(app): Shared,
+    Anyone(_token): Anyone,
+    Named(id): Named<BuildId>,
+) -> Result<impl IntoResponse, ApiError> {
+    let copy = app.build(id).await?;
+    Ok(([(CONTENT_LENGTH, copy.bytes)], copy.into_body()))
+}
+
+pub(super) async fn submit(
+    State(app): Shared,
+    User(user): User,
+    message: Message,
+) -> Answer<Status> {
+    let submission: Submission = message.parse()?;
+    app.ask(Queue::Write, move |db| db.submit(&user.name, &submission)).await.map(Json)
+}
+
+pub(super) async fn cancel(
+    State(app): Shared,
+    User(user): User,
+    Named(id): Named<FarmId>,
+) -> Answer<Status> {
+    app.ask(Queue::Write, move |db| db.cancel(&user, id)).await.map(Json)
+}
+
+pub(super) async fn list_campaigns(State(app): Shared, _: User) -> Answer<Vec<Status>> {
+    app.ask(Queue::Read, Database::campaigns).await.map(Json)
+}
+
+pub(super) async fn status(
+    State(app): Shared,
+    _: User,
+    Named(id): Named<FarmId>,
+) -> Answer<Status> {
+    app.ask(Queue::Read, move |db| db.status(id)).await.map(Json)
+}
+
+pub(super) async fn results(
+    State(app): Shared,
+    _: User,
+    Named(id): Named<FarmId>,
+) -> Answer<Results> {
+    app.ask(Queue::Read, move |db| db.results(id)).await.map(Json)
+}
+
+pub(super) async fn export(
+    State(app): Shared,
+    _: User,
+    Named(id): Named<FarmId>,
+) -> Answer<Import> {
+    app.ask(Queue::Bulk, move |db| db.export(id)).await.map(Json)
+}
+
+pub(super) async fn failing(
+    State(app): Shared,
+    _: User,
+    Named(id): Named<FarmId>,
+) -> Answer<Vec<Seed>> {
+    app.ask(Queue::Bulk, move |db| db.failing_seeds(id)).await.map(Json)
+}
+
+pub(super) async fn audit(State(app): Shared, _: User, Named(id): Named<FarmId>) -> Answer<Audit> {
+    app.ask(Queue::Bulk, move |db| db.audit(id)).await.map(Json)
+}
+
+pub(super) async fn upload_corpus(State(app): Shared, _: User, message: Message) -> Answer<()> {
+    let (part, corpora): (CorpusPart, _) = (message.parse()?, Arc::clone(&app.corpora));
+    part.check().map_err(ApiError::malformed)?;
+    app.ask(Queue::Bulk, move |_| corpora.upload(part)).await.map(Json)
+}
+
+pub(super) async fn download_corpus(
+    State(app): Shared,
+    _: User,
+    Named(name): Named<String>,
+) -> Answer<CorpusPart> {
+    let (part, corpora) = (CorpusPart::new(name), Arc::clone(&app.corpora));
+    part.check().map_err(ApiError::malformed)?;
+    app.ask(Queue::Bulk, move |_| corpora.download(&part.name)).await.map(Json)
+}
+
+pub(super) async fn create_token(
+    State(app): Shared,
+    Admin(admin): Admin,
+    message: Message,
+) -> Answer<TokenInfo> {
+    let token: NewToken = message.parse()?;
+    let made = app.ask(Queue::Write, move |db| db.create_token(&token)).await?;
+    tracing::info!(by = admin.name, token = made.id, name = made.name, role = %made.role, "token made");
+    Ok(Json(made))
+}
+
+pub(super) async fn list_tokens(State(app): Shared, _: Admin) -> Answer<Vec<TokenInfo>> {
+    app.ask(Queue::Read, Database::tokens).await.map(Json)
+}
+
+pub(super) async fn revoke_token(
+    State(app): Shared,
+    Admin(admin): Admin,
+    Named(id): Named<u32>,
+) -> Answer<()> {
+    app.ask(Queue::Write, move |db| db.revoke_token(id)).await?;
+    tracing::info!(by = admin.name, token = id, "token revoked");
+    Ok(Json(()))
+}
