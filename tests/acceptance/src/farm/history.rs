@@ -1,0 +1,185 @@
+//! A record, sorted by campaign.
+
+use crate::farm::local::Hunt;
+use crate::farm::record::{Call, Grant, Line, Piece, Status};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+
+#[derive(Clone, Default)]
+pub struct History {
+    /// Only those that were submitted through the proxy, which leaves out canaries.
+    pub campaigns: BTreeMap<String, Campaign>,
+    /// Every announcement of a lease, and the key of the worker that got it.
+    pub leases: Vec<(Grant, u64)>,
+    pub local: Vec<Hunt>,
+}
+
+#[derive(Clone, Default)]
+pub struct Campaign {
+    /// The key of each acknowledged submission.
+    pub keys: Vec<u64>,
+    /// When each status was asked for and given. The first answers the submission.
+    pub statuses: Vec<(Range<f64>, Status)>,
+    pub cancelled: Option<f64>,
+    /// When each lease was first asked for and given.
+    pub grants: Vec<(Range<f64>, Grant)>,
+    /// Every announcement of a lease, first or not, with when it was asked for.
+    pub announcements: Vec<(f64, Grant)>,
+    /// Each sending of each piece.
+    pub reports: Vec<Report>,
+    /// What the farm said once the campaign was finished.
+    pub failing: Option<Vec<u64>>,
+    pub checked: Option<Vec<Range<u64>>>,
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone)]
+pub struct Report {
+    pub worker: String,
+    pub during: Range<f64>,
+    pub piece: Piece,
+    /// Whether this was the first answer to promise that the piece is recorded.
+    pub acknowledged: bool,
+}
+
+impl Campaign {
+    pub fn last(&self) -> &Status {
+        &self.statuses.last().expect("it was submitted").1
+    }
+
+    pub fn acknowledged(&self) -> impl Iterator<Item = &Report> {
+        self.reports.iter().filter(|report| report.acknowledged)
+    }
+
+    pub fn checked(&self) -> BTreeSet<u64> {
+        self.checked.iter().flatten().cloned().flatten().collect()
+    }
+
+    pub fn failing(&self) -> BTreeSet<u64> {
+        self.failing.iter().flatten().copied().collect()
+    }
+
+    fn was_finished(&self, at: f64) -> bool {
+        self.statuses.iter().rev().any(|(during, status)| status.finished && during.end <= at)
+    }
+}
+
+impl History {
+    pub fn of(lines: Vec<Line>, lease_life: f64, local: Vec<Hunt>) -> History {
+        let mut reader = Reader { lease_life, ..Reader::default() };
+        lines.iter().for_each(|line| reader.look_ahead(line));
+        lines.into_iter().for_each(|line| reader.take(line));
+        reader.history.campaigns.retain(|_, campaign| !campaign.keys.is_empty());
+        History { local, ..reader.history }
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    history: History,
+    lease_life: f64,
+    grants: HashMap<u64, Grant>,
+    /// When each lease was last known to be renewed.
+    renewed: HashMap<u64, f64>,
+    /// Each failure that was ever sent, as its campaign, seed and lease.
+    failures: BTreeSet<(String, u64, u64)>,
+    acknowledged: HashSet<(u64, u64)>,
+    /// When a campaign's cancellation was first asked for.
+    cancelling: HashMap<String, f64>,
+}
+
+impl Reader {
+    fn campaign(&mut self, name: &str) -> &mut Campaign {
+        self.history.campaigns.entry(name.into()).or_default()
+    }
+
+    /// Notes what may have closed a lease before its time, whenever that was answered.
+    fn look_ahead(&mut self, line: &Line) {
+        match &line.call {
+            Call::Cancel { campaign, .. } => {
+                let asked = self.cancelling.entry(campaign.clone()).or_insert(line.sent);
+                *asked = asked.min(line.sent);
+            }
+            Call::Exchange { pieces, orders, .. } => {
+                for grant in orders.iter().flat_map(|orders| &orders.granted) {
+                    self.grants.entry(grant.lease).or_insert(grant.clone());
+                }
+                for Piece { lease, failing, .. } in pieces {
+                    let Some(Grant { campaign, .. }) = self.grants.get(lease) else { continue };
+                    self.failures.extend(failing.iter().map(|&it| (campaign.clone(), it, *lease)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn take(&mut self, Line { sent, answered, call }: Line) {
+        let status = match call {
+            Call::Exchange { worker, key, holding, pieces, orders } => {
+                let is_open = |lease: &u64| {
+                    let orders = orders.as_ref().filter(|_| holding.contains(lease));
+                    orders.is_some_and(|orders| !orders.withdrawn.contains(lease))
+                };
+                for piece in pieces {
+                    let open = orders.is_some().then(|| is_open(&piece.lease));
+                    self.report(&worker, sent..answered, piece, open);
+                }
+                for lease in holding.iter().copied().filter(is_open) {
+                    self.renewed.entry(lease).and_modify(|renewed| *renewed = sent);
+                }
+                for grant in orders.into_iter().flat_map(|orders| orders.granted) {
+                    self.grant(key, sent..answered, grant);
+                }
+                return;
+            }
+            Call::Failing { campaign, seeds } => {
+                let campaign = self.campaign(&campaign);
+                return campaign.failing = campaign.was_finished(sent).then_some(seeds);
+            }
+            Call::Audit { campaign, checked, problems } => {
+                let campaign = self.campaign(&campaign);
+                campaign.problems.extend(problems);
+                return campaign.checked = campaign.was_finished(sent).then_some(checked);
+            }
+            Call::Submit { key, status } => {
+                self.campaign(&status.campaign).keys.push(key);
+                status
+            }
+            Call::Cancel { campaign, status } => {
+                let Some(status) = status else { return };
+                self.campaign(&campaign).cancelled.get_or_insert(answered);
+                status
+            }
+            Call::Status(status) => status,
+        };
+        self.campaign(&status.campaign).statuses.push((sent..answered, status));
+    }
+
+    fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {
+        self.campaign(&grant.campaign).announcements.push((during.start, grant.clone()));
+        if let Entry::Vacant(renewed) = self.renewed.entry(grant.lease) {
+            renewed.insert(during.start);
+            self.campaign(&grant.campaign).grants.push((during, grant.clone()));
+        }
+        self.history.leases.push((grant, key));
+    }
+
+    /// The answer to a lease's last piece is "withdrawn" whether it was recorded or came too late.
+    /// It cannot be too late within a lease's life of a renewal, less the fifth by which the farm
+    /// may put off writing one down, unless the campaign was cancelled, or a former holder of its
+    /// seeds came back with a failure.
+    fn report(&mut self, worker: &str, during: Range<f64>, piece: Piece, open: Option<bool>) {
+        let Some(renewed) = self.renewed.get(&piece.lease) else { return };
+        let Grant { campaign: name, seeds, .. } = self.grants[&piece.lease].clone();
+        let cancelling = self.cancelling.get(&name).copied().unwrap_or(f64::MAX);
+        let mut failures =
+            self.failures.range((name.clone(), seeds.start, 0)..(name.clone(), seeds.end, 0));
+        let is_in_time = during.end < cancelling.min(renewed + self.lease_life * 0.8)
+            && failures.all(|&(_, _, lease)| lease >= piece.lease);
+        let acknowledged = open.is_some_and(|open| open || is_in_time)
+            && self.acknowledged.insert((piece.lease, piece.number));
+        let report = Report { worker: worker.into(), during, piece, acknowledged };
+        self.campaign(&name).reports.push(report);
+    }
+}

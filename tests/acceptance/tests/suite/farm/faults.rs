@@ -1,0 +1,156 @@
+//! Whatever part of a farm fails, its results are those of an undisturbed local hunt.
+
+use super::*;
+
+#[test]
+fn killing_workers_the_coordinator_or_the_whole_farm_loses_nothing() {
+    isolated(|t| {
+        let builds = [Build::Two, Build::HalfFixed].map(|it| t.build(it));
+        let words = format!("{} --seeds=0..4000", builds[0]);
+        let (wanted, mut farm) = (undisturbed(t, &words), Farm::up(t, 3));
+        let hunts = [
+            farm.start(format!("hunt {words} --state=user0")),
+            farm.start(format!("hunt {} --guided --seeds=0..100 --state=user1", builds[1])),
+        ];
+        farm.await_progress();
+        let mut rng = fastrand::Rng::with_seed(1);
+        for part in ["work", "serve", "child", "all", "work", "serve", "child", "serve"] {
+            assert!(hunts.iter().any(Process::is_running), "the hunts ended before their faults");
+            t.record(&format!("killing: {part}"));
+            if part == "all" {
+                kill_tree(&farm.process);
+                farm.restart();
+            } else {
+                let victim = wait_for("a process to kill", TIMEOUT, || match part {
+                    "child" => rng.choice(Vec::from_iter(
+                        farm.parts("work").into_iter().flat_map(descendants),
+                    )),
+                    _ => rng.choice(farm.parts(part)),
+                });
+                send(victim, Signal::KILL);
+            }
+            sleep(rng.u64(500..1500));
+        }
+        for (nth, hunt) in hunts.iter().enumerate() {
+            let (answer, state) = (hunt.answer(1), format!("colleague{nth}"));
+            assert_fields(&answer, HUNT_FIELDS);
+            match farm.copy(&answer["campaign"], &state) {
+                copy if nth == 0 => assert_same(&copy, &wanted),
+                copy => assert_guided_results_agree(t, &copy, &state),
+            }
+            for found in answer["findings"].list() {
+                let as_finding = fingerprint(t, "", &format!("{} --state=user{nth}", found["id"]));
+                assert_eq!(
+                    as_finding,
+                    fingerprint(t, "", &format!("{} {}", found["plan"], builds[nth]))
+                );
+            }
+        }
+        farm.ask(0, "farm audit");
+        assert_eq!(farm.parts("work").len(), 3, "workers were not started again");
+        let everyone = descendants(farm.process.pid);
+        farm.process.signal(Signal::TERM);
+        assert_eq!(farm.process.wait(), 0);
+        await_end(&everyone);
+    });
+}
+
+#[test]
+fn a_power_cut_loses_no_token_and_no_recorded_result() {
+    isolated(|t| {
+        let words = t.build(Build::Two) + " --seeds=0..4000";
+        let (wanted, disk) = (undisturbed(t, &words), Ext4Disk::mount(t, "farm"));
+        let mut farm = Farm::up(t, 2);
+        let hunt = farm.start(format!("hunt {words}"));
+        for _ in 0..2 {
+            farm.await_progress();
+            let recorded = farm.count("seeds_checked");
+            kill_tree(&farm.process);
+            assert!(hunt.is_running(), "the hunt ended before the power cut");
+            disk.lose_power();
+            farm.restart();
+            assert!(farm.count("seeds_checked") >= recorded, "results were lost");
+        }
+        farm.assert_ends_with(&hunt, &wanted);
+    });
+}
+
+#[test]
+fn while_the_farms_disk_is_full_clients_retry_and_nothing_is_lost() {
+    isolated(|t| {
+        let words = t.build(Build::Two) + " --seeds=0..6000";
+        let (wanted, disk) = (undisturbed(t, &words), SmallDisk::mount(t, "farm", 128));
+        let farm = Farm::up(t, 2);
+        let hunt = farm.start(format!("hunt {words}"));
+        farm.await_progress();
+        disk.fill(0);
+        wait_until("it to be unready", 60, || farm.status_of("/readyz", "") == Some(503));
+        assert!(hunt.is_running(), "the hunt ended on a full disk");
+        send(farm.parts("work")[0], Signal::KILL);
+        sleep(3000);
+        disk.free();
+        farm.assert_ends_with(&hunt, &wanted);
+    });
+}
+
+#[test]
+fn failures_reported_after_their_lease_leave_the_statistics_exact() {
+    isolated(|t| {
+        let words = t.build(Build::Two) + " --seeds=0..4000";
+        let (wanted, farm) = (undisturbed(t, &words), Farm::up(t, 1));
+        let (hunt, worker) = (farm.start(format!("hunt {words}")), farm.parts("work")[0]);
+        for _ in 0..2 {
+            farm.await_progress();
+            let before = farm.count("leases_expired");
+            // So that it has failures which it has not yet reported.
+            sleep(100);
+            send(worker, Signal::STOP);
+            wait_until("its lease to expire", 90, || farm.count("leases_expired") > before);
+            send(worker, Signal::CONT);
+        }
+        farm.assert_ends_with(&hunt, &wanted);
+    });
+}
+
+#[test]
+fn a_farm_deployed_by_hand_over_tls_needs_no_sound_disk_on_its_workers() {
+    isolated(|t| {
+        t.run(
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key \
+               -out crt -subj /CN=farm -addext subjectAltName=IP:127.0.0.1 \
+               -addext basicConstraints=CA:FALSE",
+        );
+        let [user, worker] = ["user", "worker"].map(|role| {
+            let made =
+                t.reprise(0, format!("farm token create {role} --role={role} --database=db"));
+            format!("REPRISE_TOKEN={}", made["token"])
+        });
+        let serve = "farm serve --database=db --listen=127.0.0.1:0 --canary-every=2";
+        let server = t.start_reprise("", format!("{serve} --tls-certificate=crt --tls-key=key"));
+        let url = &server.ready()["url"];
+        let start =
+            |who, words: &str| t.start_reprise(who, format!("{words} --farm={url} --farm-ca=crt"));
+        let without_the_certificate = t.start_reprise(&user, format!("campaigns --farm={url}"));
+
+        let words = t.build(Build::Common) + " --seeds=0..100";
+        let (wanted, disk) = (undisturbed(t, &words), SmallDisk::mount(t, "worker", 64));
+        let zero_every_file = || _ = t.run("find worker -type f -exec shred -n0 -z -x {} +");
+        let fill = || {
+            t.run("find worker -type f -delete");
+            disk.fill(0);
+        };
+        for harm in [&(|| ()) as &dyn Fn(), &zero_every_file, &fill] {
+            harm();
+            let working = start(&worker, "farm work -j1 --state=worker");
+            let hunt = start(&user, &format!("hunt {words}")).answer(1);
+            assert_same(&results(t, hunt["campaign"].text(), "state"), &wanted);
+            let canary = || Some(start(&user, "farm status").answer(0)["canary"].take());
+            let canary = wait_for("a canary", 60, || canary().filter(Value::is_object));
+            assert_eq!(canary["healthy"], true);
+            start(&user, &format!("hunt --resume {}", canary["campaign"])).answer(1);
+            working.signal(Signal::TERM);
+            assert_eq!(working.wait(), 0);
+        }
+        without_the_certificate.answer(2);
+    });
+}

@@ -1,0 +1,13 @@
+//! Real chainkv processes. In each test of a fault, clients write throughout.
+
+mod clients;
+mod cluster;
+mod hardware;
+mod operator;
+mod schedule;
+mod slow_disks;
+mod writers;
+
+use crate::support::*;
+use cluster::*;
+use writers::*;

@@ -1,0 +1,134 @@
+//! The builds that the tests hunt in. Most are of `tickets/`, a small system that is the suite's
+//! own, with bugs that are not in the zoo.
+
+use super::*;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Build {
+    /// Correct, unless a profile turns on one of its mistakes.
+    Clean,
+    /// A rename is not synced. Most seeds fail.
+    Common,
+    /// That bug, and one that needs a node's ninth boot and breaks another property.
+    Two,
+    /// A fix that covers only the first two blocks, which is all that a shrunk plan uses.
+    HalfFixed,
+    Chainkv,
+    /// The lease is made longer, and the new head's wait is not.
+    ChainkvLongLease,
+    /// A high-water mark outlives a run. It soon settles, and then all processes agree.
+    ChainkvLeak,
+}
+
+pub const SYNC: &str = "disk.sync()\n";
+
+impl Build {
+    /// The file that it changes, and each old and new text.
+    fn edits(self) -> (&'static str, Vec<(&'static str, String)>) {
+        let (node, owner) = ("src/node.rs", "+ u64::from(self.me.0)");
+        let lease = "chainkv/core/src/protocol/lease.rs";
+        let unsynced = (SYNC, "Ok(())\n".into());
+        match self {
+            Build::Clean | Build::Chainkv => ("", vec![]),
+            Build::Common => (node, vec![unsynced]),
+            Build::Two => (node, vec![unsynced, (owner, format!("{owner} + self.boots / 9"))]),
+            Build::HalfFixed => {
+                (node, vec![(SYNC, "if number <= 16 { disk.sync() } else { Ok(()) }\n".into())])
+            }
+            Build::ChainkvLongLease => {
+                (lease, vec![("LEASE: Span = Span::secs(1)", "LEASE: Span = Span::secs(4)".into())])
+            }
+            Build::ChainkvLeak => {
+                let leak = "use core::sync::atomic::{AtomicU64, Ordering::Relaxed};
+                    static HIGHEST: AtomicU64 = AtomicU64::new(0);
+                    let highest = HIGHEST.fetch_max(self.number.min(50), Relaxed);
+                    self.number += 1 + u64::from(highest == 50);";
+                (lease, vec![("self.number += 1;", leak.into())])
+            }
+        }
+    }
+
+    fn is_chainkv(self) -> bool {
+        matches!(self, Build::Chainkv | Build::ChainkvLongLease | Build::ChainkvLeak)
+    }
+}
+
+/// Where tests share builds. A package inside the checkout would join its workspace.
+fn shared() -> String {
+    let checkout = BuildHasherDefault::<DefaultHasher>::default().hash_one(ROOT);
+    format!("{}/reprise-acceptance-{checkout:x}", std::env::temp_dir().display())
+}
+
+/// An earlier run's builds may be of other source. Cargo's own cache stays.
+pub fn forget_builds() {
+    as_root().args(["rm", "-rf", &shared()]).status().unwrap();
+    fs::create_dir_all(shared()).unwrap();
+}
+
+/// Has the first test that asks `make` the path. The others wait for it.
+pub fn once(name: &str, make: impl FnOnce(&str)) -> String {
+    let path = format!("{}/{name}", shared());
+    let mut lock = fs::File::options().create(true).append(true).open(format!("{path}.lock"));
+    let lock = lock.as_mut().unwrap();
+    lock.lock().unwrap();
+    if lock.metadata().unwrap().len() == 0 {
+        make(&path);
+        lock.set_len(1).unwrap();
+    }
+    path
+}
+
+impl Case {
+    /// A package from `reprise init`, with `tickets/` as its source.
+    pub fn package(&self, place: &str) -> String {
+        once(place, |path| {
+            self.reprise(0, format!("init {path} --name=tickets --checkout=\"$ROOT\""));
+            self.run(format!("rm -r {path}/src"));
+            self.run(format!("cp -r \"$ROOT/tests/acceptance/tickets\" {path}/src"));
+        })
+    }
+
+    /// The prefix of a command that runs in that package.
+    pub fn inside(&self, place: &str) -> String {
+        format!("-C {} CARGO_TARGET_DIR=\"$ROOT/target/acceptance/{place}\"", self.package(place))
+    }
+
+    pub fn patch(&self, build: Build) -> String {
+        once(&format!("{build:?}.patch"), |path| {
+            let tree = if build.is_chainkv() { ROOT.into() } else { self.package("tickets") };
+            let (file, edits) = build.edits();
+            let mut text = read(format!("{tree}/{file}"));
+            for (old, new) in edits {
+                assert_eq!(text.matches(old).count(), 1, "{file} has changed; mend {build:?}");
+                text = text.replace(old, &new);
+            }
+            fs::write(path, text).unwrap();
+            let labels = format!("--label=a/{file} --label=b/{file}");
+            let diff = self.start(format!("diff -u {labels} '{tree}/{file}' {path}"));
+            assert_eq!(diff.wait(), 1);
+            fs::write(path, diff.stdout()).unwrap();
+        })
+    }
+
+    pub fn build_path(&self, build: Build) -> String {
+        once(&format!("{build:?}"), |path| {
+            let prefix =
+                if build.is_chainkv() { "-C \"$ROOT\"".into() } else { self.inside("tickets") };
+            let is_patched = !build.edits().1.is_empty();
+            let patch =
+                if is_patched { format!("--patch={}", self.patch(build)) } else { "".into() };
+            let words = format!("build {patch} --state={}/state", shared());
+            fs::copy(self.start_reprise(&prefix, words).answer(0)["path"].text(), path).unwrap();
+        })
+    }
+
+    /// The option that chooses this build.
+    pub fn build(&self, build: Build) -> String {
+        format!("--build={}", self.build_path(build))
+    }
+
+    pub fn build_id(&self, build: Build) -> Value {
+        self.reprise(0, format!("build {}", self.build(build)))["build_id"].take()
+    }
+}
