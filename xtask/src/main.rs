@@ -6,9 +6,16 @@ mod bench_shrink;
 mod bench_verify;
 mod driver;
 mod executables;
+mod fingerprint;
+mod fuzz;
 mod grouping;
+mod leaks;
+mod mutants;
+mod packages;
 mod pinned_zoo;
 mod search_cost;
+mod shell;
+mod tutorial;
 
 use clap::Parser;
 
@@ -27,6 +34,18 @@ enum Command {
     SearchCost(search_cost::Command),
     /// Hunt builds with several planted bugs each, and compare the lists of findings with the truth
     Grouping(grouping::Args),
+    /// Print a checksum of each seed's trace, to compare between machines
+    Fingerprint(fingerprint::Args),
+    /// Fuzz chainkv's decoders with libFuzzer
+    Fuzz(fuzz::Args),
+    /// Hunt each planted source of nondeterminism, and check that it is traced
+    Leaks(leaks::Args),
+    /// Hunt a random sample of mechanical edits to chainkv
+    Mutants(mutants::Args),
+    /// Check that the packaged crates compile from their own files
+    Packages,
+    /// Follow the tutorial, and check that it works
+    Tutorial(tutorial::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -36,5 +55,11 @@ fn main() -> anyhow::Result<()> {
         Command::Executables(args) => executables::run(&args),
         Command::SearchCost(command) => search_cost::run(&command),
         Command::Grouping(args) => grouping::run(&args),
+        Command::Fingerprint(args) => fingerprint::run(&args),
+        Command::Fuzz(args) => fuzz::run(&args),
+        Command::Leaks(args) => leaks::run(&args),
+        Command::Mutants(args) => mutants::run(&args),
+        Command::Packages => packages::run(),
+        Command::Tutorial(args) => tutorial::run(&args),
     }
 }

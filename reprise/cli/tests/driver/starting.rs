@@ -1,4 +1,4 @@
-//! `init` and `completions`. scripts/tutorial compiles and runs what `init` writes.
+//! `init` and `completions`. `cargo xtask tutorial` compiles and runs what `init` writes.
 
 use crate::workdir::{Reply, Running, Workdir};
 use std::fs;

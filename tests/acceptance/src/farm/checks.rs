@@ -1,4 +1,4 @@
-//! One check for each promise in docs/farm-audit.md. None depends on how fast anything was.
+//! One check for each promise in docs/promises.md. None depends on how fast anything was.
 
 use crate::farm::history::{Campaign, History};
 use std::collections::{BTreeSet, HashMap};

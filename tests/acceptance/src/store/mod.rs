@@ -1,5 +1,5 @@
 //! A second opinion on chainkv, from outside: real processes, real sockets, and none of the code
-//! of the store or of its simulator. `docs/audit.md` lists the promises that it checks.
+//! of the store or of its simulator. `docs/promises.md` lists the promises that it checks.
 //!
 //! ```text
 //! schedule    a seed becomes a list of faults

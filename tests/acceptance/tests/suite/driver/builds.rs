@@ -6,7 +6,7 @@ use crate::support::*;
 fn a_build_follows_its_source_through_a_killed_compiler_and_old_dates() {
     isolated(|t| {
         let inside = t.inside("elsewhere") + " TZ=Asia/Tokyo";
-        let build = || t.start_reprise(&inside, "build").answer(0);
+        let build = || t.start_reprise(&inside, "build --optimised").answer(0);
         let built = build();
         let [clean, common] = [Build::Clean, Build::Common].map(|it| t.build_id(it));
         assert_eq!(built["build_id"], clean);
@@ -17,7 +17,7 @@ fn a_build_follows_its_source_through_a_killed_compiler_and_old_dates() {
         let file = t.package("elsewhere") + "/src/node.rs";
         let (fixed, buggy) = (read(&file), read(&file).replace(SYNC, "Ok(())\n"));
         t.file(&file, &buggy);
-        let doomed = t.start_reprise(&inside, "build");
+        let doomed = t.start_reprise(&inside, "build --optimised");
         wait_until("the compiler", TIMEOUT, || doomed.stderr().contains("Compiling"));
         sleep(1000);
         kill_tree(&doomed);
@@ -26,7 +26,7 @@ fn a_build_follows_its_source_through_a_killed_compiler_and_old_dates() {
         t.start_reprise(&inside, "hunt --seeds=0..1").answer(2);
 
         let hunt = t.reprise(1, format!("hunt {} --first -j2", t.build(Build::Common)));
-        let verify = format!("verify {} -j2", hunt["findings"][0]["id"]);
+        let verify = format!("verify {} --optimised -j2", hunt["findings"][0]["id"]);
         for (source, id, status) in [(&fixed, &clean, 0), (&buggy, &common, 1)] {
             t.run(format!("touch --date=2001-01-01 {}", t.file(&file, source)));
             assert_eq!(t.start_reprise(&inside, &verify).answer(status)["fixed"], status == 0);
@@ -45,7 +45,7 @@ fn patches_of_one_name_built_at_once_touch_neither_each_other_nor_the_tree() {
         let before = tree();
         let got = together(builds, |build| {
             t.run(format!("install -D {} {build:?}/bug.patch", t.patch(build)));
-            let words = format!("build --patch=$PWD/{build:?}/bug.patch");
+            let words = format!("build --optimised --patch=$PWD/{build:?}/bug.patch");
             t.start_reprise(&inside, words).answer(0)["build_id"].take()
         });
         assert_eq!(got, wanted);
@@ -67,7 +67,7 @@ fn a_copy_of_the_checkout_gives_the_same_build_id() {
         t.file("files", files);
         t.run("tar -C \"$ROOT\" -cf copy.tar --ignore-failed-read -T $PWD/files");
         t.run("tar -C 'a copy' -xf copy.tar");
-        let there = t.start_reprise("-C 'a copy'", "build").answer(0);
+        let there = t.start_reprise("-C 'a copy'", "build --optimised").answer(0);
         assert_eq!(there["build_id"], t.build_id(Build::Chainkv));
     });
 }

@@ -38,8 +38,9 @@ fn results_and_shrunk_plans_do_not_depend_on_the_number_of_jobs() {
 fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
     isolated(|t| {
         let (inside, patch) = (t.inside("tickets"), t.patch(Build::Common));
-        let hunt =
-            t.start_reprise(&inside, format!("hunt --patch={patch} --seeds=0..50 -j2")).answer(1);
+        let hunt = t
+            .start_reprise(&inside, format!("hunt --optimised --patch={patch} --seeds=0..50 -j2"))
+            .answer(1);
         let (finding, build) = (hunt["findings"][0]["id"].text(), hunt["build_id"].text());
         let here = fingerprint(t, "", finding);
         fs::rename("state", "a cópy").unwrap();
@@ -62,7 +63,7 @@ fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
         fs::write(&path, damaged).unwrap();
         t.run(format!("chmod 755 '{path}'"));
         t.start_reprise(&inside, format!("replay {finding} {copy}")).answer(2);
-        t.start_reprise(&inside, format!("build --patch={patch} {copy}")).answer(0);
+        t.start_reprise(&inside, format!("build --optimised --patch={patch} {copy}")).answer(0);
         assert_eq!(fingerprint(t, "-i", &format!("{finding} {copy}")), here);
     });
 }

@@ -28,8 +28,7 @@ fn urls(caller: &str) -> String {
 /// A build whose seeds are quick, and often fail.
 fn testbed(t: &Case) -> String {
     once("testbed", |path| {
-        let words =
-            "build --package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch";
+        let words = "build --optimised --package=reprise-testbed --patch=reprise/cli/tests/patches/late-copy.patch";
         fs::copy(t.start_reprise("-C \"$ROOT\"", words).answer(0)["path"].text(), path).unwrap();
     })
 }

@@ -133,3 +133,28 @@ fn with_no_chain_a_command_is_still_answered() {
         cluster.await_all();
     });
 }
+
+#[test]
+fn transfers_that_are_retried_by_id_while_nodes_die_take_effect_once() {
+    isolated(|t| {
+        let cluster = Local(t);
+        let _supervisor = cluster.serve(SMALL);
+        let nodes: String = (0..5).map(|it| format!(" 127.0.0.1:{}", Local::PORT + it)).collect();
+        t.run(format!("chainkv-load preload --keys=1000 {nodes}"));
+        let options = "--keys=1000 --connections=2 --rate=500 --transfers=300 --seconds=3600";
+        let load = t.start(format!("chainkv-load run {options} {nodes}"));
+        for places in [0..1, 2..3, 4..5, 0..5] {
+            cluster.await_all();
+            sleep(3000);
+            let victims =
+                cluster.pids(cluster.chain(0).into_iter().take(places.end).skip(places.start));
+            victims.iter().for_each(|&pid| send(pid, Signal::KILL));
+            await_end(&victims);
+        }
+        cluster.await_all();
+        assert!(load.is_running(), "{}", load.stderr());
+        load.signal(Signal::INT);
+        assert_eq!(load.wait(), 0, "{}{}", load.stdout(), load.stderr());
+        eprintln!("{}", load.stdout());
+    });
+}

@@ -37,6 +37,13 @@ fn assert_dropped(five: &Machines, writers: &Writers, node: usize) {
     assert!(!five.chain(other).contains(&node), "the slow node {node} is kept");
 }
 
+#[track_caller]
+fn assert_write_takes(client: &mut Client, at_least_millis: i64) {
+    let began = Instant::now();
+    assert_eq!(client.ask("SET slow yes"), "OK");
+    assert!(began.elapsed().as_millis() as i64 >= at_least_millis, "it did not wait for a sync");
+}
+
 #[test]
 fn when_every_disk_is_slow_the_chain_stays_and_writes_and_reads_go_on() {
     with_slow_disks(SMALL, |five, disks, writers| {
@@ -46,12 +53,12 @@ fn when_every_disk_is_slow_the_chain_stays_and_writes_and_reads_go_on() {
             disks.iter().for_each(|disk| disk.sync_in(millis));
             assert_commits_without_a_change(five, 0, 20);
             assert_eq!(client.ask("GET warm"), "$yes");
-            let began = Instant::now();
-            client.ask("SET slow yes");
-            assert!(
-                began.elapsed().as_millis() as i64 >= 5 * millis,
-                "it did not wait for five syncs"
-            );
+            assert_write_takes(&mut client, millis);
+        }
+        // The members' syncs overlap, so this shows that a write waits for that of each member.
+        for slowest in 0..5 {
+            (0..5).for_each(|node| disks[node].sync_in(if node == slowest { 900 } else { 300 }));
+            assert_write_takes(&mut client, 900);
         }
         disks.iter().for_each(|disk| disk.sync_in(0));
         writers.await_progress();

@@ -60,7 +60,7 @@ fn shared() -> String {
     format!("{}/reprise-acceptance-{checkout:x}", std::env::temp_dir().display())
 }
 
-/// An earlier run's builds may be of other source. Cargo's own cache stays.
+/// An earlier run's builds may be of other source.
 pub fn forget_builds() {
     as_root().args(["rm", "-rf", &shared()]).status().unwrap();
     fs::create_dir_all(shared()).unwrap();
@@ -91,7 +91,7 @@ impl Case {
 
     /// The prefix of a command that runs in that package.
     pub fn inside(&self, place: &str) -> String {
-        format!("-C {} CARGO_TARGET_DIR=\"$ROOT/target/acceptance/{place}\"", self.package(place))
+        format!("-u CARGO_TARGET_DIR -C {}", self.package(place))
     }
 
     pub fn patch(&self, build: Build) -> String {
@@ -118,7 +118,7 @@ impl Case {
             let is_patched = !build.edits().1.is_empty();
             let patch =
                 if is_patched { format!("--patch={}", self.patch(build)) } else { "".into() };
-            let words = format!("build {patch} --state={}/state", shared());
+            let words = format!("build --optimised {patch} --state={}/state", shared());
             fs::copy(self.start_reprise(&prefix, words).answer(0)["path"].text(), path).unwrap();
         })
     }

@@ -37,8 +37,9 @@ pub fn isolated(test: impl FnOnce(&Case)) {
     let mut command = as_root();
     command.args([format!("PATH={path}"), format!("REPRISE={}/reprise", programs.display())]);
     command.args([format!("ACCEPTANCE_CASE={}", directory.display()), format!("ROOT={ROOT}")]);
-    // Hunts take every core that they can get. The store's nodes must not wait for them.
-    let niceness = if name.starts_with("driver") { "-n10" } else { "-n0" };
+    // Hunts take every core that they can get. The store's and the database's nodes must not wait for them.
+    let niceness =
+        if name.starts_with("store") || name.contains("postgres") { "-n0" } else { "-n10" };
     command.args(["CARGO_NET_OFFLINE=true", "nice", niceness, "setpriv", "--pdeathsig=KILL"]);
     command.args(["unshare", "--pid", "--net", "--fork", "--kill-child", "--mount-proc"]);
     // The shell stays, to reap orphans.
