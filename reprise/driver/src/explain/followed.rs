@@ -12,6 +12,8 @@ const TEXTS_MAX: usize = 12;
 const DIGITS_MIN: usize = 4;
 /// The word after one of these is a name, even if it has no digit.
 const BEFORE_A_NAME: [&str; 6] = ["key", "file", "GET", "SET", "DEL", "PUT"];
+/// Ordinary words that may come after those, as in "a file or its directory".
+const NEVER_A_NAME: [&str; 8] = ["of", "is", "was", "or", "and", "in", "at", "that"];
 /// The number after one of these means something only together with it.
 const BEFORE_A_NUMBER: [&str; 9] =
     ["key", "index", "entry", "term", "slot", "position", "epoch", "ballot", "round"];
@@ -40,7 +42,7 @@ fn named(line: &str) -> Vec<String> {
                 false => BEFORE_A_NUMBER.contains(&before).then(|| format!("{before} {word}")),
             }
         } else {
-            let is_name = BEFORE_A_NAME.contains(&before) && !["of", "is", "was"].contains(&word);
+            let is_name = BEFORE_A_NAME.contains(&before) && !NEVER_A_NAME.contains(&word);
             let has_digit = word.contains(|c: char| c.is_ascii_digit());
             (is_name || has_digit && !is_time(word) && !is_node(word)).then(|| word.into())
         }
@@ -83,6 +85,7 @@ mod tests {
     fn keys_values_and_positions_are_followed_but_nodes_and_times_are_not() {
         let line = "SET k1 v0a95 was entry #13 of term 3 at 1.5s, event 4711, but n4 lacks key x.";
         assert_eq!(named(line), ["k1", "v0a95", "#13", "term 3", "x"]);
+        assert!(named("Syncing a file or its directory saves its name.").is_empty());
     }
 
     #[test]

@@ -28,6 +28,7 @@ pub struct PrintedHistory {
     finished: BTreeSet<NodeId>,
 }
 
+#[derive(Clone)]
 struct Call {
     machine: NodeId,
     text: String,
@@ -36,6 +37,7 @@ struct Call {
     end: Option<End>,
 }
 
+#[derive(Clone)]
 struct End {
     text: String,
     /// `None` if the call failed without effect.
@@ -44,6 +46,9 @@ struct End {
     event: u64,
 }
 
+/// The checker used up its budget.
+struct TooHard;
+
 impl Call {
     fn output(&self) -> Option<&Vec<Value>> {
         self.end.as_ref()?.output.as_ref()
@@ -51,6 +56,29 @@ impl Call {
 
     fn is_write(&self) -> bool {
         !matches!(self.operation, Operation::Read(_))
+    }
+
+    /// The part of this call that concerns one key. "…" marks that other keys were left out.
+    fn restricted_to(&self, key: Key) -> Option<Call> {
+        let keys = self.operation.keys();
+        let place = keys.iter().position(|&it| it == key)?;
+        let (mut call, words) = (self.clone(), Vec::from_iter(self.text.split_whitespace()));
+        match &self.operation {
+            Operation::Read(_) if keys.len() > 1 => {
+                call.operation = Operation::Read(vec![key]);
+                call.text = format!("read {} …", words[1 + place]);
+                if let Some(End { text, output: Some(values), .. }) = &mut call.end {
+                    *text = format!("ok {} …", text.split_whitespace().nth(1 + place)?);
+                    *values = vec![values[place]];
+                }
+            }
+            Operation::Write(pairs) if keys.len() > 1 => {
+                call.operation = Operation::Write(vec![pairs[place]]);
+                call.text = format!("write {} …", words[1 + 2 * place..][..2].join(" "));
+            }
+            _ => {}
+        }
+        Some(call)
     }
 
     fn describe(&self) -> String {
@@ -69,8 +97,12 @@ fn number_of(table: &mut BTreeMap<String, u32>, word: &str) -> u32 {
 
 impl PrintedHistory {
     pub fn new(setup: &Setup<'_>) -> PrintedHistory {
+        PrintedHistory::recovering_by(setup.calm_at + (setup.ends_at - setup.calm_at) / 2)
+    }
+
+    fn recovering_by(recovered_by: Span) -> PrintedHistory {
         PrintedHistory {
-            recovered_by: setup.calm_at + (setup.ends_at - setup.calm_at) / 2,
+            recovered_by,
             keys: BTreeMap::new(),
             values: BTreeMap::from([("nil".into(), NIL)]),
             calls: Vec::new(),
@@ -157,13 +189,42 @@ impl PrintedHistory {
     }
 
     pub fn check_linearizability(&self) -> Result<(), Violation> {
+        let calls: Vec<_> = self.calls.iter().map(Some).collect();
+        let (violation, culprit) = match self.find_violation(&calls) {
+            Ok(None) => return Ok(()),
+            Ok(Some(found)) => found,
+            Err(TooHard) => {
+                let summary = "The history was too hard to check. Write each value only once, and \
+                               have fewer calls open on one key.";
+                return Err(Violation::new(Violation::UNSUPPORTED, "history too hard", summary));
+            }
+        };
+        // If one key of a wide read is wrong by itself, the calls on that key say more than the
+        // whole read does. Otherwise the values are wrong only together.
+        let on_one_key = |&key: &Key| {
+            let calls: Vec<_> = self.calls.iter().map(|call| call.restricted_to(key)).collect();
+            let calls: Vec<_> = calls.iter().map(Option::as_ref).collect();
+            self.find_violation(&calls).ok()?.map(|(violation, _)| violation)
+        };
+        match &culprit.keys()[..] {
+            [_] => Err(violation),
+            keys => Err(keys.iter().find_map(on_one_key).unwrap_or(violation)),
+        }
+    }
+
+    /// Checks the calls that are present, which have the places that they have in `self.calls`.
+    /// Gives the violation, and the operation whose result has no explanation.
+    fn find_violation(
+        &self,
+        calls: &[Option<&Call>],
+    ) -> Result<Option<(Violation, Operation)>, TooHard> {
         let outputs =
-            self.calls.iter().filter_map(|call| Some(call.operation.finds(call.output()?)));
+            calls.iter().flatten().filter_map(|call| Some(call.operation.finds(call.output()?)));
         let seen: BTreeSet<(Key, Value)> = outputs.flatten().collect();
         // An unanswered call whose values nobody saw might as well never have been made, and leaving
         // those out keeps the search short. Such a value could still have made a swap fail, but
         // then that swap's output would have shown it.
-        let matters = |call: &Call| {
+        let matters = |call: &&Call| {
             call.end.is_some() || call.operation.writes().iter().any(|write| seen.contains(write))
         };
 
@@ -173,8 +234,8 @@ impl PrintedHistory {
 
         let mut history = History::new(Transactions);
         let (mut ids, mut checked) = (BTreeMap::new(), Vec::new());
-        for (_, number) in lines.into_iter().filter(|&(_, number)| matters(&self.calls[number])) {
-            let call = &self.calls[number];
+        for (_, number) in lines {
+            let Some(call) = calls[number].filter(matters) else { continue };
             match (ids.get(&number), call.output()) {
                 (Some(&id), Some(output)) => history.finish(id, output.clone()),
                 (Some(&id), None) => history.refuse(id),
@@ -186,24 +247,21 @@ impl PrintedHistory {
         }
 
         let found = match check(&history, DEFAULT_BUDGET) {
-            Verdict::Linearizable => return Ok(()),
+            Verdict::Linearizable => return Ok(None),
             Verdict::Violated(found) => found,
-            Verdict::Undecided(_) => {
-                let summary = "The history was too hard to check. Write each value only once, and \
-                               have fewer calls open on one key.";
-                return Err(Violation::new(Violation::UNSUPPORTED, "history too hard", summary));
-            }
+            Verdict::Undecided(_) => return Err(TooHard),
         };
         let call = |id: &OpId| checked[id.0 as usize];
         let (culprit, concerned) = (call(&found.culprit), found.operations.iter().map(call));
         let summary = format!("No order of operations explains the result of `{}`.", culprit.text);
-        Err(Violation {
+        let violation = Violation {
             evidence: concerned.clone().map(Call::describe).collect(),
             nodes: vec![culprit.machine],
             events: concerned.filter_map(|call| Some(call.end.as_ref()?.event)).collect(),
             at: culprit.end.as_ref().map(|end| end.at),
             ..Violation::new(LINEARIZABILITY.0, &found.symptom.to_string(), summary)
-        })
+        };
+        Ok(Some((violation, culprit.operation.clone())))
     }
 
     /// Each program that prints a history must get somewhere in the second half of the calm, and so
@@ -251,5 +309,31 @@ impl PrintedHistory {
         for (name, count) in counts {
             *stats.entry(name.into()).or_default() += count as u64;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks calls that were made one after another, each given with the line that ended it.
+    fn summary_of(calls: &[(&str, &str)]) -> String {
+        let mut history = PrintedHistory::recovering_by(Span::ZERO);
+        for (number, (text, end)) in calls.iter().enumerate() {
+            let (at, words) = (Span::ZERO, Vec::from_iter(text.split(' ')));
+            let operation = history.parse_operation(words[0], &words[1..]).unwrap();
+            let values = end.split(' ').skip(1).map(|word| number_of(&mut history.values, word));
+            let end = End { text: end.to_string(), output: Some(values.collect()), at, event: 0 };
+            let (machine, text) = (NodeId(0), text.to_string());
+            history.calls.push(Call { machine, text, operation, at, end: Some(end) });
+            history.lines.extend([(at, number); 2]);
+        }
+        history.check_linearizability().unwrap_err().summary
+    }
+
+    #[test]
+    fn a_wide_read_is_cut_down_to_the_key_that_is_wrong() {
+        let calls = [("write a 1 b 2", "ok"), ("write b 3 c 4", "ok"), ("read a b c", "ok 1 2 4")];
+        assert_eq!(summary_of(&calls), "No order of operations explains the result of `read b …`.");
     }
 }

@@ -26,6 +26,14 @@ impl Operation {
         }
     }
 
+    pub fn keys(&self) -> Vec<Key> {
+        match *self {
+            Operation::Read(ref keys) => keys.clone(),
+            Operation::Write(ref pairs) => pairs.iter().map(|&(key, _)| key).collect(),
+            Operation::Swap { key, .. } => vec![key],
+        }
+    }
+
     /// What it may write.
     pub fn writes(&self) -> Vec<(Key, Value)> {
         match *self {
