@@ -1,7 +1,7 @@
 //! What a campaign has found and done, read from the database alone.
 
 use crate::{Campaign, CampaignId, Count, Error, Recheck, State, StoredFinding, Tally, Totals};
-use reprise_plan::{Action, Catalog, SiteInfo};
+use reprise_plan::{Catalog, FaultKind, SiteInfo};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -113,15 +113,17 @@ impl Coverage {
         };
         let site = |site: &SiteInfo, count| hits(&site.name, Some(&site.location), count);
         // Most systems cannot have these, so they are listed only if they struck.
-        const FOR_EXECUTABLES: [&str; 5] =
-            ["upgrade", "downgrade", "terminate", "preempt", "thread_stall"];
+        let is_for_executables = |kind| {
+            use FaultKind::*;
+            matches!(kind, Upgrade | Downgrade | Terminate | Preempt | ThreadStall)
+        };
         let buggify = |info: &SiteInfo| totals.faults.get(&format!("buggify:{}", info.name));
         Coverage {
-            faults: (Action::KINDS.into_iter().filter(|&kind| kind != "buggify"))
-                .filter(|&kind| {
-                    !FOR_EXECUTABLES.contains(&kind) || totals.faults.contains_key(kind)
+            faults: (FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify))
+                .filter(|&&kind| {
+                    !is_for_executables(kind) || totals.faults.contains_key(kind.name())
                 })
-                .map(|kind| hits(kind, None, totals.faults.get(kind)))
+                .map(|kind| hits(kind.name(), None, totals.faults.get(kind.name())))
                 .collect(),
             buggify_sites: (catalog.buggify_sites.iter())
                 .map(|info| site(info, buggify(info)))

@@ -38,6 +38,13 @@ pub struct Fault {
     pub keeps: Vec<u32>,
 }
 
+impl Fault {
+    /// A fault that strikes at a fixed time, with no trigger and no crash point.
+    pub fn timed(at: Span, lasts: Span, target: Target, action: Action) -> Fault {
+        Fault { at, on: None, lasts, target, action, salt: 0, crash_point: None, keeps: Vec::new() }
+    }
+}
+
 /// Where in its disk calls a process dies, and what becomes of the changes that it had not synced.
 ///
 /// ```json
@@ -273,80 +280,6 @@ macro_rules! pick_in {
 }
 
 impl Action {
-    /// The name of every kind of action, as plans, profiles and reports spell it.
-    pub const KINDS: [&str; 32] = [
-        "crash",
-        "power_loss",
-        "pause",
-        "suspend",
-        "upgrade",
-        "downgrade",
-        "terminate",
-        "preempt",
-        "thread_stall",
-        "partition",
-        "loss",
-        "duplicate",
-        "reorder",
-        "corrupt",
-        "clog",
-        "swizzle",
-        "break_connections",
-        "disk_stall",
-        "disk_slow",
-        "job_stall",
-        "sync_failure",
-        "read_error",
-        "write_error",
-        "disk_full",
-        "bit_rot",
-        "misdirected_write",
-        "wipe",
-        "rollback",
-        "clock_offset",
-        "clock_drift",
-        "clock_break",
-        "buggify",
-    ];
-
-    /// This action's entry in [`Action::KINDS`].
-    pub fn kind(&self) -> &'static str {
-        match self {
-            Action::Crash => "crash",
-            Action::PowerLoss => "power_loss",
-            Action::Pause => "pause",
-            Action::Suspend => "suspend",
-            Action::Upgrade => "upgrade",
-            Action::Downgrade => "downgrade",
-            Action::Terminate => "terminate",
-            Action::Preempt { .. } => "preempt",
-            Action::ThreadStall { .. } => "thread_stall",
-            Action::Partition { .. } => "partition",
-            Action::Loss(_) => "loss",
-            Action::Duplicate(_) => "duplicate",
-            Action::Reorder { .. } => "reorder",
-            Action::Corrupt(_) => "corrupt",
-            Action::Clog(_) => "clog",
-            Action::Swizzle => "swizzle",
-            Action::BreakConnections => "break_connections",
-            Action::DiskStall => "disk_stall",
-            Action::DiskSlow { .. } => "disk_slow",
-            Action::JobStall => "job_stall",
-            Action::SyncFailure => "sync_failure",
-            Action::ReadError => "read_error",
-            Action::WriteError => "write_error",
-            Action::DiskFull => "disk_full",
-            Action::BitRot => "bit_rot",
-            Action::MisdirectedWrite => "misdirected_write",
-            Action::Wipe => "wipe",
-            Action::Rollback { .. } => "rollback",
-            Action::ClockOffset { .. } => "clock_offset",
-            Action::ClockDrift { .. } => "clock_drift",
-            Action::ClockBreak { .. } => "clock_break",
-            Action::Buggify { .. } => "buggify",
-        }
-    }
-
     /// Which messages it affects, if it picks among them.
     pub fn pick(&self) -> Option<&Pick> {
         pick_in!(self)

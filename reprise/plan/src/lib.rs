@@ -6,6 +6,7 @@
 mod catalog;
 mod failure;
 mod fault;
+mod fault_kind;
 mod guided;
 mod outcome;
 mod plan;
@@ -21,6 +22,7 @@ mod workload;
 pub use catalog::{Catalog, Setting, SiteInfo};
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Trigger};
+pub use fault_kind::{FaultKind, UnknownFaultKind};
 pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{LuckChange, Plan, PlanError, RecordedRun};

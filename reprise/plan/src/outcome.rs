@@ -116,7 +116,7 @@ impl Violation {
 /// What one fault did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultEffect {
-    /// The fault's entry in [`Action::KINDS`](crate::Action::KINDS), or `buggify:` and its site.
+    /// The name of the fault's [`FaultKind`](crate::FaultKind), or `buggify:` and its site.
     pub kind: String,
     /// When it struck. `None` if its trigger never came, it found no target or the guard refused.
     pub struck: Option<Span>,

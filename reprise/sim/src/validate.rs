@@ -202,7 +202,25 @@ impl FaultCheck<'_> {
                 site("site", name, &self.catalog.buggify_sites)?;
                 chance("per_million", *per_million)
             }
-            _ => Ok(()),
+            Action::Partition { from: None, .. }
+            | Action::Crash
+            | Action::PowerLoss
+            | Action::Pause
+            | Action::Suspend
+            | Action::Upgrade
+            | Action::Downgrade
+            | Action::Terminate
+            | Action::Swizzle
+            | Action::BreakConnections
+            | Action::DiskStall
+            | Action::JobStall
+            | Action::SyncFailure
+            | Action::ReadError
+            | Action::WriteError
+            | Action::DiskFull
+            | Action::BitRot
+            | Action::MisdirectedWrite
+            | Action::Wipe => Ok(()),
         }
     }
 

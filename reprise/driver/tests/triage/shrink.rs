@@ -4,7 +4,7 @@ use reprise_plan::{Action, Chance, FailureKind, Pick, Plan, Span};
 use std::sync::atomic::Ordering;
 
 fn kinds(plan: &Plan) -> Vec<&str> {
-    let mut kinds: Vec<_> = plan.faults.iter().map(|fault| fault.action.kind()).collect();
+    let mut kinds: Vec<_> = plan.faults.iter().map(|fault| fault.action.kind().name()).collect();
     kinds.sort_unstable();
     kinds
 }

@@ -128,7 +128,10 @@ impl Toy {
                     let follows = |kind: &str| {
                         let recent =
                             |other: &&Fault| (other.at..other.at + second * 10).contains(&at);
-                        plan.faults.iter().filter(recent).any(|other| other.action.kind() == kind)
+                        plan.faults
+                            .iter()
+                            .filter(recent)
+                            .any(|other| other.action.kind().name() == kind)
                     };
                     if follows("rollback") {
                         probes.push((at + second * 3 / 4, "old_lease"));
@@ -154,7 +157,8 @@ impl Toy {
                 }
                 Action::MisdirectedWrite => failures.push((at, Bug::TwoFaced)),
                 Action::PowerLoss => {
-                    let steps = |it: &&Fault| it.at < at && it.action.kind() == "clock_break";
+                    let steps =
+                        |it: &&Fault| it.at < at && it.action.kind().name() == "clock_break";
                     let leader = NodeId((1 + plan.faults.iter().filter(steps).count() as u8) % 3);
                     let is_full = at > plan.starts_at + second * 100
                         || plan
@@ -255,7 +259,7 @@ impl Toy {
             times.retain(|&at| at <= end);
             FaultEffect {
                 roles: Vec::new(),
-                kind: fault.action.kind().into(),
+                kind: fault.action.kind().name().into(),
                 struck,
                 nodes: nodes(fault),
                 count: times.len() as u32,

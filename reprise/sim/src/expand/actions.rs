@@ -3,38 +3,38 @@
 use super::Expansion;
 use crate::Rng;
 use crate::profile::{FaultRule, Range};
-use reprise_plan::{Action, Chance, NodeId, Pick, Span, Target};
+use reprise_plan::{Action, Chance, FaultKind, NodeId, Pick, Span, Target};
 
 impl Expansion<'_> {
     /// A fault of this kind that concerns `victim`, and perhaps other nodes too.
     pub(super) fn action(
         &self,
-        kind: &str,
+        kind: FaultKind,
         rule: &FaultRule,
         victim: Target,
         rng: &mut Rng,
     ) -> (Target, Action) {
         let (everyone_percent, action) = match kind {
-            "partition" => return self.partition(victim, rng),
-            "loss" => return self.on_messages(rule, victim, rng, Action::Loss),
-            "duplicate" => return self.on_messages(rule, victim, rng, Action::Duplicate),
-            "corrupt" => return self.on_messages(rule, victim, rng, Action::Corrupt),
-            "clog" => return self.on_messages(rule, victim, rng, Action::Clog),
-            "reorder" => {
+            FaultKind::Partition => return self.partition(victim, rng),
+            FaultKind::Loss => return self.on_messages(rule, victim, rng, Action::Loss),
+            FaultKind::Duplicate => return self.on_messages(rule, victim, rng, Action::Duplicate),
+            FaultKind::Corrupt => return self.on_messages(rule, victim, rng, Action::Corrupt),
+            FaultKind::Clog => return self.on_messages(rule, victim, rng, Action::Clog),
+            FaultKind::Reorder => {
                 let by = rule.by.log_uniform(rng);
                 return self.on_messages(rule, victim, rng, |pick| Action::Reorder { pick, by });
             }
-            "swizzle" if rng.percent(50) => {
+            FaultKind::Swizzle if rng.percent(50) => {
                 return (self.with_others(victim, rng), Action::Swizzle);
             }
-            "swizzle" => (100, Action::Swizzle),
-            "crash" => (4, Action::Crash),
-            "power_loss" => (15, Action::PowerLoss),
-            "terminate" => (4, Action::Terminate),
-            "preempt" => {
+            FaultKind::Swizzle => (100, Action::Swizzle),
+            FaultKind::Crash => (4, Action::Crash),
+            FaultKind::PowerLoss => (15, Action::PowerLoss),
+            FaultKind::Terminate => (4, Action::Terminate),
+            FaultKind::Preempt => {
                 (60, Action::Preempt { per_million: Chance(rule.per_million.often_high(10, rng)) })
             }
-            "thread_stall" => {
+            FaultKind::ThreadStall => {
                 let per_million = Chance(rule.per_million.often_high(10, rng));
                 (
                     40,
@@ -44,36 +44,38 @@ impl Expansion<'_> {
                     },
                 )
             }
-            "upgrade" => (5, Action::Upgrade),
-            "downgrade" => (5, Action::Downgrade),
-            "pause" => (2, Action::Pause),
-            "suspend" => (2, Action::Suspend),
-            "break_connections" => (20, Action::BreakConnections),
-            "disk_stall" => (5, Action::DiskStall),
-            "disk_slow" => (35, slow_disk(rule, rng)),
-            "job_stall" => (15, Action::JobStall),
-            "sync_failure" => (5, Action::SyncFailure),
-            "read_error" => (5, Action::ReadError),
-            "write_error" => (5, Action::WriteError),
-            "disk_full" => (10, Action::DiskFull),
-            "bit_rot" => (2, Action::BitRot),
-            "misdirected_write" => (0, Action::MisdirectedWrite),
-            "wipe" => (2, Action::Wipe),
-            "rollback" => (2, Action::Rollback { by: super::rounded(rule.by.log_uniform(rng)) }),
+            FaultKind::Upgrade => (5, Action::Upgrade),
+            FaultKind::Downgrade => (5, Action::Downgrade),
+            FaultKind::Pause => (2, Action::Pause),
+            FaultKind::Suspend => (2, Action::Suspend),
+            FaultKind::BreakConnections => (20, Action::BreakConnections),
+            FaultKind::DiskStall => (5, Action::DiskStall),
+            FaultKind::DiskSlow => (35, slow_disk(rule, rng)),
+            FaultKind::JobStall => (15, Action::JobStall),
+            FaultKind::SyncFailure => (5, Action::SyncFailure),
+            FaultKind::ReadError => (5, Action::ReadError),
+            FaultKind::WriteError => (5, Action::WriteError),
+            FaultKind::DiskFull => (10, Action::DiskFull),
+            FaultKind::BitRot => (2, Action::BitRot),
+            FaultKind::MisdirectedWrite => (0, Action::MisdirectedWrite),
+            FaultKind::Wipe => (2, Action::Wipe),
+            FaultKind::Rollback => {
+                (2, Action::Rollback { by: super::rounded(rule.by.log_uniform(rng)) })
+            }
             // Half of clock faults sit at the edge: just inside the bound, or just beyond it.
-            "clock_offset" => {
+            FaultKind::ClockOffset => {
                 let edge = Range { low: rule.by.low.max(rule.by.high * 9 / 10), ..rule.by };
                 (0, Action::ClockOffset { micros: clock_error(rule.by, edge, rng) })
             }
-            "clock_break" => {
+            FaultKind::ClockBreak => {
                 let edge = Range { high: rule.by.high.min(rule.by.low * 6 / 5), ..rule.by };
                 (3, Action::ClockBreak { micros: clock_error(rule.by, edge, rng) })
             }
-            "clock_drift" => {
+            FaultKind::ClockDrift => {
                 let size = rule.per_million.often_high(50, rng) as i32;
                 (0, Action::ClockDrift { per_million: if rng.percent(50) { size } else { -size } })
             }
-            _ => unreachable!("a profile has only the kinds in its defaults, not {kind}"),
+            FaultKind::Buggify => unreachable!("buggify sites have rules of their own"),
         };
         let target = if rng.percent(everyone_percent) {
             Target::All

@@ -5,10 +5,16 @@
 
 use super::actions::slow_disk;
 use super::{Expansion, rounded};
-use reprise_plan::{Action, Fault, NodeId, Plan, Span, Target};
+use reprise_plan::{Action, Fault, FaultKind, NodeId, Plan, Span, Target};
 
 /// The faults that take a minority away, or slow any nodes down, for as long as they last.
-const KINDS: [&str; 5] = ["crash", "pause", "partition", "disk_stall", "disk_slow"];
+const KINDS: [FaultKind; 5] = [
+    FaultKind::Crash,
+    FaultKind::Pause,
+    FaultKind::Partition,
+    FaultKind::DiskStall,
+    FaultKind::DiskSlow,
+];
 
 /// How often it strikes a second node, if two are a minority.
 const PAIR_PERCENT: u32 = 35;
@@ -19,7 +25,7 @@ impl Expansion<'_> {
         // The topic's name keys the draws, so changing it would change what every seed means.
         let (rules, mut rng) = (&self.rules.long_fault, self.rng("siege", ""));
         let used =
-            KINDS.into_iter().filter(|&kind| self.uses(kind, self.rules.faults[kind].percent));
+            KINDS.into_iter().filter(|&kind| self.uses(kind, self.rules.faults[&kind].percent));
         let Some(&kind) = rng.pick(&used.collect::<Vec<_>>()) else { return };
         let (from, room) = longest_idle_gap(plan);
         if self.rules.only_faults.is_some() || room < rules.lasts.low || !rng.percent(rules.percent)
@@ -32,27 +38,18 @@ impl Expansion<'_> {
             victim = Target::AnyOf(vec![victim, Target::Nodes(vec![second])]);
         }
         let (target, action) = match kind {
-            "crash" => (victim, Action::Crash),
-            "pause" => (victim, Action::Pause),
-            "disk_stall" => (victim, Action::DiskStall),
-            "disk_slow" => {
+            FaultKind::Crash => (victim, Action::Crash),
+            FaultKind::Pause => (victim, Action::Pause),
+            FaultKind::DiskStall => (victim, Action::DiskStall),
+            FaultKind::DiskSlow => {
                 let target = if rng.percent(50) { Target::All } else { victim };
-                (target, slow_disk(&self.rules.faults[kind], &mut rng))
+                (target, slow_disk(&self.rules.faults[&kind], &mut rng))
             }
             _ => self.partition(victim, &mut rng),
         };
         let lasts = rounded(rules.lasts.uniform(&mut rng).min(room));
         let at = from + rounded(room.saturating_sub(lasts) / 2);
-        plan.faults.push(Fault {
-            at,
-            on: None,
-            lasts,
-            target,
-            action,
-            salt: 0,
-            crash_point: None,
-            keeps: Vec::new(),
-        });
+        plan.faults.push(Fault::timed(at, lasts, target, action));
     }
 }
 

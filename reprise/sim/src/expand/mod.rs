@@ -16,7 +16,7 @@ use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
 use crate::{Profile, Rng, System, catalog};
-use reprise_plan::{Action, Catalog, Chance, Fault, Plan, Seed, Span, Target};
+use reprise_plan::{Action, Catalog, Chance, Fault, FaultKind, Plan, Seed, Span, Target};
 use std::collections::BTreeMap;
 
 /// The plan that a seed stands for. It depends only on the build, the profile and the seed.
@@ -64,10 +64,10 @@ impl Expansion<'_> {
     }
 
     /// Whether this seed uses a kind of fault that `percent` of seeds do.
-    fn uses(&self, kind: &str, percent: u32) -> bool {
+    fn uses(&self, kind: FaultKind, percent: u32) -> bool {
         match &self.rules.only_faults {
-            Some(kinds) => kinds.iter().any(|only| only == kind),
-            None => self.rng("uses", kind).percent(percent),
+            Some(kinds) => kinds.contains(&kind),
+            None => self.rng("uses", kind.name()).percent(percent),
         }
     }
 
@@ -86,7 +86,7 @@ impl Expansion<'_> {
 
     fn buggify(&self) -> Vec<Fault> {
         let (rules, duration) = (&self.rules.buggify, self.rules.duration);
-        if !self.uses("buggify", rules.percent) {
+        if !self.uses(FaultKind::Buggify, rules.percent) {
             return Vec::new();
         }
         let enable = |site: &reprise_plan::SiteInfo| {
@@ -104,17 +104,7 @@ impl Expansion<'_> {
                 )
             };
             let action = Action::Buggify { site: site.name.clone(), per_million: Chance(chance) };
-            let fault = Fault {
-                at,
-                on: None,
-                lasts,
-                target: Target::All,
-                action,
-                salt: 0,
-                crash_point: None,
-                keeps: Vec::new(),
-            };
-            (enabled && chance > 0).then_some(fault)
+            (enabled && chance > 0).then(|| Fault::timed(at, lasts, Target::All, action))
         };
         self.catalog.buggify_sites.iter().filter_map(enable).collect()
     }

@@ -7,7 +7,7 @@
 use super::{Expansion, rounded};
 use crate::Rng;
 use crate::profile::Range;
-use reprise_plan::{Fault, NodeId, Span, Target, Trigger};
+use reprise_plan::{Fault, FaultKind, NodeId, Span, Target, Trigger};
 
 /// The chances that a fault in an episode is of the last one's kind, strikes an earlier one's
 /// victim, and follows its end instead of its start.
@@ -53,32 +53,24 @@ impl Expansion<'_> {
                 _ => victim.clone(),
             };
 
-            let rule = &self.rules.faults[kind];
+            let rule = &self.rules.faults[&kind];
             let lasts = rounded(self.length(rule.lasts, &mut rng));
             let (target, action) = self.action(kind, rule, aimed_at, &mut rng);
             episode.push(EarlierFault { at, lasts, victim });
-            faults.push(Fault {
-                crash_point: None,
-                keeps: Vec::new(),
-                at,
-                on,
-                lasts,
-                target,
-                action,
-                salt: 1 + rng.below(9_999) as u32,
-            });
+            let salt = 1 + rng.below(9_999) as u32;
+            faults.push(Fault { on, salt, ..Fault::timed(at, lasts, target, action) });
         }
         faults
     }
 
     /// One entry for each fault that this seed will have.
-    fn kinds(&self) -> Vec<&str> {
-        let used = self.rules.faults.iter().filter(|(kind, rule)| self.uses(kind, rule.percent));
-        used.flat_map(|(kind, rule)| {
-            let mut rng = self.rng("count", kind);
+    fn kinds(&self) -> Vec<FaultKind> {
+        let used = self.rules.faults.iter().filter(|(kind, rule)| self.uses(**kind, rule.percent));
+        used.flat_map(|(&kind, rule)| {
+            let mut rng = self.rng("count", kind.name());
             let every = rule.every.log_uniform(&mut rng).as_micros();
             let count = (self.rules.duration.as_micros() + rng.below(every)) / every;
-            std::iter::repeat_n(kind.as_str(), count as usize)
+            std::iter::repeat_n(kind, count as usize)
         })
         .collect()
     }

@@ -30,9 +30,9 @@ pub(super) fn repair(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Resul
 fn allows(rules: &Rules, fault: &Fault) -> bool {
     let kind = fault.action.kind();
     match (&rules.only_faults, &fault.action) {
-        (Some(kinds), _) => kinds.iter().any(|only| only == kind),
+        (Some(kinds), _) => kinds.contains(&kind),
         (None, Action::Buggify { .. }) => rules.buggify.percent > 0,
-        (None, _) => rules.faults.get(kind).is_some_and(|rule| rule.percent > 0),
+        (None, _) => rules.faults.get(&kind).is_some_and(|rule| rule.percent > 0),
     }
 }
 

@@ -5,7 +5,7 @@ use crate::validate::{
     MAX_ARRIVALS, MAX_CLIENTS, MAX_DRIFT, MAX_KEY_SKEW, MAX_KEYS, MAX_RATE, MAX_SPAN,
     MAX_VALUE_BYTES, named, one_of, reporting, setting, site, within,
 };
-use reprise_plan::{Action, Catalog, Chance, PlanError, Span};
+use reprise_plan::{Catalog, Chance, FaultKind, PlanError, Span};
 use std::fmt::Display;
 
 /// The most faults of one kind, or bursts, in a seed.
@@ -57,10 +57,7 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
         percent(format_args!("settings.{name}.percent"), rule.percent.unwrap_or(100))?;
     }
     buggify(rules, catalog)?;
-    for (index, kind) in rules.only_faults.iter().flatten().enumerate() {
-        one_of(format_args!("only_faults[{index}]"), kind, Action::KINDS.into_iter())?;
-    }
-    rules.faults.iter().try_for_each(|(kind, rule)| fault(kind, rule, rules.duration))
+    rules.faults.iter().try_for_each(|(&kind, rule)| fault(kind, rule, rules.duration))
 }
 
 fn workload(rules: &Rules, catalog: &Catalog) -> Checked {
@@ -119,12 +116,12 @@ fn buggify(rules: &Rules, catalog: &Catalog) -> Checked {
     })
 }
 
-fn fault(kind: &str, rule: &FaultRule, duration: Span) -> Checked {
+fn fault(kind: FaultKind, rule: &FaultRule, duration: Span) -> Checked {
     percent(format_args!("faults.{kind}.percent"), rule.percent)?;
     let shortest = (duration / MAX_COUNT.into()).max(Span::micros(1));
     rule.every.check(format_args!("faults.{kind}.every"), shortest, MAX_SPAN)?;
     span(format_args!("faults.{kind}.lasts"), rule.lasts)?;
     span(format_args!("faults.{kind}.by"), rule.by)?;
-    let most = if kind == "clock_drift" { MAX_DRIFT as u32 } else { Chance::CERTAIN.0 };
+    let most = if kind == FaultKind::ClockDrift { MAX_DRIFT as u32 } else { Chance::CERTAIN.0 };
     rule.per_million.check(format_args!("faults.{kind}.per_million"), 0, most)
 }

@@ -7,7 +7,7 @@ mod range;
 pub(crate) use range::Range;
 
 use crate::{System, catalog};
-use reprise_plan::{PlanError, Reporting, Span};
+use reprise_plan::{FaultKind, PlanError, Reporting, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ impl Profile {
 pub(crate) struct Rules {
     pub duration: Span,
     pub calm: Span,
-    pub only_faults: Option<Vec<String>>,
+    pub only_faults: Option<Vec<FaultKind>>,
     #[serde(default)]
     pub report: Reporting,
     pub workload: WorkloadRules,
@@ -55,7 +55,7 @@ pub(crate) struct Rules {
     pub guided: GuidedRules,
     pub settings: BTreeMap<String, SettingRule>,
     pub buggify: BuggifyRules,
-    pub faults: BTreeMap<String, FaultRule>,
+    pub faults: BTreeMap<FaultKind, FaultRule>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

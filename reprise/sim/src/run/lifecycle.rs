@@ -108,7 +108,7 @@ impl Simulation<'_, '_> {
             self.world.took_effect(index, || what);
         }
         if power == Power::Running {
-            self.world.recorder.note(|| Effect::Down(action.kind().replace('_', " ")));
+            self.world.recorder.note(|| Effect::Down(action.kind().name().replace('_', " ")));
         }
         if self.world.machine(node).power == Power::Idle {
             self.world.reset_connections(node);

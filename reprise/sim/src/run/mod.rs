@@ -165,7 +165,7 @@ impl Simulation<'_, '_> {
             }
             Due::Remember { fault } => self.remember_disks(fault),
             Due::Arm { fault } => self.world.arm(fault),
-            Due::FiredFault { fault } => self.strike(fault, queued.cause),
+            Due::Fire { fault } => self.strike(fault, queued.cause),
             Due::Land { fault, node } if self.world.stop_waiting(fault, node) => {
                 self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
                 self.world.land(fault, node);
@@ -213,7 +213,13 @@ impl Simulation<'_, '_> {
     }
 
     fn begin_fault(&mut self, actor: Actor, fault: usize, cause: Option<u64>) {
-        self.begin(actor, EventKind::Fault, self.world.faults[fault].fault.action.kind(), 0, cause);
+        self.begin(
+            actor,
+            EventKind::Fault,
+            self.world.faults[fault].fault.action.kind().name(),
+            0,
+            cause,
+        );
         self.world.sample_soon();
     }
 

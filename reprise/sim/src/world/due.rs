@@ -18,7 +18,7 @@ pub(crate) enum Due {
     Arm {
         fault: usize,
     },
-    FiredFault {
+    Fire {
         fault: usize,
     },
     /// A fault stops waiting for a chance to land inside a handler.
@@ -119,9 +119,7 @@ impl Due {
             Due::Departure(node, _) => (1, node.0.into()),
             Due::Kill { node, .. } | Due::Damage { node, .. } => (2, node.0.into()),
             Due::Lift { .. } => (3, 0),
-            Due::Remember { .. } | Due::Arm { .. } | Due::FiredFault { .. } | Due::Land { .. } => {
-                (4, 0)
-            }
+            Due::Remember { .. } | Due::Arm { .. } | Due::Fire { .. } | Due::Land { .. } => (4, 0),
             Due::AdjustClocks(node) => (5, node.0.into()),
             Due::Calm => (6, 0),
             Due::Boot(node) => (7, node.0.into()),

@@ -8,7 +8,7 @@ use crate::digest::hash_bytes;
 use crate::disk::FileSystem;
 use crate::luck::{Purpose, mix};
 use reprise_host::NodeId;
-use reprise_plan::{Action, Catalog, Effect, Fault, FaultEffect, Span};
+use reprise_plan::{Action, Catalog, Effect, Fault, FaultEffect, FaultKind, Span};
 
 pub(crate) struct FaultState<'a> {
     pub fault: &'a Fault,
@@ -40,7 +40,7 @@ impl<'a> FaultState<'a> {
             Action::Buggify { site, .. } => {
                 (format!("buggify:{site}"), Some(site_number(&catalog.buggify_sites, site)))
             }
-            action => (action.kind().into(), None),
+            action => (action.kind().name().into(), None),
         };
         let family = if kills_in_place(&fault.action) { "crash" } else { &kind };
         let message_kind = fault.action.pick().and_then(|pick| {
@@ -98,7 +98,7 @@ impl World<'_> {
             }
             let due = match fault.on {
                 Some(_) => Due::Arm { fault: index },
-                None => Due::FiredFault { fault: index },
+                None => Due::Fire { fault: index },
             };
             self.schedule(fault.at.as_micros(), due);
         }
@@ -267,7 +267,14 @@ impl World<'_> {
                 self.begin_preempting(index, node)
             }
             Action::Buggify { .. } => self.sites.enable(site, node, index),
-            _ => {}
+            // These act on links, which `apply_to_links` has dealt with.
+            Action::Partition { clients: false, .. }
+            | Action::Loss(_)
+            | Action::Duplicate(_)
+            | Action::Reorder { .. }
+            | Action::Corrupt(_)
+            | Action::Clog(_)
+            | Action::Swizzle => {}
         }
     }
 
@@ -337,20 +344,14 @@ impl World<'_> {
 
 /// Whether an action holds from its strike until a [`Due::Lift`].
 fn lasts_a_while(action: &Action) -> bool {
-    action.pick().is_some()
-        || matches!(
-            action,
-            Action::Partition { .. }
-                | Action::Swizzle
-                | Action::DiskStall
-                | Action::DiskSlow { .. }
-                | Action::JobStall
-                | Action::Preempt { .. }
-                | Action::ThreadStall { .. }
-                | Action::DiskFull
-                | Action::ClockOffset { .. }
-                | Action::ClockDrift { .. }
-                | Action::ClockBreak { .. }
-                | Action::Buggify { .. }
-        )
+    use FaultKind::*;
+    match action.kind() {
+        Partition | Loss | Duplicate | Reorder | Corrupt | Clog | Swizzle | DiskStall
+        | DiskSlow | JobStall | Preempt | ThreadStall | DiskFull | ClockOffset | ClockDrift
+        | ClockBreak | Buggify => true,
+        // A kill or a pause schedules its own end, since it may take effect after it has fired.
+        Crash | PowerLoss | Pause | Suspend | Upgrade | Downgrade | Wipe | Rollback => false,
+        Terminate | BreakConnections | SyncFailure | ReadError | WriteError | BitRot
+        | MisdirectedWrite => false,
+    }
 }

@@ -51,7 +51,7 @@ impl World<'_> {
             let delay = faults[fault].on.as_ref().map_or(0, |on| on.delay.as_micros());
             if self.now + delay < self.calm_at {
                 self.faults[fault].prober = Some(node);
-                self.schedule(self.now + delay, Due::FiredFault { fault });
+                self.schedule(self.now + delay, Due::Fire { fault });
             }
         }
     }

@@ -203,11 +203,11 @@ impl World<'_> {
             if local_time + delay == self.now && !mentions_role(fault) {
                 self.strike(index, &|_| NodeSet::default());
             } else {
-                self.schedule(local_time + delay, Due::FiredFault { fault: index });
+                self.schedule(local_time + delay, Due::Fire { fault: index });
             }
         }
         if countdown.on_expiry == OnExpiry::Kills {
-            self.mark_dying(node, || fault.action.kind().replace('_', " "));
+            self.mark_dying(node, || fault.action.kind().name().replace('_', " "));
             self.schedule(local_time, Due::Kill { node, fault: Some(index) });
         } else if countdown.on_expiry == OnExpiry::Freezes
             && let Some(until) = self.freeze(index, node, local_time)

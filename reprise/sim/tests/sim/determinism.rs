@@ -1,7 +1,7 @@
 use crate::lab::{Lab, Story, ms, one_fault, plan, tell};
 use crate::ticker::Ticker;
 use reprise::{Profile, expand};
-use reprise_plan::{Action, Actor, Burst, EventKind, LuckChange, Plan, Seed, Span};
+use reprise_plan::{Actor, Burst, EventKind, FaultKind, LuckChange, Plan, Seed, Span};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ fn under_a_storm_of_every_fault_runs_repeat_and_every_kind_takes_effect() {
     let mut profile = String::from(
         "duration = \"6s\"\nbursts.count = 1\naim.episode_gap = [\"1ms\", \"100ms\"]\n",
     );
-    for kind in Action::KINDS.into_iter().filter(|&kind| kind != "buggify") {
+    for kind in FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify) {
         profile += &format!("faults.{kind}.every = \"3s\"\n");
     }
     let profile = Profile::parse::<Lab<Ticker>>(&profile).unwrap();
@@ -37,7 +37,7 @@ fn under_a_storm_of_every_fault_runs_repeat_and_every_kind_takes_effect() {
         );
     }
     assert_eq!(hashes.len(), 60);
-    assert_eq!(effective.len(), Action::KINDS.len(), "{effective:?}");
+    assert_eq!(effective.len(), FaultKind::ALL.len(), "{effective:?}");
 }
 
 /// When things happened to node 1 after `since`, and what it drew.

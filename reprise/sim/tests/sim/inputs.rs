@@ -1,7 +1,7 @@
 use crate::lab::{Lab, plan};
 use crate::ticker::Ticker;
 use reprise::{Profile, expand, run};
-use reprise_plan::{Action, Plan, Seed, Span};
+use reprise_plan::{Action, FaultKind, Plan, Seed, Span};
 use serde_json::{Value, json};
 
 type Toy = Lab<Ticker>;
@@ -109,7 +109,7 @@ fn each_seed_leaves_some_kinds_of_fault_out_and_each_kind_is_in_some_seeds() {
     let profile = Profile::parse::<Toy>("duration = \"600s\"").unwrap();
     let plans: Vec<Plan> = (0..200).map(|seed| expand::<Toy>(&profile, Seed(seed))).collect();
     let has = |plan: &Plan, kind| plan.faults.iter().any(|fault| fault.action.kind() == kind);
-    for kind in Action::KINDS {
+    for &kind in FaultKind::ALL {
         let seeds = plans.iter().filter(|plan| has(plan, kind)).count();
         assert!((20..195).contains(&seeds), "{kind} is in {seeds} seeds");
     }
@@ -120,7 +120,7 @@ fn each_seed_leaves_some_kinds_of_fault_out_and_each_kind_is_in_some_seeds() {
 fn profiles_at_the_limits_give_plans_that_run() {
     let extremes = |lasts: &str| {
         let mut text = String::from("duration = \"2s\"\ncalm = \"0s\"\nbursts.count = 0\n");
-        for kind in Action::KINDS.into_iter().filter(|&kind| kind != "buggify") {
+        for kind in FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify) {
             text += &format!("faults.{kind}.every = \"2s\"\n");
         }
         for kind in ["crash", "pause", "suspend", "duplicate", "swizzle", "clock_drift"] {

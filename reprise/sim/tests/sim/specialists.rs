@@ -107,6 +107,6 @@ fn every_specialist_makes_plans_of_its_own_from_the_faults_that_the_profile_allo
         let plans = plans_of(specialist);
         assert!(plans != random, "{specialist} had nothing to work on");
         let mut faults = plans.iter().flat_map(|plan| &plan.faults);
-        assert!(faults.all(|fault| allowed.contains(&fault.action.kind())), "{specialist}");
+        assert!(faults.all(|fault| allowed.contains(&fault.action.kind().name())), "{specialist}");
     }
 }

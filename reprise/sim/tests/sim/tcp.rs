@@ -2,7 +2,7 @@ use crate::lab::{Lab, Story, Toy, ms, one_fault, plan, tell};
 use crate::say;
 use reprise::{Profile, expand};
 use reprise_host::{ConnId, Event, Host, Node, NodeId, SocketError, SocketId, Span, TimerId};
-use reprise_plan::{Action, Seed};
+use reprise_plan::{FaultKind, Seed};
 use serde_json::json;
 use std::collections::BTreeMap;
 
@@ -242,7 +242,7 @@ impl Node for Ring {
 #[test]
 fn under_a_storm_of_every_fault_streams_stay_intact_and_flow_again() {
     let mut profile = String::from("duration = \"5s\"\ncalm = \"6s\"\nbursts.count = 0\n");
-    for kind in Action::KINDS.into_iter().filter(|&kind| kind != "buggify") {
+    for kind in FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify) {
         profile += &format!("faults.{kind}.every = \"3s\"\n");
     }
     let profile = Profile::parse::<Lab<Ring>>(&profile).unwrap();

@@ -90,7 +90,7 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
     notes.extend(difference(track));
     FaultReport {
         name: fault_name(index),
-        kind: fault.action.kind(),
+        kind: fault.action.kind().name(),
         at,
         event: track.began.map(|(event, _)| event),
         until,

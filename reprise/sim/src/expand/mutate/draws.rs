@@ -3,7 +3,9 @@
 use super::{Moment, Mutator, is_event};
 use crate::expand::rounded;
 use crate::profile::{FaultRule, Range};
-use reprise_plan::{Action, Burst, Chance, CrashPoint, Fault, NodeId, Span, Target, Trigger};
+use reprise_plan::{
+    Action, Burst, Chance, CrashPoint, Fault, FaultKind, NodeId, Span, Target, Trigger,
+};
 
 impl<'a> Mutator<'a> {
     /// A time between these hundredths of the reaction time.
@@ -34,21 +36,12 @@ impl<'a> Mutator<'a> {
         target: Target,
         mut action: Action,
     ) {
-        if let Some(rule) = self.swarm.rules.faults.get(action.kind()) {
+        if let Some(rule) = self.swarm.rules.faults.get(&action.kind()) {
             lasts = rule.lasts.clamp(lasts);
             conform(&mut action, rule);
         }
         let salt = self.salt();
-        self.plan.faults.push(Fault {
-            at,
-            on,
-            lasts,
-            target,
-            action,
-            salt,
-            crash_point: None,
-            keeps: Vec::new(),
-        });
+        self.plan.faults.push(Fault { on, salt, ..Fault::timed(at, lasts, target, action) });
     }
 
     /// Adds a crash or a power loss that strikes at an exact point.
@@ -67,7 +60,7 @@ impl<'a> Mutator<'a> {
     pub fn hand_over(&mut self, since: Span, at: Span, end: Span) {
         for fault in self.plan.faults.iter_mut().filter(|it| is_event(it) && it.on.is_none()) {
             if fault.at < at && since < fault.at + fault.lasts && self.rng.percent(72) {
-                let rule = &self.swarm.rules.faults[fault.action.kind()];
+                let rule = &self.swarm.rules.faults[&fault.action.kind()];
                 fault.lasts = rule.lasts.clamp(end - fault.at);
             }
         }
@@ -154,17 +147,19 @@ impl<'a> Mutator<'a> {
     }
 
     /// One of these kinds, if any may be used. A kind that is listed twice is twice as likely.
-    pub fn one_of(&mut self, kinds: &[&'static str]) -> Option<&'static str> {
+    pub fn one_of(&mut self, kinds: &[FaultKind]) -> Option<FaultKind> {
         let usable: Vec<_> = kinds.iter().filter(|kind| self.kinds.contains(kind)).collect();
         self.rng.pick(&usable).map(|&&kind| kind)
     }
 
     /// An action of one of these kinds, in the form that strikes just its target.
-    pub fn plain(&mut self, kinds: &[&'static str]) -> Option<Action> {
+    pub fn plain(&mut self, kinds: &[FaultKind]) -> Option<Action> {
         Some(match self.one_of(kinds)? {
-            "partition" => Action::Partition { from: None, one_way: false, clients: false },
+            FaultKind::Partition => {
+                Action::Partition { from: None, one_way: false, clients: false }
+            }
             kind => {
-                let rule = &self.swarm.rules.faults[kind];
+                let rule = &self.swarm.rules.faults[&kind];
                 self.swarm.action(kind, rule, Target::All, &mut self.rng).1
             }
         })
@@ -187,10 +182,10 @@ impl<'a> Mutator<'a> {
             && let Some(action) = self.buggify()
         {
             let target = if self.rng.percent(50) { Target::All } else { victims };
-            return Some((self.lasts("buggify"), target, action));
+            return Some((self.lasts(FaultKind::Buggify), target, action));
         }
         let rules = &self.swarm.rules.faults;
-        let weigh = |&kind: &&'a str| Some((kind, self.weight(kind, rules.get(kind)?)));
+        let weigh = |&kind: &FaultKind| Some((kind, self.weight(kind, rules.get(&kind)?)));
         let weights: Vec<_> = self.kinds.iter().filter_map(weigh).collect();
         let mut ticket = self.rng.below(weights.iter().map(|(_, weight)| weight).sum());
         let (kind, _) = weights.into_iter().find(|&(_, weight)| {
@@ -198,20 +193,20 @@ impl<'a> Mutator<'a> {
             ticket = rest.unwrap_or(0);
             rest.is_none()
         })?;
-        let (target, action) = self.swarm.action(kind, &rules[kind], victims, &mut self.rng);
+        let (target, action) = self.swarm.action(kind, &rules[&kind], victims, &mut self.rng);
         Some((self.lasts(kind), target, action))
     }
 
     /// Rare kinds come nearer the common ones than in a seed, and each plan has its favourites.
-    fn weight(&self, kind: &str, rule: &FaultRule) -> u64 {
+    fn weight(&self, kind: FaultKind, rule: &FaultRule) -> u64 {
         let seeds = u64::from(rule.percent.max(1));
         let usual = seeds * 100_000_000_000 / rule.every.high.as_micros().max(1);
-        let mut rng = self.swarm.rng("favour", kind);
+        let mut rng = self.swarm.rng("favour", kind.name());
         if rng.percent(30) { 1 } else { (usual.isqrt() + 1) * (100 << rng.below(4)) }
     }
 
-    pub fn lasts(&mut self, kind: &str) -> Span {
-        let Some(rule) = self.swarm.rules.faults.get(kind) else {
+    pub fn lasts(&mut self, kind: FaultKind) -> Span {
+        let Some(rule) = self.swarm.rules.faults.get(&kind) else {
             return self.reaction_times(10, 400);
         };
         let range = Range { high: rule.lasts.clamp(self.reaction_time() * 4), ..rule.lasts };
@@ -220,7 +215,8 @@ impl<'a> Mutator<'a> {
 
     pub fn buggify(&mut self) -> Option<Action> {
         let (rules, sites) = (&self.swarm.rules.buggify, &self.swarm.catalog.buggify_sites);
-        let site = self.rng.pick(sites).filter(|_| self.kinds.contains(&"buggify"))?.name.clone();
+        let site =
+            self.rng.pick(sites).filter(|_| self.kinds.contains(&FaultKind::Buggify))?.name.clone();
         let chances = rules.sites.get(&site).unwrap_or(&rules.per_million);
         let chance = chances.often_high(60, &mut self.rng);
         (chance > 0).then_some(Action::Buggify { site, per_million: Chance(chance) })

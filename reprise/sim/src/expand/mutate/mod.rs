@@ -14,7 +14,7 @@ use crate::profile::{Range, Rules};
 use crate::validate::MIN_DIRECTED_INTERVAL;
 use crate::{Condition, Rng};
 use reprise_plan::{
-    Action, Catalog, Fault, NodeId, Plan, ReadAfterWrite, Seed, Span, Target, Workload,
+    Action, Catalog, Fault, FaultKind, NodeId, Plan, ReadAfterWrite, Seed, Span, Target, Workload,
 };
 
 /// The most nodes that a system may have.
@@ -54,7 +54,7 @@ impl Moment {
 pub(crate) struct Mutator<'a> {
     swarm: Expansion<'a>,
     /// The kinds of fault that it may use.
-    kinds: Vec<&'a str>,
+    kinds: Vec<FaultKind>,
     pub rng: Rng,
     pub plan: Plan,
 }
@@ -68,8 +68,8 @@ impl<'a> Mutator<'a> {
     /// Starts from `parent`, or from new settings, a new workload and no faults.
     pub fn new(rules: &'a Rules, catalog: &'a Catalog, seed: Seed, parent: Option<&Plan>) -> Self {
         let swarm = Expansion { rules, catalog, seed };
-        let allowed = |kind: &str, percent| match &rules.only_faults {
-            Some(kinds) => kinds.iter().any(|only| only == kind),
+        let allowed = |kind: FaultKind, percent| match &rules.only_faults {
+            Some(kinds) => kinds.contains(&kind),
             None => percent > 0,
         };
         let kinds = swarm.kinds_where(allowed);
@@ -178,9 +178,9 @@ impl<'a> Expansion<'a> {
     }
 
     /// The kinds of fault, buggify among them, that pass a test of name and share of seeds.
-    fn kinds_where(&self, test: impl Fn(&str, u32) -> bool) -> Vec<&'a str> {
-        let shares = self.rules.faults.iter().map(|(kind, rule)| (kind.as_str(), rule.percent));
-        let shares = shares.chain([("buggify", self.rules.buggify.percent)]);
+    fn kinds_where(&self, test: impl Fn(FaultKind, u32) -> bool) -> Vec<FaultKind> {
+        let shares = self.rules.faults.iter().map(|(&kind, rule)| (kind, rule.percent));
+        let shares = shares.chain([(FaultKind::Buggify, self.rules.buggify.percent)]);
         shares.filter(|&(kind, percent)| test(kind, percent)).map(|(kind, _)| kind).collect()
     }
 

@@ -33,7 +33,7 @@ impl Mutator<'_> {
         let late = self.plan.faults.len().saturating_sub(self.rng.log_uniform(1, 6) as usize);
         let (shift, salt) = (self.reaction_times(0, 10), self.salt());
         let Some(fault) = self.plan.faults.get_mut(late) else { return };
-        match (self.swarm.rules.faults.get(fault.action.kind()), self.rng.below(3)) {
+        match (self.swarm.rules.faults.get(&fault.action.kind()), self.rng.below(3)) {
             (Some(rule), 0) => fault.lasts = rule.lasts.clamp(fault.lasts + shift),
             (Some(rule), 1) => fault.lasts = rule.lasts.clamp(fault.lasts.saturating_sub(shift)),
             _ => fault.salt = salt,

@@ -3,7 +3,7 @@
 
 use super::{Moment, Mutator, is_event};
 use crate::expand::rounded;
-use reprise_plan::{Action, Chance, Fault, NodeId, Pick, Span, Target};
+use reprise_plan::{Action, Chance, Fault, FaultKind, NodeId, Pick, Span, Target};
 
 /// Each pattern is tried in turn with its chance. What is left over makes an episode.
 const DELAYED_MESSAGES_PERCENT: u32 = 25;
@@ -54,13 +54,25 @@ impl Mutator<'_> {
             let away = self.victims(moment, 35);
             let everyone = (0..self.swarm.catalog.nodes).map(NodeId);
             let mut rest: Vec<_> = everyone.filter(|node| !away.contains(node)).collect();
-            let absences = ["partition", "partition", "crash", "power_loss", "pause"];
+            let absences = [
+                FaultKind::Partition,
+                FaultKind::Partition,
+                FaultKind::Crash,
+                FaultKind::PowerLoss,
+                FaultKind::Pause,
+            ];
             if let Some(action) = self.plain(&absences) {
                 let lasts = if self.rng.percent(25) { lasts * 3 } else { lasts };
                 self.add(at, lasts, Target::Nodes(away), action);
             }
             self.rng.shuffle(&mut rest);
-            let restarts = ["crash", "power_loss", "wipe", "rollback", "rollback"];
+            let restarts = [
+                FaultKind::Crash,
+                FaultKind::PowerLoss,
+                FaultKind::Wipe,
+                FaultKind::Rollback,
+                FaultKind::Rollback,
+            ];
             while self.rng.percent(52)
                 && let Some((node, mut action)) = rest.pop().zip(self.plain(&restarts))
             {
@@ -91,7 +103,13 @@ impl Mutator<'_> {
 
         let mut latest = moment.at;
         for _ in 0..self.rng.log_uniform(1, 3) {
-            let kinds = ["crash", "crash", "power_loss", "pause", "partition"];
+            let kinds = [
+                FaultKind::Crash,
+                FaultKind::Crash,
+                FaultKind::PowerLoss,
+                FaultKind::Pause,
+                FaultKind::Partition,
+            ];
             let Some(action) = self.plain(&kinds) else { break };
             let target = if self.rng.percent(60) { node.clone() } else { self.target(moment) };
             let at = at + self.share_of(lasts, 5, 95);
@@ -105,10 +123,17 @@ impl Mutator<'_> {
 
     pub fn on_messages(&mut self, pick: Pick) -> Option<Action> {
         Some(
-            match self.one_of(&["clog", "duplicate", "loss", "reorder", "reorder", "reorder"])? {
-                "clog" => Action::Clog(pick),
-                "duplicate" => Action::Duplicate(pick),
-                "loss" => Action::Loss(pick),
+            match self.one_of(&[
+                FaultKind::Clog,
+                FaultKind::Duplicate,
+                FaultKind::Loss,
+                FaultKind::Reorder,
+                FaultKind::Reorder,
+                FaultKind::Reorder,
+            ])? {
+                FaultKind::Clog => Action::Clog(pick),
+                FaultKind::Duplicate => Action::Duplicate(pick),
+                FaultKind::Loss => Action::Loss(pick),
                 _ => Action::Reorder { pick, by: self.reaction_times(5, 200) },
             },
         )

@@ -5,15 +5,22 @@
 //! the minority what it missed. For the same reason, a node that is frozen is cut off as well.
 
 use super::{Moment, Mutator};
-use reprise_plan::{Action, NodeId, Span, Target};
+use reprise_plan::{Action, FaultKind, NodeId, Span, Target};
 
-const RESTARTS: [&str; 7] =
-    ["crash", "power_loss", "wipe", "wipe", "rollback", "rollback", "rollback"];
+const RESTARTS: [FaultKind; 7] = [
+    FaultKind::Crash,
+    FaultKind::PowerLoss,
+    FaultKind::Wipe,
+    FaultKind::Wipe,
+    FaultKind::Rollback,
+    FaultKind::Rollback,
+    FaultKind::Rollback,
+];
 const CUT: Action = Action::Partition { from: None, one_way: false, clients: false };
 
 impl Mutator<'_> {
     pub fn can_shift_quorum(&self) -> bool {
-        self.swarm.catalog.nodes >= 3 && self.kinds.contains(&"partition")
+        self.swarm.catalog.nodes >= 3 && self.kinds.contains(&FaultKind::Partition)
     }
 
     /// Returns when the last crossing is.
@@ -28,7 +35,7 @@ impl Mutator<'_> {
         self.hand_over(at, at, at);
         let mut apart = (nodes.len() - 1) / 2;
         let mut lasts = self.cut_off(&nodes[..apart], at);
-        let freezes = ["pause", "suspend", "suspend"];
+        let freezes = [FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend];
         if let Some(action) = self.plain(&freezes).filter(|_| self.rng.percent(60)) {
             // It wakes on the new side of the partition, and carries on with what it was doing.
             let lasts = lasts + self.reaction_times(1, 25);
@@ -66,7 +73,7 @@ impl Mutator<'_> {
     pub fn cut_off(&mut self, nodes: &[NodeId], at: Span) -> Span {
         let mut nodes = nodes.to_vec();
         nodes.sort();
-        let lasts = self.swarm.rules.faults[CUT.kind()].lasts.clamp(self.reaction_times(40, 150));
+        let lasts = self.swarm.rules.faults[&CUT.kind()].lasts.clamp(self.reaction_times(40, 150));
         self.add(at, lasts, Target::Nodes(nodes), CUT);
         self.add_load(at, 1);
         lasts

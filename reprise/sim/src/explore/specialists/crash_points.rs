@@ -7,7 +7,7 @@ use super::Context;
 use crate::expand::Moment;
 use crate::explore::features::Detail;
 use crate::profile::Signal;
-use reprise_plan::{Action, CrashPoint, Fate, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Plan, Span, Target};
 
 /// Up to so many unsynced changes, every subset is tried.
 const SMALL: usize = 3;
@@ -36,8 +36,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 
     // A process that is only killed leaves its changes in the cache, for a later cut to lose.
     let action = mutator.plain(match listed {
-        Some(_) => &["power_loss"],
-        None => &["power_loss", "power_loss", "power_loss", "crash", "sync_failure"],
+        Some(_) => &[FaultKind::PowerLoss],
+        None => &[FaultKind::PowerLoss, FaultKind::PowerLoss, FaultKind::PowerLoss, FaultKind::Crash, FaultKind::SyncFailure],
     })?;
     let target = match mutator.rng.percent(EVERY_NODE_PERCENT) {
         true => Target::All,

@@ -5,7 +5,7 @@
 use super::Context;
 use crate::expand::{Moment, Mutator};
 use crate::profile::Signal;
-use reprise_plan::{Action, CrashPoint, Fate, NodeId, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, CrashPoint, Fate, NodeId, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let is_after_write = context.rng.percent(35);
@@ -33,7 +33,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 /// Holds up or fails a sync, or kills a process before one. A node that then relies on what is only
 /// in its cache makes promises that a power loss will break. Returns how long it is given for that.
 fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
-    let action = mutator.plain(&["disk_stall", "disk_stall", "sync_failure", "crash"])?;
+    let action = mutator.plain(&[FaultKind::DiskStall, FaultKind::DiskStall, FaultKind::SyncFailure, FaultKind::Crash])?;
     let target = match mutator.rng.percent(40) {
         true => Target::Nodes(vec![moment.node]),
         false => Target::All,
@@ -49,7 +49,7 @@ fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<
 /// Cuts the power of every node or of a majority, and drops all that they had not synced. A minority
 /// may stay away afterwards or lose its disks, so that the rest must recover without it.
 fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
-    let action = mutator.plain(&["power_loss"])?;
+    let action = mutator.plain(&[FaultKind::PowerLoss])?;
     let (away, rest) = minority_without(mutator, moment.node);
     mutator.hand_over(moment.at, moment.at, moment.at);
     let target = if mutator.rng.percent(60) { Target::All } else { Target::Nodes(rest) };
@@ -58,7 +58,7 @@ fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
         CrashPoint { unsynced: vec![Fate::Dropped], ..CrashPoint::default() },
     );
     mutator.add_at_crash_point((moment.at, down_for), target, action, point);
-    if let Some(wipe) = mutator.plain(&["wipe"]).filter(|_| mutator.rng.percent(25))
+    if let Some(wipe) = mutator.plain(&[FaultKind::Wipe]).filter(|_| mutator.rng.percent(25))
         && !away.is_empty()
     {
         mutator.add(moment.at, down_for, Target::Nodes(away), wipe);

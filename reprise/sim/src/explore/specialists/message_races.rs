@@ -7,7 +7,7 @@ use super::Context;
 use crate::expand::{Moment, Mutator};
 use crate::explore::features::Detail;
 use crate::profile::Signal;
-use reprise_plan::{Action, Chance, NodeId, Pick, Plan, Span, Target};
+use reprise_plan::{FaultKind, Action, Chance, NodeId, Pick, Plan, Span, Target};
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = match context.rng.percent(50) {
@@ -28,10 +28,10 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let changed_at = change_cluster(&mut mutator, &entry.moment, [from, to]);
     // The message should arrive just as the change is complete, while requests are still pending.
     let delay = changed_at.saturating_sub(sent_at) + mutator.reaction_times(0, 60);
-    let (lasts, action) = match mutator.one_of(&["clog", "clog", "reorder", "duplicate", "loss"])? {
-        "clog" => (delay, Action::Clog(pick)),
-        "reorder" => (mutator.reaction_times(0, 25), Action::Reorder { pick, by: delay * 2 }),
-        "duplicate" => (delay * 2, Action::Duplicate(pick)),
+    let (lasts, action) = match mutator.one_of(&[FaultKind::Clog, FaultKind::Clog, FaultKind::Reorder, FaultKind::Duplicate, FaultKind::Loss])? {
+        FaultKind::Clog => (delay, Action::Clog(pick)),
+        FaultKind::Reorder => (mutator.reaction_times(0, 25), Action::Reorder { pick, by: delay * 2 }),
+        FaultKind::Duplicate => (delay * 2, Action::Duplicate(pick)),
         _ => (delay, Action::Loss(pick)),
     };
     mutator.add(sent_at.max(mutator.plan.starts_at), lasts, senders, action);
@@ -43,7 +43,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 fn change_cluster(mutator: &mut Mutator<'_>, moment: &Moment, ends: [NodeId; 2]) -> Span {
     let mut at = moment.at;
     for _ in 0..mutator.rng.log_uniform(0, 3) {
-        let kinds = ["crash", "crash", "crash", "power_loss", "pause", "partition", "partition"];
+        let kinds = [FaultKind::Crash, FaultKind::Crash, FaultKind::Crash, FaultKind::PowerLoss, FaultKind::Pause, FaultKind::Partition, FaultKind::Partition];
         let Some(action) = mutator.plain(&kinds) else { break };
         let node = match mutator.rng.below(5) as usize {
             end @ 0..4 => ends[end % 2],

@@ -59,7 +59,7 @@ fn shift_a_late_fault(mutator: &mut Mutator<'_>) {
     };
     if moves_start {
         fault.at = shifted(fault.at);
-    } else if let Some(rule) = rules.faults.get(fault.action.kind()) {
+    } else if let Some(rule) = rules.faults.get(&fault.action.kind()) {
         fault.lasts = rule.lasts.clamp(shifted(fault.lasts));
     }
 }

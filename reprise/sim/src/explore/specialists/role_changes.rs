@@ -4,12 +4,12 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{Plan, Span, Target, Trigger};
+use reprise_plan::{FaultKind, Plan, Span, Target, Trigger};
 
 /// The share of plans that start from new settings and no other faults.
 const NEW_PLAN_PERCENT: u32 = 50;
-const KINDS: [&str; 7] =
-    ["partition", "partition", "partition", "crash", "crash", "power_loss", "pause"];
+const KINDS: [FaultKind; 7] =
+    [FaultKind::Partition, FaultKind::Partition, FaultKind::Partition, FaultKind::Crash, FaultKind::Crash, FaultKind::PowerLoss, FaultKind::Pause];
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = context.rare_feature()?;
@@ -66,7 +66,7 @@ fn take_away(
 ) -> Option<Span> {
     let (action, lasts) = (mutator.plain(&KINDS)?, mutator.reaction_times(25, 100));
     // What the node has already sent would otherwise still arrive.
-    if let Some(action) = mutator.plain(&["break_connections"]).filter(|_| mutator.rng.percent(50))
+    if let Some(action) = mutator.plain(&[FaultKind::BreakConnections]).filter(|_| mutator.rng.percent(50))
     {
         mutator.add_on(at, on.clone(), Span::ZERO, target.clone(), action);
     }

@@ -3,7 +3,7 @@
 
 use super::Context;
 use crate::expand::{Moment, Mutator};
-use reprise_plan::{Chance, NodeId, Pick, Plan, Span, Target, Trigger};
+use reprise_plan::{FaultKind, Chance, NodeId, Pick, Plan, Span, Target, Trigger};
 
 /// The share of plans in which the reader is cut off as a failover begins for some other reason.
 /// Its lease is then as fresh as it can be, where one that causes the failover has had time to expire.
@@ -47,7 +47,7 @@ fn cut_off_during_failover(
 
     let delay = if mutator.rng.percent(50) { Span::ZERO } else { mutator.reaction_times(0, 25) };
     let on = Trigger { role: Some(roles[rarest].clone()), delay, ..Trigger::default() };
-    let (away, lasts) = (mutator.plain(&["partition"])?, mutator.reaction_times(40, 100));
+    let (away, lasts) = (mutator.plain(&[FaultKind::Partition])?, mutator.reaction_times(40, 100));
     mutator.add_on(moment.at.min(mutator.plan.calm_at), Some(on), lasts, target, away);
     Some(mutator.close(moment.at + lasts / 2))
 }
@@ -65,7 +65,7 @@ fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) ->
         side.extend((!side.contains(&node)).then_some(node));
     }
     let lasts = mutator.reaction_times(60, 150);
-    let away = mutator.plain(&["partition"])?;
+    let away = mutator.plain(&[FaultKind::Partition])?;
     mutator.add(moment.at, lasts, Target::Nodes(side), away);
     while mutator.rng.percent(50) {
         mislead(&mut mutator, reader, &moment, lasts);
@@ -79,12 +79,12 @@ fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Sp
     let before = at.saturating_sub(mutator.reaction_times(0, 25));
     match mutator.rng.below(4) {
         0 => {
-            let Some(action) = mutator.plain(&["pause", "suspend", "suspend"]) else { return };
+            let Some(action) = mutator.plain(&[FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend]) else { return };
             let frozen_for = mutator.share_of(lasts, 30, 100);
             mutator.add(at, frozen_for, only_reader, action);
         }
         1 => {
-            let kinds = ["clock_offset", "clock_drift", "clock_break"];
+            let kinds = [FaultKind::ClockOffset, FaultKind::ClockDrift, FaultKind::ClockBreak];
             let Some(action) = mutator.plain(&kinds) else { return };
             let from =
                 if mutator.rng.percent(50) { before } else { at + mutator.share_of(lasts, 0, 50) };
@@ -100,7 +100,7 @@ fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Sp
         }
         _ => {
             // A node that restarts may forget what it had promised the reader.
-            let Some(action) = mutator.plain(&["crash", "power_loss"]) else { return };
+            let Some(action) = mutator.plain(&[FaultKind::Crash, FaultKind::PowerLoss]) else { return };
             let mut nodes = mutator.victims(moment, 50);
             nodes.retain(|&node| node != reader);
             let (after, down_for) = (mutator.reaction_times(0, 30), mutator.reaction_times(0, 5));

@@ -4,7 +4,7 @@
 
 use super::Context;
 use crate::expand::Mutator;
-use reprise_plan::{Action, Chance, Pick, Plan, Target};
+use reprise_plan::{FaultKind, Action, Chance, Pick, Plan, Target};
 
 const ROLE_CHANGES_PERCENT: u32 = 50;
 
@@ -19,7 +19,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     for _ in 0..mutator.rng.between(1, 3) {
         let action = bad_condition(&mut mutator, &context.catalog.message_kinds)?;
         // The profile limits how long one fault lasts, so several follow each other.
-        let longest = context.rules.faults[action.kind()].lasts.high.max(mutator.reaction_time());
+        let longest = context.rules.faults[&action.kind()].lasts.high.max(mutator.reaction_time());
         let mut at = from;
         while at < plan.calm_at {
             mutator.add(at, longest.min(plan.calm_at - at), Target::All, action.clone());
@@ -36,10 +36,10 @@ fn bad_condition(mutator: &mut Mutator<'_>, kinds: &[String]) -> Option<Action> 
     let per_million = Chance(mutator.rng.between(100_000, highest) as u32);
     let (pick, by) = (Pick { per_million, to: None, kind }, mutator.reaction_times(5, 100));
     Some(
-        match mutator.one_of(&["loss", "loss", "reorder", "reorder", "duplicate", "disk_slow"])? {
-            "loss" => Action::Loss(pick),
-            "reorder" => Action::Reorder { pick, by },
-            "duplicate" => Action::Duplicate(pick),
+        match mutator.one_of(&[FaultKind::Loss, FaultKind::Loss, FaultKind::Reorder, FaultKind::Reorder, FaultKind::Duplicate, FaultKind::DiskSlow])? {
+            FaultKind::Loss => Action::Loss(pick),
+            FaultKind::Reorder => Action::Reorder { pick, by },
+            FaultKind::Duplicate => Action::Duplicate(pick),
             _ => Action::DiskSlow { by: by / 3 },
         },
     )

@@ -1,0 +1,119 @@
+//! The kinds of fault: an [`Action`] without its parameters.
+//!
+//! To add a kind, add a variant to [`Action`] and a line to the list below. The compiler then
+//! points at each `match` that must handle it: drawing its parameters from a seed, validating it,
+//! applying it to a node, weakening it in the shrinker and describing it in explanations. Last,
+//! give it a line under `[faults]` in the simulator's `profile/defaults.toml`; a test checks that.
+
+use crate::{Action, serde_as_text};
+use std::cmp::Ordering;
+use std::fmt;
+
+macro_rules! fault_kinds {
+    ($($variant:ident = $name:literal,)*) => {
+        /// Which variant of [`Action`] a fault has.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        pub enum FaultKind {
+            $(
+                #[doc = concat!("[`Action::", stringify!($variant), "`].")]
+                $variant,
+            )*
+        }
+
+        impl FaultKind {
+            /// Every kind, in the order in which reports list them.
+            pub const ALL: &[FaultKind] = &[$(FaultKind::$variant,)*];
+
+            /// The name used in plans, profiles and reports. It also keys the fault's random
+            /// draws, so changing it changes what seeds mean.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(FaultKind::$variant => $name,)*
+                }
+            }
+        }
+
+        impl Action {
+            /// The action's kind.
+            pub fn kind(&self) -> FaultKind {
+                match self {
+                    $(Action::$variant { .. } => FaultKind::$variant,)*
+                }
+            }
+        }
+    };
+}
+
+fault_kinds! {
+    Crash = "crash",
+    PowerLoss = "power_loss",
+    Pause = "pause",
+    Suspend = "suspend",
+    Upgrade = "upgrade",
+    Downgrade = "downgrade",
+    Terminate = "terminate",
+    Preempt = "preempt",
+    ThreadStall = "thread_stall",
+    Partition = "partition",
+    Loss = "loss",
+    Duplicate = "duplicate",
+    Reorder = "reorder",
+    Corrupt = "corrupt",
+    Clog = "clog",
+    Swizzle = "swizzle",
+    BreakConnections = "break_connections",
+    DiskStall = "disk_stall",
+    DiskSlow = "disk_slow",
+    JobStall = "job_stall",
+    SyncFailure = "sync_failure",
+    ReadError = "read_error",
+    WriteError = "write_error",
+    DiskFull = "disk_full",
+    BitRot = "bit_rot",
+    MisdirectedWrite = "misdirected_write",
+    Wipe = "wipe",
+    Rollback = "rollback",
+    ClockOffset = "clock_offset",
+    ClockDrift = "clock_drift",
+    ClockBreak = "clock_break",
+    Buggify = "buggify",
+}
+
+/// Kinds sort by name, so reordering the list above does not change what a seed means.
+impl Ord for FaultKind {
+    fn cmp(&self, other: &FaultKind) -> Ordering {
+        self.name().cmp(other.name())
+    }
+}
+
+impl PartialOrd for FaultKind {
+    fn partial_cmp(&self, other: &FaultKind) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+/// Text that is not the name of a [`FaultKind`].
+#[derive(Debug, thiserror::Error)]
+#[error("`{0}` is unknown; use one of: {names}", names = all_names())]
+pub struct UnknownFaultKind(String);
+
+fn all_names() -> String {
+    FaultKind::ALL.iter().map(|kind| kind.name()).collect::<Vec<_>>().join(", ")
+}
+
+impl std::str::FromStr for FaultKind {
+    type Err = UnknownFaultKind;
+
+    fn from_str(name: &str) -> Result<FaultKind, UnknownFaultKind> {
+        let kind = FaultKind::ALL.iter().find(|kind| kind.name() == name);
+        kind.copied().ok_or_else(|| UnknownFaultKind(name.into()))
+    }
+}
+
+serde_as_text!(FaultKind);
