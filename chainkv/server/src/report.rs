@@ -12,7 +12,7 @@ const COLUMNS: [(&str, &str); 10] = [
     ("ROLE", "role"),
     ("VOTER", "voter"),
     ("BLANK", "blank"),
-    ("LOG ENDS AT", "rank"),
+    ("LOG ENDS AT", "last_position"),
     ("COMMITTED", "committed_index"),
     ("SYNC MS", "sync_ms"),
     ("BOOT ID", "boot_id"),

@@ -37,9 +37,9 @@ pub fn message(bytes: &[u8]) -> String {
         Message::ReadRefused { read, why } => {
             format!("read_refused {:?}/{}: {why}", read.boot, read.number)
         }
-        Message::Renew { epoch, round } => format!("probe in {epoch:?}, round {round}"),
+        Message::Renew { epoch, round } => format!("renew in {epoch:?}, round {round}"),
         Message::Renewed { epoch, round, wall } => {
-            format!("probed in {epoch:?}, round {round}, wall clock {}us", wall.0)
+            format!("renewed in {epoch:?}, round {round}, wall clock {}us", wall.0)
         }
         Message::Seal { epoch } => format!("seal for {epoch:?}"),
         Message::Sealed(state) => format!("sealed {}", status(&state)),
@@ -88,9 +88,7 @@ pub fn node(replica: &Replica) -> String {
     let status = replica.status();
     let fields = status.lines().filter_map(|line| line.split_once(':'));
     let fields = fields.filter(|(name, _)| !LEFT_OUT.contains(name));
-    // A story's reader need not know the protocol's words.
-    let plain = |name| if name == "rank" { "log_ends_at" } else { name };
-    fields.map(|(name, value)| format!("{}: {value}\n", plain(name))).collect()
+    fields.map(|(name, value)| format!("{name}: {value}\n")).collect()
 }
 
 /// Commands or replies. A connection's bytes are split anywhere, so there may be fragments.

@@ -61,6 +61,17 @@ impl ChainKv {
 impl System for ChainKv {
     type Node = Replica;
 
+    const RENAMED: &'static [(&'static str, &'static str)] = &[
+        ("outsider", "non_member"),
+        ("probe", "renew"),
+        ("probed", "renewed"),
+        ("confirm.log_outranks", "confirm.log_is_ahead"),
+        ("copy.level", "copy.finished"),
+        ("probe.from_another_epoch", "member.renewal_from_another_epoch"),
+        ("probe.repeated", "member.renewal_repeated"),
+        ("snapshot.loan_ended", "snapshot.log_too_short"),
+    ];
+
     fn spec() -> Spec {
         let small = |name| SMALL_DEFAULTS.into_iter().find(|&(known, _)| known == name);
         let settings = Settings::ALL.iter().map(|info| Setting {

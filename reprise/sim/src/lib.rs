@@ -39,6 +39,7 @@ mod kit;
 pub mod linearizability;
 mod luck;
 mod profile;
+mod renamed;
 mod run;
 mod settings;
 mod validate;

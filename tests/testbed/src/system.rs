@@ -72,6 +72,9 @@ impl Testbed {
 impl System for Testbed {
     type Node = Dispenser;
 
+    const RENAMED: &'static [(&'static str, &'static str)] =
+        &[("mishap_needs_restart", "defect_needs_restart")];
+
     fn spec() -> Spec {
         let switch = |name: &str| Setting { name: name.into(), default: 0, min: 0, max: 1 };
         Spec {

@@ -106,7 +106,7 @@ impl Metrics {
         if let Some(bytes) = free_bytes {
             page.family("disk_free_bytes", "gauge", "The room on its disk.").sample("", bytes);
         }
-        let members = if role == "outsider" { 0 } else { field("chain").split('>').count() };
+        let members = if role == "non_member" { 0 } else { field("chain").split('>').count() };
         page.family("chain_members", "gauge", "The length of its chain, or 0 if it is in none.")
             .sample("", members);
         page.family("chains_total", "counter", "Chains that it has learnt of.")

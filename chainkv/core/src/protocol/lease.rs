@@ -148,7 +148,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lease_is_timed_from_the_probe_and_not_from_the_answer() {
+    fn a_lease_is_timed_from_the_request_and_not_from_the_answer() {
         let mut lease = lease_with_member_at(50);
         assert_eq!(lease.check(at(999, 999)), Ok(()));
         assert_eq!(lease.check(at(1_000, 1_000)), Err(Refusal::Expired));

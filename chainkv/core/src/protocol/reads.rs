@@ -308,7 +308,7 @@ impl Protocol {
     /// one, or none would finish on a link that is slower than a tick.
     fn renew(&mut self, io: &mut Io<'_>) {
         let Some(tail) = self.serving_tail() else { return };
-        sometimes!(io.host, tail.lease.open_round().is_some(), "probe.repeated");
+        sometimes!(io.host, tail.lease.open_round().is_some(), "member.renewal_repeated");
         let (round, members) = tail.lease.open_round().unwrap_or_else(|| {
             tail.reads.this_round.append(&mut tail.reads.next_round);
             let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
@@ -319,7 +319,7 @@ impl Protocol {
 
     pub(super) fn on_renew(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
         if within(&mut self.membership, epoch).is_none() {
-            sometimes!(io.host, "probe.from_another_epoch");
+            sometimes!(io.host, "member.renewal_from_another_epoch");
         } else if !buggify!(io.host, "member.ignore_probe") {
             let wall = io.host.wall_time();
             io.send(from, Message::Renewed { epoch, round, wall });

@@ -29,7 +29,7 @@ impl Role {
         (Role::Head, "head"),
         (Role::Middle, "middle"),
         (Role::Tail, "tail"),
-        (Role::NonMember, "outsider"),
+        (Role::NonMember, "non_member"),
         (Role::Proposer, "proposer"),
         (Role::Voter, "voter"),
     ];
@@ -83,7 +83,7 @@ impl Protocol {
             ("blank", flag(log.is_blank())),
             ("lease", flag(has_lease)),
             ("promised", format!("{:?}", log.promised())),
-            ("rank", format!("{:?}", log.last_position())),
+            ("last_position", format!("{:?}", log.last_position())),
             ("last_index", log.last().index.to_string()),
             ("committed_index", store.committed().to_string()),
             ("applied_index", store.applied().index.to_string()),

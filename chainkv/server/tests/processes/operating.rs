@@ -89,7 +89,7 @@ fn survivors_stop_saying_that_they_serve_and_can_be_recovered_without_a_restart(
     await_answers(port..port + 5);
     assert!(on_ports("recover", port, "recover\n").status.success());
     eventually("the survivor holds the write", || {
-        redis(port, "SET order 1") == "OK" && field(port, "role") != "outsider"
+        redis(port, "SET order 1") == "OK" && field(port, "role") != "non_member"
     });
 
     nodes.truncate(1);

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 
 pub const PROPERTY: (&str, &str) = (
     "lease",
-    "No read is served without a fresh probe round, or a lease and a confirmed skew bound.",
+    "No read is served without a fresh renewal round, or a lease and a confirmed skew bound.",
 );
 
 /// What is promised. The store has its own copies, so that a mistake there does not move the check.

@@ -46,14 +46,15 @@ impl Membership {
     pub fn vouched(&self, chains: &Chains, node: NodeId, epoch: Epoch) -> Result<(), Violation> {
         let members = chains.of_epoch(epoch).map_or(&[][..], |chain| &chain.members);
         if !members.iter().any(|&member| member.node == node && chains.is_running(member)) {
-            let summary =
-                format!("{node} answered a probe of {epoch:?}, whose members are {members:?}");
+            let summary = format!(
+                "{node} answered a renewal request of {epoch:?}, whose members are {members:?}"
+            );
             return Err(violation(node, "answered as a non-member", summary));
         }
         match self.promises[node.index()] {
             Some((promised, sent)) if promised > epoch => {
                 let summary = format!(
-                    "{node} answered a probe of {epoch:?}, although it promised {promised:?} at {}",
+                    "{node} answered a renewal request of {epoch:?}, although it promised {promised:?} at {}",
                     sent.at
                 );
                 let broken = violation(node, "answered for a sealed epoch", summary);

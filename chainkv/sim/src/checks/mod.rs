@@ -152,8 +152,8 @@ macro_rules! view {
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let watched = Message::KINDS.map(|kind| match kind {
-            "probed" => Watched::Renewed,
-            "probe" => Watched::Renew,
+            "renewed" => Watched::Renewed,
+            "renew" => Watched::Renew,
             "sealed" | "confirmed" => Watched::Vote,
             "read_done" => Watched::ReadDone,
             "heartbeat" => Watched::Heartbeat,

@@ -82,7 +82,7 @@ pub fn check_status<'a>(
     let [number, role, chain] = ["node:", "role:", "chain:"].map(|it| field(it).unwrap_or(""));
     let (name, members) = (node.to_string(), chain.split('>').collect::<Vec<_>>());
     let fitting = match members.iter().position(|member| *member == name) {
-        None => "outsider",
+        None => "non_member",
         Some(0) => "head",
         Some(place) if place + 1 == members.len() => "tail",
         Some(_) => "middle",

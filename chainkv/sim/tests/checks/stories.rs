@@ -37,7 +37,7 @@ fn the_head_dies_while_the_tail_is_being_replaced() {
 #[test]
 fn a_node_with_an_empty_disk_catches_up() {
     let story = Story::new().wait("5s").wipe("middle").wait("3s").restart("middle").wait("10s");
-    play(story.reaches("recovery.empty_disk").reaches("copy.level"));
+    play(story.reaches("recovery.empty_disk").reaches("copy.finished"));
 }
 
 #[test]

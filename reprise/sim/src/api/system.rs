@@ -13,6 +13,10 @@ pub trait System: Sized {
     /// What happens when its code, or a dependency's, asks the real world for entropy or the time.
     const OS_CALLS: OsCalls = OsCalls::Forbidden;
 
+    /// Roles, kinds of message, probes, buggify sites and settings that have been renamed, each as
+    /// `(old, new)`. Plans and profiles may go on using the old names.
+    const RENAMED: &'static [(&'static str, &'static str)] = &[];
+
     /// The names that plans and profiles may use.
     fn spec() -> Spec;
 

@@ -4,6 +4,7 @@ use crate::build::observer::Observer;
 use crate::build::recorder::Recorder;
 use crate::build::sys::{self, Statics};
 use crate::build::{Status, channel, crash_report, output, system_calls, watchdog};
+use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
 use reprise_plan::{Plan, PlanError, SearchStep};
@@ -132,9 +133,12 @@ impl Server {
 
     fn search<S: System>(
         &mut self,
-        step: SearchStep,
+        mut step: SearchStep,
         limits: Limits,
     ) -> Result<Reply<'static>, PlanError> {
+        if let SearchStep::Replay(plan, _) | SearchStep::Mutate(plan, _) = &mut step {
+            Renamed(S::RENAMED).update_plan(plan);
+        }
         let search = self.search.as_mut().expect("it has begun");
         let mut prepared = supervised(Limits::default(), || search.prepare(step))?;
         loop {

@@ -6,6 +6,7 @@ mod range;
 
 pub(crate) use range::Range;
 
+use crate::renamed::Renamed;
 use crate::{System, catalog};
 use reprise_plan::{FaultKind, PlanError, Reporting, Span};
 use serde::Deserialize;
@@ -29,7 +30,10 @@ impl Profile {
     pub fn parse<S: System>(toml: &str) -> Result<Profile, PlanError> {
         let (catalog, reference) = (catalog::<S>(), S::spec().reference_profile);
         let read = |layers: &[&str]| {
-            let rules = layers::read(layers)?;
+            let (mut rules, renamed) = (layers::read(layers)?, Renamed(S::RENAMED));
+            rules.aim.roles.iter_mut().for_each(|role| renamed.update(role));
+            renamed.update_keys(&mut rules.settings);
+            renamed.update_keys(&mut rules.buggify.sites);
             check::check(&rules, &catalog).map(|()| Profile(rules))
         };
         read(&[reference]).map_err(|error| {

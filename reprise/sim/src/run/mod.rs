@@ -13,6 +13,7 @@ use crate::arrivals::Arrivals;
 use crate::clock::true_wall_time;
 use crate::disk::Holders;
 use crate::luck::{Purpose, mix};
+use crate::renamed::Renamed;
 use crate::validate::validate;
 use crate::world::{Due, Flow, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World};
 use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
@@ -28,7 +29,9 @@ use subject::{ProcessTable, Processes};
 ///
 /// If the system does.
 pub fn run<S: System>(plan: &Plan, watcher: &mut dyn Watcher) -> Result<Outcome, PlanError> {
-    run_in::<S>(&catalog::<S>(), plan, watcher)
+    let mut plan = plan.clone();
+    Renamed(S::RENAMED).update_plan(&mut plan);
+    run_in::<S>(&catalog::<S>(), &plan, watcher)
 }
 
 /// As [`run`], for a caller that makes so many short runs that it keeps the catalog.

@@ -212,7 +212,7 @@ impl CatchUp {
         } else {
             let now = io.host.now();
             if self.caught_up_at.replace(now).is_none_or(|at| now.since(at) >= CAUGHT_UP_FOR) {
-                sometimes!(io.host, "copy.level");
+                sometimes!(io.host, "copy.finished");
                 emit!(io.host, CheckEvent::CaughtUp);
                 info!(io.host, "caught up with {from}, to {last_position:?}");
             }

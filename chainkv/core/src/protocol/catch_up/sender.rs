@@ -81,7 +81,7 @@ impl Sender {
         after: Cursor,
     ) {
         let can_resume = after.has_begun() && store.can_resume(&after);
-        sometimes!(io.host, after.has_begun() && !can_resume, "snapshot.loan_ended");
+        sometimes!(io.host, after.has_begun() && !can_resume, "snapshot.log_too_short");
         if can_resume && store.checkpoint().index < after.newest.index {
             // The peer has values from a later checkpoint than ours, and will ask again.
             sometimes!(io.host, "snapshot.waits_for_checkpoint");

@@ -90,8 +90,8 @@ impl Protocol {
                 sometimes!(io.host, "confirm.joined");
             }
             Some(PendingReply::Join { chain, log }) if last > log => {
-                sometimes!(io.host, "confirm.log_outranks");
-                info!(io.host, "will not confirm {:?}: {last:?} outranks {log:?}", chain.epoch);
+                sometimes!(io.host, "confirm.log_is_ahead");
+                info!(io.host, "will not confirm {:?}: {last:?} is ahead of {log:?}", chain.epoch);
             }
             still_copying => self.reconfiguration.pending_reply = still_copying,
         }

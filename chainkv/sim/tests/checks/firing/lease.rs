@@ -42,7 +42,7 @@ fn lease_catches_a_lease_that_lasts_too_long() {
     }
     let plan = plan(json!([{
         "at": "10s", "lasts": "3s", "target": "all",
-        "do": { "loss": { "per_million": 1_000_000, "kind": "probed" } },
+        "do": { "loss": { "per_million": 1_000_000, "kind": "renewed" } },
     }]));
     fires::<SlowClocks>(&plan, "lease", "lease read after the lease expired");
 }

@@ -110,7 +110,7 @@ impl Cluster {
             let epoch = |node: &Node| {
                 let mut status = node.status()?;
                 let promised = status.remove("promised")?;
-                let has_started = status.get("rank")?.starts_with(&promised);
+                let has_started = status.get("last_position")?.starts_with(&promised);
                 (has_started && status.get("chain")? != "none").then_some(promised)
             };
             let first = epoch(&cluster.nodes[0]);
