@@ -4,7 +4,7 @@
 //! write is synced by each node in turn, and a read is answered by the tail. Nodes ping each other
 //! four times a second. That is 60,000 operations and 455,496 messages, whatever the luck.
 //!
-//! `docs/peers.md` has the comparison.
+//! `peers/compare` times it beside the same workload on a bare event loop, madsim and turmoil.
 
 mod clients;
 mod message;
