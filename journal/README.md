@@ -1,5 +1,7 @@
 # Journal
 
+Entries are history, and are not updated. In older ones, paths, words and links to `docs/` are those of 355af21.
+
 Why things are as they are. Each entry gives a problem, the options with their numbers, and what
 failed. Its figures are those of the day; [the measurements](../docs/measurements.md) have the present ones.
 
