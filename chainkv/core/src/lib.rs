@@ -7,7 +7,7 @@
 //! - `protocol` replicates the log, serves reads, changes the chain and catches nodes up;
 //! - `storage` keeps the log, applies it, checkpoints it and recovers it.
 //!
-//! `docs/chainkv-protocol.md` explains why it is correct.
+//! `docs/chainkv/protocol.md` explains why it is correct.
 
 #![no_std]
 

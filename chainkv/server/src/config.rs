@@ -77,7 +77,7 @@ pub fn split_address(address: &str) -> Result<(&str, u16)> {
     Ok((host.trim_matches(['[', ']']), port))
 }
 
-/// The file, as `docs/chainkv-operating.md` describes it.
+/// The file, as `docs/chainkv/operating.md` describes it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {

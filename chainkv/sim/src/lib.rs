@@ -5,7 +5,7 @@
 //! - `record` is what they asked and were told, with the store's hints about when it acted;
 //! - `checks` check that record, the wire, the clocks and the disks, one property to a file.
 //!
-//! `docs/properties.md` lists what is checked.
+//! `docs/chainkv/checks.md` lists what is checked.
 
 mod checks;
 mod describe;

@@ -1,5 +1,5 @@
 //! One step of a guided search, as the driver asks for it and the build reports it.
-//! See `docs/guided-search.md`.
+//! See `docs/reprise/guide.md`.
 
 use crate::{NodeId, Plan, Span, TraceHash, Violation};
 use serde::{Deserialize, Serialize};

@@ -189,7 +189,7 @@ fn a_directory_or_port_in_use_is_refused_and_its_user_is_unharmed() {
 
 #[test]
 fn every_setting_is_documented() {
-    let page = include_str!("../../../../docs/chainkv-operating.md");
+    let page = include_str!("../../../../docs/chainkv/operating.md");
     for setting in chainkv_core::Settings::ALL {
         assert!(page.contains(&format!("| `{}` |", setting.name)), "{}", setting.name);
     }

@@ -2,7 +2,7 @@
 //!
 //! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has the
 //! build make it, and runs it a second time if it fails or is to enter the `corpus`. `file` keeps
-//! the corpus between hunts. See `docs/guided-search.md`.
+//! the corpus between hunts. See `docs/reprise/guide.md`.
 
 mod corpus;
 mod file;

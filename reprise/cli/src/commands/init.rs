@@ -106,7 +106,7 @@ fn answer(cx: &Context, name: &str, package: &Path, checkout: &Path) -> Answer {
     text += &format!(
         "  {}\n  cargo test\n\nThen put your own in src/, and its stories in tests/, or follow {}\n",
         cx.command("hunt --seconds 5"),
-        quoted(&checkout.join("docs/tutorial.md"))
+        quoted(&checkout.join("docs/reprise/tutorial.md"))
     );
     let [path, checkout] = [package, checkout].map(Path::to_string_lossy);
     Answer {

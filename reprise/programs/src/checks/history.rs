@@ -1,4 +1,4 @@
-//! The history of calls and returns that programs print. `docs/executables.md` gives the format.
+//! The history of calls and returns that programs print. `docs/reprise/executables.md` gives the format.
 //!
 //! The simulator keeps the history, so it outlives the process that printed it. That lets a storage
 //! engine be its own client: what it reads after a crash is checked against what it wrote before.

@@ -1,4 +1,4 @@
-//! The user's TOML file, as `docs/executables.md` describes it.
+//! The user's TOML file, as `docs/reprise/executables.md` describes it.
 
 use crate::description::RedisClients;
 use serde::Deserialize;

@@ -73,7 +73,7 @@ fn history(summary: &Summary, usage_log: &UsageLog) -> History {
     };
     History {
         text: usage_log.text.clone(),
-        is_data: !of_clients.is_empty()
+        is_data: of_clients.iter().any(|it| it.verb != Verb::Received)
             || all.iter().any(|it| matches!(it.verb, Verb::Wrote | Verb::Disk)),
         since: request.map(line),
         rows: by_node.iter().map(|(node, uses)| (node.to_string(), phrases(uses))).collect(),

@@ -137,7 +137,10 @@ impl Selected<'_> {
             Role::Answer => 40.0,
             Role::Marked => 0.0,
         };
-        self.lines.iter().map(|line| line.weight.min(50.0)).fold(least, f64::max)
+        self.lines.iter().map(|line| line.weight).fold(least, |most, weight| {
+            // However rare a log line is, it must not crowd out the data.
+            most.max(weight.min(20.0 + weight / 10.0).min(29.0))
+        })
     }
 
     /// What it says, apart from details if it has anything better.

@@ -223,6 +223,8 @@ fn effects(summary: &Summary, seen: &Seen, role: Role) -> Vec<StepLine> {
             Effect::Sent { to, label, detail, .. } => {
                 let share = if next.contains(to) {
                     0.9
+                } else if role == Role::Data {
+                    0.75
                 } else if next.is_empty() {
                     0.3
                 } else {
