@@ -20,7 +20,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const PAGE: &str = "docs/tutorial.md";
+const PAGE: &str = "docs/reprise/tutorial.md";
 
 #[derive(clap::Args)]
 pub struct Args {
