@@ -21,10 +21,10 @@ DISK_MIB = 1500
 CLONE_NEWNET = 0x40000000
 PR_SET_CHILD_SUBREAPER = 36
 PTRACE_ATTACH = 16
-PATIENCE_SECONDS = 240
+TIMEOUT_SECONDS = 240
 
 
-def wait_for(what, condition, seconds=PATIENCE_SECONDS):
+def wait_for(what, condition, seconds=TIMEOUT_SECONDS):
     deadline = time.monotonic() + seconds
     while not (result := condition()):
         assert time.monotonic() < deadline, f"timed out waiting for {what}"
@@ -124,7 +124,7 @@ class Machine:
         """Has it copy the database again, and stops that midway, with the log still streaming."""
         self.kill_only("patroni")
         supervisor = psutil.Process(self.process.pid)
-        deadline = time.monotonic() + PATIENCE_SECONDS
+        deadline = time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             with contextlib.suppress(psutil.NoSuchProcess):
                 for fetch in supervisor.children():

@@ -1,4 +1,4 @@
-"""Starts etcd and Patroni, but never on a disk's own word.
+"""Starts etcd and Patroni, without trusting that the local disk is up to date.
 
 Both take a restarted member's disk for what it was when the member stopped. If it is an older copy,
 Patroni may promote it over acknowledged commits, and etcd may vote twice. Nobody can tell from a

@@ -11,7 +11,7 @@ from .settings import Member
 KEYS = "/service/farm/"
 
 
-class Reign(NamedTuple):
+class Leadership(NamedTuple):
     """One unbroken holding of the leader key."""
 
     leader: Member
@@ -31,14 +31,14 @@ def first_answer(settings, members, path, body):
     return None
 
 
-def reign(settings):
+def leadership(settings):
     """Who holds the leader key. The read is linearizable, so a minority cannot answer."""
     read = {"key": encode(KEYS + "leader")}
     answer = first_answer(settings, [settings.me, *settings.others], "kv/range", read) or {}
     for key in answer.get("kvs", []):
         for member in settings.members:
             if member.name == b64decode(key["value"]).decode():
-                return Reign(member, answer["header"]["cluster_id"], key["create_revision"])
+                return Leadership(member, answer["header"]["cluster_id"], key["create_revision"])
     return None
 
 
@@ -47,7 +47,7 @@ def configure_patroni(settings, rules):
     return first_answer(settings, [settings.me], "kv/put", write) is not None
 
 
-def found(settings, token):
+def bootstrap(settings, token):
     """Starts as a member of a new cluster, which only holders of the same token can join."""
     peers = {member.name: f"https://{member.etcd_peer}" for member in settings.members}
     return start(settings, peers, "new", token)

@@ -9,7 +9,7 @@ STARTING_SECONDS = 120
 HUNG_SECONDS = 30
 
 
-class Sight(NamedTuple):
+class Observation(NamedTuple):
     """One look at this member."""
 
     # Patroni says that PostgreSQL is up.
@@ -34,19 +34,19 @@ class Watch:
         self.replayed = None
         self.stuck_since = self.hung_since = None
 
-    def complaint(self, now, sight):
+    def restart_reason(self, now, observation):
         """Why the database must be stopped and copied afresh, if it must."""
         # Only a first start may be slow. Patroni can hang after it has stopped a primary.
-        self.has_started |= sight.healthy
-        stuck = sight.is_behind() and sight.replayed == self.replayed
-        hung = self.has_started and not sight.responsive
-        self.replayed = sight.replayed
+        self.has_started |= observation.healthy
+        stuck = observation.is_behind() and observation.replayed == self.replayed
+        hung = self.has_started and not observation.responsive
+        self.replayed = observation.replayed
         # From the first bad look, so that time spent frozen before it does not count.
         self.stuck_since = (self.stuck_since or now) if stuck else None
         self.hung_since = (self.hung_since or now) if hung else None
 
-        patience = STUCK_SECONDS if self.has_started else STARTING_SECONDS
-        if stuck and now - self.stuck_since > patience:
+        timeout = STUCK_SECONDS if self.has_started else STARTING_SECONDS
+        if stuck and now - self.stuck_since > timeout:
             return "this copy cannot follow the primary"
         if hung and now - self.hung_since > HUNG_SECONDS:
             return "Patroni or PostgreSQL has hung"

@@ -1,4 +1,4 @@
-//! Results on their way to the database.
+//! A batch: results of seeds, shrinks and rechecks that are written in one transaction.
 
 use crate::{Recheck, Tally};
 use rangemap::RangeSet;
@@ -32,7 +32,7 @@ pub struct Batch {
     pub tally: Tally,
 }
 
-/// A failing seed with its particulars, which speaks for its failure type until one is shrunk.
+/// The first failing seed of a failure type, with its details. It is shown until one is shrunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Example {
     /// The seed.

@@ -1,4 +1,4 @@
-//! What a campaign sets out to do.
+//! A campaign is one hunt of one build. Its goal says which seeds to check, and when to stop.
 
 use crate::{IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
@@ -125,7 +125,7 @@ impl Goal {
         Ok(run)
     }
 
-    /// Whether failures with this symptom are to be hunted past.
+    /// Whether failures with this symptom are to be ignored.
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
         self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
     }
@@ -168,7 +168,7 @@ pub struct Campaign {
     pub id: CampaignId,
     /// The build under test.
     pub build_id: BuildId,
-    /// That build's names, so that a report needs no build.
+    /// What that build declares, such as its probes, so that a report does not need the build.
     pub catalog: Catalog,
     /// What it sets out to do.
     pub goal: Goal,

@@ -1,4 +1,5 @@
-//! Findings, as they are recorded.
+//! Findings, as they are stored. A finding is the failures of one campaign that have one failure
+//! type.
 
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
@@ -17,7 +18,7 @@ pub struct Finding {
     pub aliases: Vec<FindingId>,
     /// Whether it is an earlier campaign's finding.
     pub label: Label,
-    /// Whether the campaign was told to hunt past it.
+    /// Whether the campaign was told to ignore it.
     pub ignored: bool,
     /// The symptom.
     #[serde(rename = "class")]
@@ -53,7 +54,8 @@ impl Finding {
         self.id == *id || self.aliases.contains(id)
     }
 
-    /// Itself, with the plan of the first of its `earlier` occurrences that was shrunk, unless it was.
+    /// Itself, with the plan of the first of its `earlier` occurrences that was shrunk, unless it
+    /// was.
     pub fn with_shrunk_plan(self, mut earlier: impl Iterator<Item = Finding>) -> Finding {
         match earlier.find(|earlier| earlier.shrunk && !self.shrunk) {
             Some(earlier) => Finding { seeds: self.seeds, sample: self.sample, ..earlier },
@@ -110,7 +112,7 @@ pub struct EarlierFinding {
     pub build_id: BuildId,
 }
 
-/// A finding that a campaign is to hunt past.
+/// A finding that a campaign is to ignore.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IgnoredFinding {
     /// Its name.

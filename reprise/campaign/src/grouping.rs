@@ -23,7 +23,7 @@ const FEW_FAULTS: usize = 5;
 /// Beyond this many failures of an ignored symptom, only their seeds are kept, to save memory.
 const IGNORED_WITH_FEATURES_MAX: usize = 10_000;
 
-/// Something worth telling at once.
+/// An event that the user is told of while the hunt runs.
 #[derive(Clone, Debug)]
 pub enum Notice {
     /// A seed is the first to fail in its way.

@@ -1,8 +1,10 @@
-//! Running another build's finding on this one.
+//! A recheck runs an earlier build's finding on this build, to learn whether its bug is still
+//! there.
 //!
-//! A symptom does not identify a bug, so a finding is identified by its shrunk plan: it is still
-//! there if that plan, or enough of its variations, fail in the same way. The finding's other
-//! failures are run again too. Those that outlive a fix belong to some other bug.
+//! Two bugs can have one symptom, so the symptom alone cannot answer that. The bug counts as
+//! present if the finding's shrunk plan, or enough of its variations, fail in the same way. The
+//! finding's other failing seeds are run again too: any that still fail after a fix show a second
+//! bug.
 
 use crate::numbers::{counted, grouped};
 use crate::{Finding, Label, Profile};
@@ -14,7 +16,7 @@ use std::time::Duration;
 
 /// The CPU time for running a finding's failures again while its bug is still there.
 const RERUN_CPU_WHILE_KNOWN: Duration = Duration::from_secs(1);
-/// The same once it is not. That happens once, and is the chance to see what the bug was hiding.
+/// The same once the bug is gone. That happens once, and may reveal a bug that this one was hiding.
 const RERUN_CPU_AFTER_A_FIX: Duration = Duration::from_secs(8);
 
 /// Another build's finding, with all that a recheck needs.
@@ -74,7 +76,7 @@ impl Recheck {
     /// The most symptoms in [`Recheck::remaining`].
     pub const SYMPTOMS_MAX: usize = 8;
 
-    /// What the finding is called on the strength of this alone.
+    /// The finding's label according to this recheck alone.
     pub fn label(&self) -> Option<Label> {
         match self.presence {
             Presence::Present => Some(Label::Known),

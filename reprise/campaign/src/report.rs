@@ -22,7 +22,7 @@ pub struct Report {
     pub coverage: Coverage,
 }
 
-/// One measure of the work done, over the seeds that lived to report it.
+/// One measure of the work done, over the seeds that did not crash.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Stat {
     /// The median seed's value, cut to three significant digits.
@@ -112,7 +112,7 @@ impl Coverage {
             HitCount { name: name.into(), location, seeds, share, total }
         };
         let site = |site: &SiteInfo, count| hits(&site.name, Some(&site.location), count);
-        // Most systems cannot have these, so they are listed only if they struck.
+        // Most systems cannot have these, so they are listed only if they fired.
         let is_for_executables = |kind| {
             use FaultKind::*;
             matches!(kind, Upgrade | Downgrade | Terminate | Preempt | ThreadStall)

@@ -1,4 +1,5 @@
-//! Statistics over many seeds. Tallies add up, so they can be gathered anywhere, in any order.
+//! Statistics over many seeds. Two tallies can be added, so threads and workers each keep their
+//! own.
 
 use reprise_driver::runner::Run;
 use reprise_plan::{GuidedRun, Outcome, Seed};
@@ -23,7 +24,7 @@ pub struct Totals {
     pub seeds_checked: u64,
     /// The failures on record, of reference seeds and of short runs.
     pub seeds_failed: u64,
-    /// The reference seeds that lived to report their stats, faults and probes.
+    /// The reference seeds that did not crash, and so reported their stats, faults and probes.
     pub seeds_measured: u64,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,

@@ -1,4 +1,4 @@
-//! Spacing out work whose cost grows.
+//! Limits how often an expensive task is repeated.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 pub struct Throttle(Option<Instant>);
 
 impl Throttle {
-    /// Does the task if it is `urgent`, or has rested for `rest` times as long as it last took.
+    /// Runs `work` if it is `urgent`, or if `rest` times its last duration has passed since it last
+    /// began.
     pub fn run<T>(&mut self, urgent: bool, rest: u32, work: impl FnOnce() -> T) -> Option<T> {
         let start = Instant::now();
         (urgent || self.0.is_none_or(|rested| start >= rested)).then(|| {

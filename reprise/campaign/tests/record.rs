@@ -45,8 +45,8 @@ fn a_batch_that_repeats_a_seed_is_refused_whole() {
     state.record(campaign, &batch([0, 1, 4])).unwrap();
     let before = state.totals(campaign).unwrap();
 
-    let refusal = state.record(campaign, &batch([2, 3, 4])).unwrap_err();
-    assert!(matches!(refusal, Error::Repeated(_, Seed(4))), "{refusal}");
+    let error = state.record(campaign, &batch([2, 3, 4])).unwrap_err();
+    assert!(matches!(error, Error::Repeated(_, Seed(4))), "{error}");
     assert_eq!(state.totals(campaign).unwrap(), before);
     assert_eq!(state.checked(campaign).unwrap(), [0..2, 4..5].into());
     assert_eq!(state.failing_seeds(campaign).unwrap(), [Seed(1)]);

@@ -1,4 +1,4 @@
-//! What a command gives back.
+//! The result of a command, from which `main` makes the output and the exit status.
 
 use reprise_driver::runner::Run;
 use reprise_plan::{Failure, FailureKind};

@@ -37,7 +37,7 @@ impl Context {
         BuildCache::new(&self.state)
     }
 
-    /// The same options, for a record of its own in a folder of this one. The two share builds.
+    /// The same options, with a separate state directory inside this one. The two share builds.
     pub fn apart(&self, folder: &str) -> anyhow::Result<Context> {
         let state = self.state()?.directory().join(folder);
         self.builds().share_with(&state).context("--state")?;

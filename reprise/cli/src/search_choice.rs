@@ -16,7 +16,7 @@ pub struct SearchChoice {
     /// directory]
     #[arg(long, value_name = "DIR")]
     pub corpus: Option<PathBuf>,
-    /// Let each core search by itself from nothing, to measure what the corpus adds
+    /// Give each core its own empty corpus, to measure what a shared corpus adds
     #[arg(long, conflicts_with = "corpus")]
     pub isolated: bool,
 }

@@ -23,7 +23,7 @@ pub struct SubjectChoice {
     /// Run a finding on the working tree, instead of on the build that showed it
     #[arg(long, conflicts_with = "build")]
     pub tree: bool,
-    /// Insist that the seed is the ID of a short run that failed in a guided search
+    /// Treat the seed as the ID of a short run that failed in a guided search
     #[arg(long)]
     pub guided: bool,
 }
@@ -59,7 +59,7 @@ impl SubjectChoice {
         SubjectChoice { subject: subject.into(), profile, build, tree: false, guided: false }
     }
 
-    /// Reads what was named, and only then finds or compiles the build, so that a slip is
+    /// Reads what was named, and only then finds or compiles the build, so that a typing error is
     /// reported at once. A finding gets its own build unless another is asked for.
     pub fn resolve(&self, cx: &Context) -> Result<Subject> {
         let named = self.name(cx)?;
@@ -154,7 +154,8 @@ impl Subject {
     pub fn check(&self, runner: &mut Runner) -> Result<Run> {
         let former = self.named.failure();
         let run = runner.check_again(&self.plan, former).map_err(|error| self.blame(error))?;
-        // No one machine can repeat a difference between two, so the farm's account stands.
+        // One machine cannot reproduce a difference between two, so the farm's failure is shown as
+        // it is.
         let is_own_build =
             matches!(&self.named, Named::Finding(seen) if seen.build_id == *self.build.id());
         let Some(mut failure) =

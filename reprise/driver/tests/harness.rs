@@ -91,7 +91,7 @@ fn a_failing_story_shrinks_to_the_steps_that_matter() {
 fn a_test_that_would_prove_nothing_fails() {
     let told = |story: Story| complaint(|| testbed().check_story(&story, 0..2));
     let cases = [
-        (told(Story::new().wait("1s").wipe(0)), "the wipe at 1s never struck"),
+        (told(Story::new().wait("1s").wipe(0)), "the wipe at 1s never fired"),
         (told(Story::new().wait("1s").reaches("boot.recovered")), "no run reached"),
         (told(Story::new().wait("1s").reaches("boot.typo")), "no probe `boot.typo`"),
         (told(Story::new().wait("1s").when("boot.recovered")), "no fault follows"),

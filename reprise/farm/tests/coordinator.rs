@@ -98,8 +98,12 @@ fn a_hunt_carries_on_through_another_coordinator(database: TestDatabase) {
 
 fn each_request_needs_the_right_token(database: TestDatabase) {
     let coordinator = Coordinator::start(config(&database)).unwrap();
-    let roles =
-        [("ann", Role::User), ("crew", Role::Worker), ("root", Role::Admin), ("bob", Role::User)];
+    let roles = [
+        ("ann", Role::User),
+        ("workers", Role::Worker),
+        ("root", Role::Admin),
+        ("bob", Role::User),
+    ];
     let [user, worker, admin, other] = roles.map(|(name, role)| token(&database, name, role));
     let client = |token| Client::new(coordinator.url(), token, None).unwrap();
     let (id, build) = (submit(&client(&user), "0..9"), fake::build("build").0);
@@ -161,7 +165,7 @@ fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: TestData
             &fake_workers,
             exchange,
             report.replace("\"0..1\"", "\"1..2\""),
-            "one of the piece's seeds",
+            "one of the update's seeds",
         ),
         (
             &fake_workers,

@@ -123,7 +123,7 @@ def load(run, phase, start, end):
 
     exchanges = total('coordinator_requests_total.route="/v1/exchange",status="200".')
     refused = total('coordinator_requests_total.*status="5..".') * (end - start)
-    print(f"load in {phase}: {exchanges:.0f} exchanges and {total('coordinator_turns_total'):.0f} turns a second;"
+    print(f"load in {phase}: {exchanges:.0f} exchanges and {total('coordinator_transactions_total'):.0f} transactions a second;"
           f" lock held {total('coordinator_lock_seconds_total'):.0%}; {refused:.0f} refused; 99% within"
           f" {within('/v1/exchange', 0.99)} s for exchanges, {within('/v1/campaigns/.id.', 0.99)} s for statuses")
     for folder, machine in run.machines.items():

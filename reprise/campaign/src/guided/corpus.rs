@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::sync::Arc;
 
 /// The most plans that a corpus keeps. Replaying them all takes chainkv about a core-minute.
-pub const PLANS_MAX: usize = 4_096;
+const PLANS_MAX: usize = 4_096;
 /// Evicting sorts the whole corpus, so it waits until there are this many plans too many.
 const SURPLUS_MAX: usize = PLANS_MAX / 8;
 /// An entry lists at most this many features, so that it stays small enough to send to a farm.
@@ -100,7 +100,7 @@ pub struct Corpus {
     compared: usize,
     /// The entries that were found not to fit. A merge must not bring them back.
     dropped: HashSet<EntryId>,
-    /// What the search's specialists had earned when they last said so.
+    /// The share of runs that each of the search's mutation strategies had earned.
     pub shares: Shares,
 }
 
@@ -210,8 +210,9 @@ impl Corpus {
     }
 
     /// What an entry is worth for what it costs to run. Each kind of feature has the same total
-    /// worth, so that a kind with countless features cannot crowd out the others. Features that took
-    /// longer to find are worth more, or a full corpus would never admit the rare ones that come last.
+    /// worth, so that a kind with countless features cannot crowd out the others. Features that
+    /// took longer to find are worth more, or a full corpus would never admit the rare ones that
+    /// come last.
     pub(super) fn value(&self, entry: &Entry) -> u64 {
         let each = |&feature: &u64| (1 << 32) / u64::from(self.of_kind[kind(feature)].max(1));
         let features: u64 = entry.features.iter().map(each).sum();
@@ -283,7 +284,7 @@ impl Corpus {
         Some(entry)
     }
 
-    /// Notes that a second run agreed. Returns the entry if that is news.
+    /// Notes that a second run agreed. Returns the entry unless it was confirmed already.
     pub(super) fn confirm(&mut self, id: EntryId) -> Option<Arc<Entry>> {
         let entry = self.entries.get_mut(&id).filter(|entry| !entry.confirmed)?;
         Arc::make_mut(entry).confirmed = true;

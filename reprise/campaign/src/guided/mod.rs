@@ -1,14 +1,18 @@
 //! The driver's half of the guided search, for a local hunt and a farm's worker alike.
 //!
-//! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has the
-//! build make it, and runs it a second time if it fails or is to enter the `corpus`. `file` keeps
-//! the corpus between hunts. See `docs/reprise/guide.md`.
+//! The guided search is coverage-guided fuzzing of plans. It makes *short runs*: a few simulated
+//! seconds that are dense with faults. The build mutates plans and reports each run's features. The
+//! driver keeps the plans that showed new features in a corpus.
+//!
+//! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has
+//! the build make it, and runs it a second time if it fails or is to enter the `corpus`. `file`
+//! keeps the corpus between hunts. See `docs/reprise/guide.md`.
 
 mod corpus;
 mod file;
 mod schedule;
 mod searcher;
 
-pub use corpus::{Change, Corpus, Entry, EntryId, PLANS_MAX};
+pub use corpus::{Change, Corpus, Entry, EntryId};
 pub use file::CorpusFile;
 pub use searcher::{Searcher, Shared, failure_id};

@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 /// The share of steps that replay a plan which has not run on this build, while there is one.
 const FIRST_REPLAY_PERCENT: usize = 70;
-/// After the warm-up, that share falls towards this one as more of the runs turn out to have changed.
-/// A plan whose luck has shifted no longer reaches its rare state, and is only a good random plan.
+/// After the warm-up, that share falls towards this one as more of the runs turn out to have
+/// changed. A plan whose luck has shifted no longer reaches its rare state, and is only a good
+/// random plan.
 const SHIFTED_REPLAY_PERCENT: usize = 15;
 /// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
 const DIVERGED_PERCENT: usize = 50;

@@ -21,7 +21,7 @@ const GUIDED_PER_REFERENCE: f64 = 2.75;
 /// In a hunt with no reference seeds, a seed stands for this many short runs.
 const STEPS_PER_SEED: u32 = 200;
 /// One step in so many may be the second run of a candidate for the corpus. Early in a search most
-/// runs are candidates, and a second run finds nothing but leaks, so the rest wait their turn.
+/// runs are candidates, and a second run finds nothing but nondeterminism, so the rest wait.
 const STEPS_PER_CONFIRMATION: u64 = 32;
 /// The CPU seconds of short runs that a hunt for the first failure makes before its first seed.
 const ADVANCE_SECONDS: f64 = 1.0;
@@ -47,7 +47,8 @@ impl Shared {
     /// An empty corpus for a hunt on `build`, and no failures.
     ///
     /// A common bug can fail short runs by the million. Beyond `recorded_per_class` failures of one
-    /// failure type, the `n`th is recorded with a chance of that number over `n`, and the rest are counted.
+    /// failure type, the `n`th is recorded with a chance of that number over `n`, and the rest are
+    /// counted.
     pub fn new(build: &BuildId, recorded_per_failure_type: u64) -> Shared {
         let (recorded, failures) = Default::default();
         Shared { corpus: Corpus::new(build), recorded, failures, recorded_per_failure_type }
@@ -72,7 +73,8 @@ pub struct Searcher {
     mode: Mode,
     rng: Rng,
     process: Option<(SearchProcess, Schedule)>,
-    /// What is left of the search's turn: seconds of CPU time if mixed, and otherwise steps.
+    /// How much more the search may do before the next seed: CPU seconds if mixed, and otherwise
+    /// steps.
     credit: f64,
     /// The seconds that it was given before any seed had earned them.
     advance: f64,
@@ -101,7 +103,8 @@ impl Searcher {
         }
     }
 
-    /// Gives the search its turn after a seed, whose reference runs took `cpu` if it had any.
+    /// Credits the search with the short runs that follow one seed, whose reference runs took
+    /// `cpu`.
     pub fn add_credit(&mut self, cpu: Duration) {
         self.credit = match self.mode {
             Mode::Blind => 0.0,
@@ -113,13 +116,13 @@ impl Searcher {
         };
     }
 
-    /// Gives the search a turn before any seed, which is taken from its later turns. An easy bug
-    /// costs short runs less than a single reference seed.
+    /// Gives the search some credit before any seed, which it pays back later. An easy bug costs
+    /// short runs less than a single reference seed.
     pub fn advance_credit(&mut self) {
         (self.credit, self.advance) = (ADVANCE_SECONDS, ADVANCE_SECONDS);
     }
 
-    /// Whether the turn has steps left.
+    /// Whether it may make another short run before the next seed.
     pub fn has_credit(&self) -> bool {
         self.credit > 0.0
     }
@@ -376,7 +379,8 @@ impl Searcher {
         Ok(if run.failure.is_some() { whole } else { plan })
     }
 
-    /// Confirms a failure that the search's process saw, and records it unless its failure type is common.
+    /// Confirms a failure that the search's process saw, and records it unless its failure type is
+    /// common.
     fn check_failure(
         &mut self,
         runner: &mut Runner,

@@ -49,7 +49,8 @@ impl HuntCorpus {
         (Instant::now() >= self.next_save).then(|| self.save())?
     }
 
-    /// A corpus can be recomputed, so trouble in saving it is told once and stops nothing.
+    /// A corpus can be recomputed, so an error in saving it is reported once and does not stop the
+    /// hunt.
     pub fn save(&mut self) -> Option<Notice> {
         let (file, start) = (self.file.as_mut()?, Instant::now());
         let saved = file.update(|others| {

@@ -1,7 +1,7 @@
 //! Works towards a campaign's goal on this machine.
 //!
-//! A thread pool of threads checks seeds and shrinks failures. The calling thread only wakes a few times
-//! a second, to record what they have done and to choose what to shrink.
+//! A thread pool of threads checks seeds and shrinks failures. The calling thread only wakes a few
+//! times a second, to record what they have done and to choose what to shrink.
 
 mod cores;
 mod corpus;
@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 const TICK: Duration = Duration::from_millis(200);
 /// How long the runs in progress may take to finish after an interruption.
 const GRACE: Duration = Duration::from_secs(3);
-/// A shrinker guesses ahead to use several cores, and wastes more with each.
+/// A shrinker uses several cores by running candidates speculatively, and wastes more with each.
 const JOBS_PER_SHRINKER: usize = 8;
 /// Keeps publishing findings to a hundredth of a core.
 const IDLE_FACTOR: u32 = 100;
@@ -153,7 +153,7 @@ impl Hunt<'_> {
                 self.pool.stop();
                 stopped_at.get_or_insert_with(Instant::now);
             }
-            // Asked first, so that all that an idle thread pool did is in the batch.
+            // This is read first, so that if the pool is idle, the batch has all of its results.
             let was_idle = self.is_idle();
             let mut notices = self.record()?;
             if was_idle && !self.pool.is_stopped() {

@@ -1,4 +1,4 @@
-//! The threads that make runs, and the ledger in which they leave their results.
+//! The threads that make a local hunt's runs, and the state in which they leave their results.
 
 use super::cores::Cores;
 use super::search::Search;
@@ -27,7 +27,7 @@ pub(super) struct PoolState {
     pub search: Search,
     /// Other builds' findings that are still to be run on this one.
     pub to_recheck: Vec<RecheckTask>,
-    /// What is not yet recorded.
+    /// Results that are not yet in the database.
     pub batch: Batch,
     pub searchers: usize,
     pub shrinkers: usize,

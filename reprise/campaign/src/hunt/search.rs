@@ -63,7 +63,7 @@ impl Search {
     pub fn at_limit(&self) -> bool {
         let Totals { seeds_checked, cpu, shrink_cpu, elapsed, guided, .. } = self.totals;
         let cpu = cpu.saturating_sub(self.recheck_cpu);
-        // The seeds in flight are as good as paid for. On many cores they are much of a budget.
+        // Seeds in flight count against the budget already. On many cores they can be much of it.
         let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
         let each = if seeds_checked == 0 { Duration::ZERO } else { each };
         self.goal.budget.is_some_and(|budget| cpu + each * self.in_flight >= budget)

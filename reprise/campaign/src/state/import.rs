@@ -19,7 +19,7 @@ use std::path::PathBuf;
 pub struct Import {
     /// The build under test.
     pub build_id: BuildId,
-    /// That build's names.
+    /// What that build declares: its probes, properties, settings and so on.
     pub catalog: Catalog,
     /// What the campaign set out to do.
     pub goal: Goal,

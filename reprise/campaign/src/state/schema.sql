@@ -1,4 +1,7 @@
 -- Columns of type TEXT hold JSON. A seed is stored as the signed number with the same bits.
+-- Some names are older than those in the code, and stay so that old state directories still open:
+-- `class` is a failure type, `marks` are features, an `examination` is an analysis, and `spreads`
+-- are histograms.
 
 CREATE TABLE campaigns (
     id       INTEGER PRIMARY KEY AUTOINCREMENT,

@@ -34,8 +34,8 @@ pub struct Args {
     /// Stop at the first finding, after shrinking it
     #[arg(long)]
     first: bool,
-    /// Hunt past this finding: its failures are counted and listed, but end no run and no search,
-    /// and alone give exit status 0; may be repeated
+    /// Ignore this finding: its failures are counted and listed, but end no run and no search, and
+    /// alone give exit status 0; may be repeated
     #[arg(long, value_name = "FINDING", value_delimiter = ',')]
     ignore: Vec<String>,
     /// After the summary, explain the first finding

@@ -26,7 +26,7 @@ pub enum Command {
     Init(init::Args),
     /// Check many seeds, and shrink and group those that fail
     Hunt(hunt::Args),
-    /// Tell what went wrong in a run, and how it came about
+    /// Explain what went wrong in a run, and how it came about
     Explain(explain::Args),
     /// Repeat one run exactly
     Replay(replay::Args),
@@ -46,7 +46,7 @@ pub enum Command {
     Report(report::Args),
     /// List a campaign's failing seeds
     Seeds(seeds::Args),
-    /// Hunt each planted bug and table the cost, or check the bugs' directed plans
+    /// Measure the cost of finding each planted bug, or check that each bug's plan still shows it
     Zoo(zoo::Args),
     /// Run and look after a farm, which shares many machines among many users
     #[command(subcommand)]

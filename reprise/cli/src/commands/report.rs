@@ -16,6 +16,6 @@ pub struct Args {
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let state = cx.state()?;
     let report = Report::read(&state, args.campaign.get(cx, &state)?.id)?;
-    // Looking at the database finds nothing new.
+    // Showing an old report is not finding a failure, so the exit status is 0.
     Ok(Answer { exit: Exit::Clean, ..show::summary(cx, &state, &report, &args.detail)? })
 }

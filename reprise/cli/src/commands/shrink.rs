@@ -19,7 +19,7 @@ pub struct Args {
     /// Write the plan here [default: in the state directory]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Then give the faults room, so that the plan fails under most luck and outlasts edits
+    /// Then widen the faults, so that the plan fails under most luck and keeps failing after edits
     #[arg(long)]
     harden: bool,
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! Asking a farm things, through its outages.
+//! Requests to a farm, which are retried while it is unreachable.
 
 use crate::Context;
 use crate::jobs::interrupted;
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 /// A farm that has never answered is most likely not there.
 const TIMEOUT_AT_FIRST: Duration = Duration::from_secs(30);
-/// Campaigns go on through an outage, so only one that looks final is worth giving up for.
+/// Campaigns go on through an outage, so the client waits a long time before it gives up.
 const TIMEOUT: Duration = Duration::from_secs(1800);
 const TIMEOUT_AFTER_CTRL_C: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
@@ -42,7 +42,8 @@ impl Farm {
         }
     }
 
-    /// From now on, Ctrl-C does not end the process, but only its patience.
+    /// From now on, Ctrl-C does not end the process. It only shortens the time for which requests
+    /// are retried.
     pub fn catch_ctrl_c(&self) -> Result<()> {
         let _ = self.interrupted.set(interrupted()?);
         Ok(())

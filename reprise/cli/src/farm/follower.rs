@@ -9,10 +9,10 @@ use reprise_farm::api::{Client, Ending, Error, FarmId, Status};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
-/// A campaign that has got no work by then is worth a word.
+/// If no worker has begun on a campaign after this long, the user is told.
 const UNSERVED: Duration = Duration::from_secs(15);
 
-/// What the user is to a campaign, which decides what Ctrl-C means.
+/// Whether this command started the campaign, which decides what Ctrl-C does.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FollowerRole {
     /// This command started it, so Ctrl-C stops it, as it would a local hunt.
@@ -46,7 +46,7 @@ impl<'a> Follower<'a> {
             format!("lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)")
         })?;
         let answer = show::summary(cx, state, &Report::read(state, campaign.id)?, detail)?;
-        // Finding nothing is only good news if the search was made, or was stopped by this user.
+        // A campaign that found nothing passes only if it ran, or if this user stopped it.
         match &status.ending {
             Some(ending @ Ending::Broken(_)) if answer.exit == Exit::Clean => {
                 bail!("{id} {ending}")

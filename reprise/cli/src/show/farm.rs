@@ -1,4 +1,4 @@
-//! What is on a farm.
+//! Lists of a farm's campaigns and findings.
 
 use super::{Table, ago, grouped, label, profile_name};
 use crate::farm::campaign_status;

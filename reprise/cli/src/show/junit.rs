@@ -1,7 +1,7 @@
 //! A campaign's report in the JUnit XML that CI systems display.
 //!
-//! Each finding is a failed test case, or a skipped one if it is ignored. Each property that was checked and held
-//! is a passed one.
+//! Each finding is a failed test case, or a skipped one if it is ignored. Each property that was
+//! checked and held is a passed one.
 
 use super::{headline, quoted};
 use crate::Context;

@@ -1,4 +1,4 @@
-//! How things look, to people and to scripts.
+//! Formats results as text for a terminal, and as JSON for scripts.
 
 mod coverage;
 pub mod farm;

@@ -164,7 +164,7 @@ fn work(report: &Report) -> String {
     format!("\n{}\n{}", style("Work done by reference seeds").bold(), table.folded(width()))
 }
 
-/// The failures of the findings that the campaign was told to hunt past.
+/// The failures of the findings that the campaign was told to ignore.
 fn seeds_ignored(report: &Report) -> u64 {
     report.findings.iter().filter(|it| it.finding.ignored).map(|it| it.finding.seeds).sum()
 }

@@ -1,5 +1,5 @@
-//! Bad input gives status 2 and names the field. A work directory has no cargo, so wherever no build is
-//! given, the complaint is known to have come before any compiling.
+//! Bad input gives status 2 and names the field. A work directory has no cargo, so wherever no
+//! build is given, the complaint is known to have come before any compiling.
 
 use crate::workdir::{Workdir, list, text};
 use serde_json::json;

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 
 const SEARCH: &str = "hunt --guided --no-shrink --jobs 1 --corpus kept --seeds";
 
-/// A work directory whose folder `kept` has a corpus from the clean build, and the path of its file.
+/// A work directory whose folder `kept` has a corpus from the clean build, and the path of its
+/// file.
 fn with_a_corpus() -> (Workdir, PathBuf) {
     let workdir = Workdir::new();
     let first = workdir.json(0, &format!("{SEARCH} 0..6 --build CLEAN"));

@@ -5,7 +5,8 @@ use nix::sys::signal::Signal::{SIGINT, SIGKILL, SIGSTOP};
 use reprise_campaign::State;
 
 /// Gives an end to the first campaign, which was killed while it had none. So no hunt can have
-/// finished before its kill. The range has `seeds`, or if need be more, so that `left` are yet to do.
+/// finished before its kill. The range has `seeds`, or if need be more, so that `left` are yet to
+/// do.
 pub fn give_an_end(workdir: &Workdir, seeds: u64, left: u64) -> String {
     let state = State::open(&workdir.path(".reprise")).unwrap();
     let checked = state.checked(state.campaigns().unwrap()[0].id).unwrap();

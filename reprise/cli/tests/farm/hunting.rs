@@ -74,8 +74,8 @@ fn a_campaign_can_be_left_looked_at_followed_and_cancelled(cluster: Cluster) {
     assert_eq!(watcher.finish().json(1)["status"], "running");
     cluster.await_progress();
 
-    let stranger = cluster.make_token("stranger", "user");
-    cluster.start_as(&stranger, &format!("farm cancel {name}")).finish().json(2);
+    let other_user = cluster.make_token("other_user", "user");
+    cluster.start_as(&other_user, &format!("farm cancel {name}")).finish().json(2);
     cluster.json(0, &format!("farm cancel {name}"));
     let last = cluster.json(1, &format!("hunt --resume {name}"));
     assert_eq!(last["status"], "stopped");

@@ -1,6 +1,6 @@
 //! The farm as its users and operators meet it, against real builds of the testbed.
 
-/// Makes two tests of each story, one for each database.
+/// Makes two tests of each function, one for each database.
 macro_rules! on_both_databases {
     ($($story:ident),* $(,)?) => {
         mod sqlite {

@@ -46,7 +46,7 @@ fn nothing_outlives_a_farm_that_is_killed() {
         0,
         &format!("hunt --build CLEAN --profile spin.toml --seeds {ENDLESS} --detach"),
     );
-    // A coordinator, a worker, its hand and a build.
+    // A coordinator, a worker, its executor and a build.
     wait_until(|| descendants(process_id(&up)).len() >= 4);
     let family = descendants(process_id(&up));
     up.signal(SIGKILL);

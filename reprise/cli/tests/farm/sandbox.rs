@@ -119,8 +119,8 @@ fn a_machine_without_seccomp_is_refused() {
     let mut write = Command::new("sh");
     write.args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#]).arg(&emulated).arg(script);
     assert!(write.status().unwrap().success());
-    let refusal = Sandbox::new(emulated, Timeouts::default()).unwrap_err().to_string();
-    assert!(refusal.contains("none will be run: cannot install a seccomp filter"), "{refusal}");
+    let error = Sandbox::new(emulated, Timeouts::default()).unwrap_err().to_string();
+    assert!(error.contains("none will be run: cannot install a seccomp filter"), "{error}");
 }
 
 #[test]

@@ -13,18 +13,18 @@ on_both_databases! {
 }
 
 fn only_the_right_token_gets_anywhere(cluster: Cluster) {
-    let refusal = |token: &str, words: &str| {
+    let error = |token: &str, words: &str| {
         text(&cluster.start_as(token, words).finish().json(2)["error"]).to_owned()
     };
     let (hunt, worker_token) =
         ("hunt --build CLEAN --seeds 0..1", cluster.workdir.read("worker-token"));
-    assert!(refusal("", hunt).contains("REPRISE_TOKEN"));
+    assert!(error("", hunt).contains("REPRISE_TOKEN"));
     for token in ["guess", &worker_token] {
-        assert!(refusal(token, hunt).contains("the farm refused"));
+        assert!(error(token, hunt).contains("the farm refused"));
     }
-    assert!(refusal(&cluster.token, "farm work -j1").contains("--role worker"));
+    assert!(error(&cluster.token, "farm work -j1").contains("--role worker"));
     assert!(
-        refusal(&cluster.token, "farm token create me --role admin").contains("the farm refused")
+        error(&cluster.token, "farm token create me --role admin").contains("the farm refused")
     );
     assert!(cluster.latest().is_null());
 

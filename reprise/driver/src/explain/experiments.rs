@@ -46,7 +46,8 @@ impl Experiments {
         replayer: &mut R,
     ) -> Result<Experiments, R::Error> {
         let (mut found, events) = (Experiments::default(), summary.links.all().len());
-        // A hang takes the watchdog's whole timeout, and no experiment on a leak can be trusted.
+        // A run that hangs costs the watchdog's whole timeout, and experiments on a
+        // nondeterministic run prove nothing.
         let can_vary =
             |it: &&Failure| [FailureKind::Violation, FailureKind::Crash].contains(&it.kind);
         let Some(failure) = case.failure.filter(can_vary) else { return Ok(found) };
@@ -82,8 +83,8 @@ impl Experiments {
     }
 }
 
-/// For each change that a power loss harmed, the plan in which that change survives. Changes of
-/// names come first: they are few, and each matters more than a write.
+/// For each unsynced change that a power loss dropped or tore, the plan in which that change
+/// survives. Renames and the like come first: they are few, and each matters more than a write.
 fn with_a_change_kept<'a>(
     plan: &'a Plan,
     summary: &'a Summary,

@@ -42,7 +42,8 @@ pub fn shortened(text: &str, limit: usize) -> String {
     text
 }
 
-/// `text` with nothing left in it that could command a terminal or reverse the line.
+/// `text` without control characters, which could drive a terminal or reverse the direction of a
+/// line.
 pub fn printable(text: &str) -> String {
     let mut safe = String::with_capacity(text.len());
     for c in text.chars() {
@@ -61,7 +62,8 @@ pub fn payload(label: &str, detail: &str) -> String {
     match (repeats, detail) {
         (true, _) => detail.into(),
         (false, "") => label.into(),
-        // What a connection carries speaks for itself.
+        // A message's kind and payload, without the kind twice if the payload begins with it. Bytes
+        // on a connection are shown without a kind.
         (false, _) if label == "bytes" => detail.into(),
         (false, _) => format!("{label} {detail}"),
     }

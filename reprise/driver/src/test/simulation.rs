@@ -13,7 +13,8 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-/// Every edit deals a plan's luck anew, so its own luck alone would soon miss the bug.
+/// Any edit shifts the schedule, so a plan that ran only under its own luck would soon miss its
+/// bug.
 const LUCKS: usize = 8;
 /// Tests run side by side, so each takes only a few cores.
 const JOBS: usize = 4;
@@ -75,8 +76,8 @@ impl Simulation {
     /// Plays a story once for each seed, which supplies the settings, the workload and the luck.
     /// Gives their outcomes in order.
     ///
-    /// This also panics if one of the story's faults never strikes, or a probe that it should
-    /// reach is never hit, under any of the seeds.
+    /// This also panics if one of the story's faults never fires, or a probe that it should reach
+    /// is never hit, under any of the seeds.
     #[track_caller]
     pub fn check_story(&self, story: &Story, seeds: Range<u64>) -> Vec<Outcome> {
         let play = || {
@@ -132,7 +133,7 @@ impl Simulation {
             Verdict::Passed(outcomes) => return Ok(outcomes),
             Verdict::Failed(failed) => *failed,
         };
-        // Trouble in telling of a failure must not hide it.
+        // An error in explaining a failure must not hide the failure.
         let summary = run.failure.as_ref().map_or("", |failure| &failure.summary);
         let bare = format!("{} fails: {summary}", case.name);
         let report = describe_failure(&project, self.jobs, case, run);
@@ -176,7 +177,7 @@ fn describe_failure(
     let (Case { name, mut plan }, build) = (case, &project.build);
     let mut runner = Runner::new(build);
     let mut origin = format!("{name} on build {}", build.id().short());
-    // No experiment on a run that leaks can be trusted.
+    // Experiments on a nondeterministic run prove nothing.
     if run.failure.as_ref().is_some_and(|failure| failure.kind != FailureKind::Nondeterminism) {
         match shrink(&BuildOracle::new(build, jobs)?, &plan) {
             Ok(shrunk) => {

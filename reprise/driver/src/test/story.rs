@@ -37,10 +37,11 @@ pub struct Story {
     probes: Vec<String>,
 }
 
-/// Whom a fault strikes: a node's number, an array of them, a role's name, or any [`Target`].
+/// The nodes that a fault acts on: a node's number, an array of them, a role's name, or any
+/// [`Target`].
 ///
-/// A role means the node that has it when the fault strikes. The step that ends the fault names
-/// the same role, and means that same node.
+/// A role means the node that has it when the fault fires. The step that ends the fault names the
+/// same role, and means that same node.
 pub trait Who {
     /// The same, as a plan says it.
     fn target(self) -> Target;
@@ -203,7 +204,7 @@ impl Story {
         plan
     }
 
-    /// Whether all that the story tells of came to pass, in one run or another.
+    /// Checks that each fault fired, and each required probe was hit, in at least one run.
     pub(crate) fn check_all_happened(
         &self,
         catalog: &Catalog,
@@ -215,7 +216,7 @@ impl Story {
         for (index, fault) in self.faults.iter().enumerate() {
             if runs.iter().all(|run| run.faults[index].struck.is_none()) {
                 return Err(format!(
-                    "the {} at {} never struck: nobody had the role, its probe was not hit, or \
+                    "the {} at {} never fired: nobody had the role, its probe was not hit, or \
                      `System::survives` withheld it",
                     fault.action.kind(),
                     fault.at

@@ -1,4 +1,4 @@
-//! Shrinking a failure for a finding.
+//! Prepares a failure to be a finding's example: shrinks it, and finds variations that also fail.
 
 use crate::triage::shrink::is_runaway;
 use crate::triage::{FailureType, Oracle, TriageError, Variations, shrink};

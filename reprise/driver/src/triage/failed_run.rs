@@ -1,4 +1,4 @@
-//! What a failing run says about the circumstances of its failure.
+//! What can be read from a failing run: its failure type, its time, and the probes that it hit.
 
 use crate::runner::Run;
 use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
@@ -74,17 +74,18 @@ impl<'a> FailedRun<'a> {
         self.failure.at.unwrap_or(self.run.simulated)
     }
 
-    /// The latest time at which the harm can have been done.
+    /// The latest time at which the faults can have caused the failure: its own time, or the start
+    /// of the calm.
     pub fn onset(&self, plan: &Plan) -> Span {
         self.at().min(plan.calm_at)
     }
 
-    /// What each fault did. Empty if the run died without saying.
+    /// What each fault did. Empty if the run crashed.
     pub fn effects(&self) -> &'a [FaultEffect] {
         self.run.outcome.as_ref().map_or(&[], |outcome| &outcome.faults)
     }
 
-    /// Every probe that was hit. Empty if the run died without saying.
+    /// Every probe that was hit. Empty if the run crashed.
     pub fn probe_hits(&self) -> impl Iterator<Item = ProbeHit> + 'a {
         self.run.outcome.iter().flat_map(|outcome| {
             let probes = outcome.probe_hits.iter().zip(&outcome.probe_last_hit).enumerate();

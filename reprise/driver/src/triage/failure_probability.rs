@@ -1,5 +1,8 @@
-//! When a failure became inevitable. A run is unchanged up to a change of luck, so it can be
-//! rewound to any moment and sent on in other ways.
+//! Estimates when a failure became inevitable.
+//!
+//! A plan can change its luck at any time, and the run is the same up to that time. So this
+//! branches the run at a series of times, several ways at each, and counts the branches that still
+//! fail.
 
 use crate::runner::Run;
 use crate::triage::failed_run::FailedRun;
@@ -18,8 +21,8 @@ const PRECISION: Span = Span::millis(1);
 /// A run of more events than this is not worth six hundred more like it.
 const EVENTS_MAX: u64 = 30_000;
 
-/// Branches a failing `run` of `plan`. There is no answer for a pass or a leak, nor if that would
-/// take long: for a hang, or a long run.
+/// Branches a failing `run` of `plan`. There is no answer for a run that passes or is
+/// nondeterministic, nor for a hang or a long run, which would take too long.
 pub fn failure_probability(
     oracle: &dyn Oracle,
     plan: &Plan,
@@ -71,7 +74,7 @@ struct Branching<'a> {
 }
 
 impl Branching<'_> {
-    /// A run that died does not say, and its faults are taken to have struck at their times.
+    /// A run that crashed does not say, and its faults are taken to have fired at their times.
     fn struck(&self, fault: usize) -> Option<Span> {
         let effect = self.failed_run.effects().get(fault);
         effect.map_or(Some(self.plan.faults[fault].at), |effect| effect.struck)

@@ -1,4 +1,7 @@
-//! Plans that fail under most luck, and so go on failing while the system is edited.
+//! Hardening changes a failing plan so that it fails under most luck.
+//!
+//! Any edit to the system shifts a run's schedule, just as other luck does. So a hardened plan goes
+//! on catching its bug, and can be kept as a regression test.
 
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{reroll, vary};

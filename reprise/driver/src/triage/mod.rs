@@ -1,4 +1,4 @@
-//! From a flood of failing seeds to a few findings, and from a finding to a verdict on its fix.
+//! Turns many failing seeds into a few findings, and decides whether a fix holds.
 //!
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
@@ -31,7 +31,8 @@ pub use analyse::{ShrunkFailure, analyse};
 pub use failed_run::FailureType;
 pub use failure_probability::failure_probability;
 pub use finding_id::FindingId;
-pub use harden::{Hardened, harden, try_lucks, with_luck};
+pub(crate) use harden::with_luck;
+pub use harden::{Hardened, harden, try_lucks};
 pub use oracle::{BuildOracle, Oracle, TriageError};
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};

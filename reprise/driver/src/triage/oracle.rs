@@ -1,4 +1,5 @@
-//! Where runs come from.
+//! An [`Oracle`] runs a plan and says whether it fails, as in delta debugging. Tests use a fake
+//! one.
 
 use crate::runner::{Build, Input, Run, RunError, Runner};
 use reprise_plan::{Catalog, Plan};

@@ -1,4 +1,4 @@
-//! The cheap description that every failing seed gets on arrival.
+//! A signature is the short description that is stored for every failing seed.
 
 use crate::runner::Run;
 use crate::triage::FailureType;
@@ -18,10 +18,11 @@ const NEAR_COINCIDENCE: u64 = 250;
 const NEAR_FAULTS_WITHIN: Span = Span::secs(10);
 const EVIDENCE_LINES: usize = 8;
 
-/// A failure's failure type, how it was worded, and the probes and kinds of fault that came before it. It
-/// is blind to keys, node numbers, times and addresses.
+/// A failure's failure type, how it was worded, and the probes and kinds of fault that came before
+/// it. It is blind to keys, node numbers, times and addresses.
 ///
-/// The failure type decides its finding. The features only rank it for [the sample](crate::triage::varied_sample).
+/// The failure type decides its finding. The features only rank it for [the
+/// sample](crate::triage::varied_sample).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature {
     /// What went wrong.
@@ -34,7 +35,8 @@ pub struct Signature {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct FailureFeatures(pub(crate) Vec<FailureFeature>);
 
-/// One thing that is true of a failing run: a [`FeatureKind`] in two bits, and then the hash of a name.
+/// One thing that is true of a failing run: a [`FeatureKind`] in two bits, and then the hash of a
+/// name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct FailureFeature(pub u16);
 

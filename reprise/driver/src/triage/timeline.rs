@@ -11,7 +11,7 @@ fn remap(plan: &mut Plan, map: impl Fn(Span) -> Span) {
         (*at, *lasts) = (map(*at), map(*at + *lasts) - map(*at));
     };
     for fault in &mut plan.faults {
-        // Nobody knows when a triggered fault will strike, so its length is left alone.
+        // Nobody knows when a triggered fault will fire, so its length is left alone.
         match fault.on {
             Some(_) => fault.at = map(fault.at),
             None => stretch(&mut fault.at, &mut fault.lasts),
@@ -41,7 +41,8 @@ pub(crate) fn cut(plan: &mut Plan, gone: Window) {
     remap(plan, |moment| moment + (gone.until - moment.clamp(gone.from, gone.until)));
 }
 
-/// Takes a stretch of time out. All that follows moves back, so that what came before keeps its luck.
+/// Takes a stretch of time out. All that follows moves back, so that what came before keeps its
+/// luck.
 pub(crate) fn cut_keeping_start(plan: &mut Plan, gone: Window) {
     remap(plan, |moment| moment - (moment.clamp(gone.from, gone.until) - gone.from));
 }

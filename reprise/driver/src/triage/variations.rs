@@ -1,7 +1,8 @@
 //! A test for one bug that still works after an edit has shifted the schedule.
 //!
-//! A shrunk plan often passes after any edit, fix or not. Its variations, each with fresh luck,
-//! owe nothing to one build's schedule: about as many of them fail on every build that has the bug.
+//! A shrunk plan often passes after any edit, fix or not. Its variations each have fresh luck, so
+//! they do not depend on one build's schedule: about as many of them fail on every build that has
+//! the bug.
 
 use crate::triage::parallel::run_all;
 use crate::triage::vary::vary;
@@ -35,7 +36,7 @@ pub struct Variations {
 }
 
 impl Variations {
-    /// Varies each of `plans`, which fail with `class`, until one gives a decisive list.
+    /// Varies each of `plans`, which fail with `failure_type`, until one gives a decisive list.
     pub(crate) fn find(
         oracle: &dyn Oracle,
         plans: &[&Plan],
@@ -83,7 +84,7 @@ impl Variations {
     pub fn plans<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Plan> + 'a {
         let children = self.parents.iter().cycle().zip(0..).map(|(parent, number)| {
             let mut child = vary(parent, catalog, number);
-            // Load that is multiplied twice could swamp a correct system.
+            // Load that is multiplied twice could overload a correct system.
             child.workload.rate = parent.workload.rate;
             child
         });
@@ -97,7 +98,7 @@ impl Variations {
     }
 }
 
-/// Runs plans in rounds until `enough` have failed with `class`. Returns how many were run, and
+/// Runs plans in rounds until `enough` have failed with `failure_type`. Returns how many were run, and
 /// those that failed.
 fn failing(
     oracle: &dyn Oracle,

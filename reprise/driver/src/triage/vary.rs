@@ -1,7 +1,8 @@
-//! Variations of a plan: the same story with other luck, timing and load.
+//! Variations of a plan: the same faults, with other luck, timing and load.
 //!
-//! A shrunk plan is balanced on an edge, with windows one message wide and hardly any load. Any
-//! edit to the system tips it off. Variations give the bug room again.
+//! A shrunk plan is fragile. Its fault windows may cover a single message and it has hardly any
+//! load, so almost any edit to the system makes it pass. A variation widens the windows and
+//! restores some load.
 
 use crate::triage::timeline;
 use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target};
@@ -109,7 +110,7 @@ fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {
     }
 }
 
-/// Puts operations in flight where faults strike and end.
+/// Puts operations in flight where faults fire and end.
 pub(crate) fn add_bursts(plan: &mut Plan, rng: &mut KeyedRng) {
     let workload = &mut plan.workload;
     let copied = workload.bursts.iter().map(|burst| burst.rate).max();
@@ -141,7 +142,7 @@ pub(crate) fn is_window(action: &Action) -> bool {
         )
 }
 
-/// Renumbers the nodes that a fault names, since other luck may deal the roles differently.
+/// Renumbers the nodes that a fault names, since other luck may assign the roles differently.
 pub(crate) fn renumber(fault: &mut Fault, new: &dyn Fn(NodeId) -> NodeId) {
     fn within(target: &mut Target, new: &dyn Fn(NodeId) -> NodeId) {
         match target {

@@ -1,5 +1,5 @@
-//! The words in which a check reports a violation. They often tell apart what its symptom does not,
-//! such as two errors from one recovery.
+//! Compares the words in which two violations are reported. They often tell apart two bugs that
+//! have one symptom, such as two different errors from one recovery.
 
 use reprise_plan::{Failure, FailureKind};
 use serde::{Deserialize, Serialize};

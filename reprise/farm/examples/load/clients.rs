@@ -12,7 +12,7 @@ use std::sync::{Barrier, Mutex};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-/// How often a real worker reports in a flood.
+/// How often a real worker reports while its seeds keep failing.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Seeds below this fail.
 const PASSING: u64 = 1_000_000_000;

@@ -2,8 +2,8 @@
 //!
 //!     cargo run --release -p reprise-farm --example load -- --database postgres
 //!
-//! Each coordinator is a process of its own, over TLS, and is measured from outside. The workers are
-//! fake workers that run nothing, so this tests the coordinators and not how a farm scales.
+//! Each coordinator is a process of its own, over TLS, and is measured from outside. The workers
+//! are fake workers that run nothing, so this tests the coordinators and not how a farm scales.
 
 mod clients;
 mod server;

@@ -76,7 +76,7 @@ impl Servers {
         self.read("status").map(peak).max().unwrap() << 10
     }
 
-    /// How many turns they have taken, and for how many seconds those held the lock.
+    /// How many write transactions they have made, and for how many seconds those held the lock.
     pub fn transactions(&self) -> (f64, f64) {
         let token = format!("authorization: Bearer {}", self.token("metrics", Role::User));
         let mut curl = Command::new("curl");

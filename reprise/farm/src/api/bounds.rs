@@ -1,4 +1,5 @@
-//! What a well-formed request may hold. A build can make a worker say almost anything.
+//! Checks the size and consistency of requests. Their contents come from builds, which are not
+//! trusted.
 
 use crate::api::{CorpusPart, End, Exchange, LeaseUpdate, NewToken, Submission};
 use reprise_campaign::guided::failure_id;

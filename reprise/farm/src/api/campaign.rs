@@ -1,4 +1,4 @@
-//! What users ask of a farm, and what they are told.
+//! The messages about a campaign: its submission, status, results and audit.
 
 use crate::api::{FarmId, Key};
 use reprise_campaign::{Coverage, Example, Finding, Goal, Label, Recheck, SeedRange, Totals};
@@ -15,15 +15,15 @@ pub struct Submission {
     pub key: Key,
     /// The build under test.
     pub build_id: BuildId,
-    /// That build's names.
+    /// What that build declares: its probes, properties, settings and so on.
     pub catalog: Catalog,
     /// What to do.
     pub goal: Goal,
-    /// Its claim on the farm.
+    /// Its scheduling priority.
     pub priority: Priority,
 }
 
-/// A campaign's claim on the farm.
+/// A campaign's scheduling priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Priority {
@@ -64,7 +64,7 @@ impl fmt::Display for Ending {
     }
 }
 
-/// How a campaign stands. It is cheap enough to ask for every second.
+/// A campaign's status. It is cheap enough to ask for every second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// Its name.
@@ -77,7 +77,7 @@ pub struct Status {
     pub build_id: BuildId,
     /// What it sets out to do.
     pub goal: Goal,
-    /// Its claim on the farm.
+    /// Its scheduling priority.
     pub priority: Priority,
     /// When it was submitted, in seconds since 1970.
     pub submitted: i64,
@@ -113,9 +113,9 @@ pub struct Status {
 /// What a campaign has found so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Results {
-    /// How it stands.
+    /// Its status.
     pub status: Status,
-    /// Its build's names.
+    /// What its build declares: its probes, properties, settings and so on.
     pub catalog: Catalog,
     /// Its sums.
     pub totals: Totals,

@@ -1,4 +1,4 @@
-//! A farm, as its users and workers see it.
+//! The HTTP client through which users and workers call a farm.
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
@@ -117,7 +117,7 @@ impl Client {
         self.get("/overview", Load::Light)
     }
 
-    /// Reports as a worker, and gets orders.
+    /// Reports as a worker, and gets more work.
     pub fn exchange(&self, exchange: &Exchange) -> Result<ExchangeReply, Error> {
         self.post("/exchange", exchange)
     }

@@ -23,7 +23,8 @@
 //! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
 //! | `POST /v1/tokens/N/revoke` | admin | | |
 //!
-//! An error response has a [`ErrorBody`] for its body. Status 503 means "try again, here or elsewhere".
+//! An error response has a [`ErrorBody`] for its body. Status 503 means "try again, here or
+//! elsewhere".
 
 mod bounds;
 mod campaign;
@@ -34,9 +35,8 @@ mod token;
 mod transport;
 mod work;
 
-pub use bounds::{
-    BUILD_BYTES_MAX, CORPUS_PART_ENTRIES_MAX, EXECUTABLE_BYTES_MAX, REQUEST_BYTES_MAX, UPDATES_MAX,
-};
+pub(crate) use bounds::{BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, UPDATES_MAX};
+pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
@@ -44,7 +44,8 @@ pub use client::Client;
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
 pub use token::{NewToken, Role, TokenInfo};
-pub use transport::{Error, ErrorBody, cryptography};
+pub(crate) use transport::cryptography;
+pub use transport::{Error, ErrorBody};
 pub use work::{
     Assignment, CorpusPart, End, Exchange, ExchangeReply, LeaseUpdate, Repetition, SpotCheck, Task,
 };

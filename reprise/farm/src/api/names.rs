@@ -1,4 +1,4 @@
-//! The names of things on a farm.
+//! The IDs of campaigns and leases, and random keys.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;

@@ -1,4 +1,4 @@
-//! The whole farm at a glance.
+//! The summary of a whole farm that the dashboard, the metrics and `farm status` show.
 
 use crate::api::{FarmId, Status};
 use reprise_campaign::{Finding, Label};
@@ -14,7 +14,7 @@ pub struct Overview {
     pub now: i64,
     /// Every unfinished campaign and the latest finished ones, the latest first. No canaries.
     pub campaigns: Vec<Status>,
-    /// The latest sighting of each recent finding, the latest first.
+    /// The latest occurrence of each recent finding, the latest first.
     pub findings: Vec<FindingSummary>,
     /// The workers heard from in the last hour, by name.
     pub workers: Vec<WorkerView>,
@@ -39,8 +39,8 @@ pub struct Overview {
 pub struct FindingSummary {
     /// Its name.
     pub id: FindingId,
-    /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise as
-    /// that campaign saw it.
+    /// Gone, if that campaign is over and its bug was absent when it was last rechecked. Otherwise
+    /// as that campaign saw it.
     pub label: Label,
     /// The latest campaign that saw it.
     pub campaign: FarmId,
@@ -58,7 +58,7 @@ pub struct FindingSummary {
     pub shrunk: bool,
     /// Whether shrinking went on until nothing more could be removed.
     pub minimal: bool,
-    /// Whether that campaign was told to hunt past it.
+    /// Whether that campaign was told to ignore it.
     pub ignored: bool,
 }
 
@@ -92,7 +92,7 @@ pub struct WorkerView {
     pub cores: u32,
     /// When it was last heard from, give or take a few seconds.
     pub seen: i64,
-    /// Whether that was within a lease's life.
+    /// Whether that was within the lease timeout.
     pub alive: bool,
     /// How many leases it holds.
     pub leases: u32,

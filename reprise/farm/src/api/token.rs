@@ -1,4 +1,4 @@
-//! Who may do what.
+//! Access tokens and their roles.
 
 use crate::api::Key;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Gets a request to some coordinator, and its answer back.
+//! Sends a request to one coordinator after another, with timeouts and retries.
 
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -11,7 +11,7 @@ use ureq::Agent;
 use ureq::http::{Method, Request, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
-/// A silent coordinator must be given up well within a lease's life.
+/// An unresponsive coordinator must be given up well before the worker's leases expire.
 const CONNECT: Duration = Duration::from_secs(3);
 const ANSWER: Duration = Duration::from_secs(6);
 /// For builds, and for all of a campaign's seeds.
@@ -95,7 +95,7 @@ impl Transport {
         })
     }
 
-    /// Tries each coordinator in turn, and then all again after a pause, until patience runs out.
+    /// Tries each coordinator in turn, and then all again after a pause, until the timeout.
     pub fn send(
         &self,
         method: Method,

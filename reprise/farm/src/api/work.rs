@@ -1,8 +1,12 @@
-//! What workers and coordinators say to each other.
+//! The protocol between workers and coordinators.
 //!
-//! A worker has one request, the [`Exchange`], which is its heartbeat, its report and its plea for
-//! work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or sooner if a lease has
-//! ended, a seed has failed or a core is about to idle.
+//! A *lease* gives one worker the right to do some work, such as checking a range of seeds, for as
+//! long as it keeps renewing the lease. A worker reports each lease's results as a numbered series
+//! of [`LeaseUpdate`]s.
+//!
+//! A worker has one request, the [`Exchange`], which renews its leases, carries its updates and
+//! asks for more work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or
+//! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
 use crate::api::{FarmId, Key, LeaseId};
 use reprise_campaign::guided::Entry;
@@ -14,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// All that a worker has to say.
+/// A worker's request: its heartbeat, its results, and how much more work it wants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     /// Who it is. Leases belong to this secret, so workers may share a token.
@@ -34,7 +38,8 @@ pub struct Exchange {
     pub holding: Vec<LeaseId>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
-    /// Results, each lease's in order. Once sent, an update is sent unchanged until [`ExchangeReply`] come.
+    /// Results, each lease's in order. Once sent, an update is resent unchanged until a reply
+    /// acknowledges it.
     #[serde(rename = "pieces")]
     pub updates: Vec<LeaseUpdate>,
 }
@@ -87,7 +92,7 @@ pub struct Assignment {
 pub struct CorpusPart {
     /// The corpus's [name](Goal::corpus_name).
     pub name: String,
-    /// What the search's specialists had earned.
+    /// The share of runs that each of the search's mutation strategies had earned.
     pub shares: Shares,
     /// The entries.
     pub entries: Vec<Entry>,
@@ -111,8 +116,8 @@ pub enum Task {
         /// The failure types for which [`LeaseUpdate::plans`] need have nothing.
         known: Vec<FailureType>,
     },
-    /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`LeaseUpdate::spot_check`] from
-    /// the check of the shrunk plan.
+    /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`LeaseUpdate::spot_check`]
+    /// from the check of the shrunk plan.
     Shrink(Seed),
     /// Check again what another machine did. The answer is [`End::Repeated`].
     Repeat {
@@ -121,12 +126,12 @@ pub enum Task {
         /// The plan to check.
         plan: Option<Box<Plan>>,
     },
-    /// Take a turn in finding where this plan's run differs between two machines. The answer is
+    /// Make one step of bisecting where this plan's run differs between two machines. The answer is
     /// [`End::Located`].
     Locate {
         /// The plan.
         plan: Box<Plan>,
-        /// The hash that its run had on the machine whose turn it is.
+        /// The hash that its run had on the machine that is to make this step.
         trace_hash: TraceHash,
         /// The other machine's latest answer.
         bisect_step: Option<BisectStep>,
@@ -147,8 +152,8 @@ pub struct LeaseUpdate {
     /// The results. Its seeds carry on from the last update's. Its tally has their CPU time, or the
     /// task's, and as `elapsed` the real time for which they held the core.
     pub batch: Batch,
-    /// The [`Goal::plan`] of each of the batch's examples, unless its failure type is known or the batch
-    /// has the plan.
+    /// The [`Goal::plan`] of each of the batch's examples, unless its failure type is known or the
+    /// batch has the plan.
     pub plans: BTreeMap<Seed, Plan>,
     /// One of the batch's passes, if it has any, which may be repeated on another machine.
     pub spot_check: Option<SpotCheck>,
@@ -172,7 +177,7 @@ impl LeaseUpdate {
     }
 }
 
-/// What a run's trace was on one machine.
+/// A run's trace hash on one machine, which another machine is to reproduce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpotCheck {
     /// The seed that it came from.

@@ -1,4 +1,4 @@
-//! Saying no.
+//! The error response of a request.
 
 use crate::api::ErrorBody;
 use crate::database::Error;

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
-/// Less than a client waits, so that it hears why.
+/// Shorter than a client's timeout, so that the client gets an error that says why.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const BULK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The bytes of requests that may be in memory at once.

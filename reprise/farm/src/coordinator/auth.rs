@@ -1,4 +1,5 @@
-//! Who is asking. A handler states the rights that it needs by the type of its argument.
+//! Authorisation. A handler states the role that it needs by the type of an argument, such as
+//! [`Admin`].
 
 use crate::api::{Role, TokenInfo};
 use crate::coordinator::api_error::ApiError;

@@ -1,7 +1,8 @@
-//! Gathers workers' exchanges, so that one transaction serves all who are waiting.
+//! Batches workers' exchanges, so that one transaction serves all who are waiting (group commit).
 //!
-//! They are parsed here too. A flood then leaves the threads that answer users nearly idle, and
-//! the hundreds of small allocations in a report are freed by the thread that made them.
+//! Exchanges are also parsed on the batcher's thread. Under heavy load that leaves the threads that
+//! answer users nearly idle, and a report's many small allocations are freed by the thread that
+//! made them.
 
 use crate::api::{CorpusPart, Exchange, ExchangeReply};
 use crate::coordinator::api_error::ApiError;
@@ -13,13 +14,14 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
-/// The rest between transactions lets exchanges gather, and other writers have the lock. A transaction's cost
-/// is mostly for each campaign, so a busy coordinator rests longer, and takes fewer.
+/// The pause between transactions lets exchanges accumulate, and lets other writers have the lock.
+/// A transaction costs about the same however many it serves, so a busy coordinator pauses longer.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 const PAUSE_PER_EXCHANGE: Duration = Duration::from_millis(4);
-/// All coordinators share the lock, so on a large farm each must rest even if it serves few. The
-/// pause that workers are asked to make grows with the farm, and sets the pace here too.
+/// All coordinators share the lock, so on a large farm each must pause even if it serves few
+/// workers. It makes about this many transactions in each of the workers' polling intervals, which
+/// grow with the farm.
 const BATCHES_PER_POLL: u32 = 5;
 const EXCHANGES_MAX: usize = 1024;
 
@@ -31,7 +33,7 @@ struct Waiting {
     answer: oneshot::Sender<Result<Served, ApiError>>,
 }
 
-/// A worker's orders, and what its exchange offered for the corpora.
+/// The reply to a worker, and the corpus entries that its exchange carried.
 pub(crate) type Served = (ExchangeReply, Vec<CorpusPart>);
 
 impl Batcher {

@@ -25,7 +25,7 @@ pub(crate) struct Message {
 
 impl Message {
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
-        // Keeping track of the field that is being read is slow, so it is done only to complain.
+        // Tracking which field is being parsed is slow, so it is done only to word an error.
         let locate_error = |_| axum::Json::from_bytes(&self.bytes).map(|json| json.0);
         let parsed = serde_json::from_slice(&self.bytes).or_else(locate_error);
         parsed.map_err(|rejection| ApiError::malformed(rejection.body_text()))

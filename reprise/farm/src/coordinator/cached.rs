@@ -1,4 +1,4 @@
-//! An answer from the database that many requests can share.
+//! A short-lived cache of one answer from the database, shared between requests.
 
 use crate::coordinator::api_error::ApiError;
 use std::sync::{Arc, Mutex};

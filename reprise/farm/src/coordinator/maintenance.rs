@@ -1,4 +1,5 @@
-//! The housekeeping that every coordinator offers to do. The database sees that none is done twice.
+//! Background tasks. Every coordinator runs them all, and the database sees that no work is done
+//! twice.
 
 use crate::coordinator::app::App;
 use crate::database::{Error, Grouper};
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-/// A thread for each chore, so that a slow one holds up no other. They end when this is dropped.
+/// A thread for each task, so that a slow one holds up no other. They end when this is dropped.
 pub(crate) struct Maintenance(#[expect(dead_code, reason = "held to be dropped")] [Sender<()>; 4]);
 
 impl Maintenance {

@@ -38,7 +38,8 @@ impl Default for Requests {
 }
 
 pub(crate) async fn count(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
-    // The route's pattern and not the path, so that a stranger cannot make up series.
+    // The label is the route's pattern and not the path, so that a caller cannot create new time
+    // series.
     let pattern = request.extensions().get::<MatchedPath>().map_or("none", MatchedPath::as_str);
     let (route, start) = (("route", pattern.to_owned()), Instant::now());
     let response = next.run(request).await;

@@ -1,8 +1,9 @@
-//! The server through which a farm's users and workers reach its record.
+//! The HTTP server through which a farm's users and workers reach its database.
 //!
-//! It checks tokens and sizes, and gathers workers' exchanges into few transactions. All that it
-//! holds is a copy of something in the database, so any number may run, and any may be killed. It
-//! decides nothing about leases or shares, and never runs a build.
+//! It checks tokens and sizes, and batches workers' exchanges into few transactions. All that it
+//! holds is a copy of something in the database, so any number may run, and any may be killed. The
+//! `database` module makes every decision about leases and shares. A coordinator never runs a
+//! build.
 
 mod api_error;
 mod app;

@@ -1,4 +1,4 @@
-//! What surrounds every page, and the two pages that show nothing of the farm.
+//! The header and layout of every page, and the sign-in and error pages.
 
 use maud::{DOCTYPE, Markup, html};
 

@@ -4,7 +4,7 @@
 //! served under [`PAGE_POLICY`], which allows neither. A finding's diagram is another matter: a
 //! worker drew it, so it is shown in a frame, under [`DIAGRAM_POLICY`].
 //!
-//! This crate knows nothing of HTTP, tokens or the database.
+//! This module knows nothing of HTTP, tokens or the database.
 
 mod campaign;
 mod chart;

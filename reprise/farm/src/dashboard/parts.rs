@@ -1,4 +1,4 @@
-//! Updates that several pages use.
+//! Components that several pages use.
 
 use crate::api::{Ending, FarmId, FindingSummary, Status};
 use maud::{Markup, Render, html};

@@ -1,4 +1,4 @@
-//! Keeps the tables small. None of it changes what they say.
+//! Keeps the tables small, by joining seed ranges, adding up tallies and deleting expired rows.
 
 use crate::api::FarmId;
 use crate::database::sql::{Later, Packed, Sql, Value, values};
@@ -39,8 +39,8 @@ impl Database {
         })?;
         let Some((open, serial)) = open else { return Ok(()) };
         for campaigns in open.chunks(CAMPAIGNS_PER_TRANSACTION) {
-            // Adding up is slow, and needs no transaction. The one above has committed, so no failover
-            // can take back the tallies that are older than it.
+            // Adding up is slow, and needs no transaction. The one above has committed, so no
+            // failover can take back the tallies that are older than it.
             let sum = |&id| self.pool.read(|sql| Sum::of(sql, id, serial, TALLIES_MIN));
             let sums: Vec<_> = campaigns.iter().map(sum).collect::<Result<_, _>>()?;
             let ask = |sql: &mut Sql| -> Vec<_> {
@@ -62,7 +62,7 @@ pub(crate) fn compact(sql: &mut Sql, campaign: FarmId, serial: u64) -> Result<()
     compaction.clear(sql)
 }
 
-/// A campaign's rows that could be fewer.
+/// A campaign's seed ranges and tallies, to be merged into fewer rows.
 struct Compaction {
     campaign: FarmId,
     ranges: Later<(u64, u64)>,

@@ -30,7 +30,8 @@ pub struct Corpora {
 
 struct Copy {
     corpus: Corpus,
-    /// The entries in the arbitrary order in which they are handed out, as of the last [`Corpora::step`].
+    /// The entries in the arbitrary order in which they are handed out, as of the last
+    /// [`Corpora::step`].
     order: Vec<Arc<Entry>>,
     /// How many entries each campaign has been sent.
     sent: BTreeMap<FarmId, usize>,

@@ -1,4 +1,4 @@
-//! Why the database did not do as it was asked.
+//! Errors of the farm's database.
 
 /// After any of these but [`Error::Unavailable`], nothing has changed.
 #[derive(Clone, Debug, thiserror::Error)]

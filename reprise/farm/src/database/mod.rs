@@ -1,11 +1,12 @@
-//! A farm's queue and record, on PostgreSQL or SQLite. Every decision about leases, shares and jobs
-//! is made here, once, for both.
+//! A farm's work queue and results, on PostgreSQL or SQLite. Every decision about leases, shares
+//! and jobs is made here, in the same code for both.
 //!
-//! Writers run one at a time. Each transaction is one transaction that locks the `farm` row, reads what is open,
-//! decides, and writes back what changed, so there are no races to reason about. Transactions stay few
-//! because one [`Database::exchange`] serves any number of workers. Readers never wait for a transaction.
+//! Write transactions run one at a time. Each locks the `farm` row, reads the open campaigns and
+//! jobs, decides in memory, and writes back what changed, so there are no races to reason about.
+//! They stay few because one [`Database::exchange`] serves any number of workers. Readers never
+//! wait for the lock.
 //!
-//! Nothing here knows of HTTP, or runs a build. Every call blocks, and for a bounded time.
+//! Nothing here knows of HTTP, or runs a build. Every call blocks, for a bounded time.
 
 mod builds;
 mod compaction;

@@ -65,9 +65,10 @@ const THREAD: i32 = libc::CLONE_VM
 
 /// Fails every call that a build has no need of.
 ///
-/// The call fails rather than kills, because the kernel takes the harshest verdict of all filters,
-/// and the build's own must still trap a leak and name its line. The error is "no such call", on
-/// which the C library falls back to older calls whose arguments a filter can read.
+/// The call fails instead of killing the process, because the kernel applies the strictest verdict
+/// of all filters, and the build's own filter must still be able to trap the call and name its
+/// line. The error is `ENOSYS`, on which the C library falls back to older calls whose arguments a
+/// filter can read.
 pub fn allow_list(own_process: u32, needs: Needs) -> Result<BpfProgram, BackendError> {
     let prctls = [libc::PR_SET_NAME, libc::PR_SET_NO_NEW_PRIVS, libc::PR_SET_TSC];
     let mut advice = all([SeccompCondition::new(2, Dword, Le, libc::MADV_FREE as u64)?])?;

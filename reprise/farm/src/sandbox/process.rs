@@ -1,4 +1,4 @@
-//! The driver's side: starting launchers, and ending builds that overstay.
+//! The driver's side of the sandbox: starts launchers, and ends builds that exceed their limits.
 
 use crate::sandbox::launcher::{ADDRESS_SPACE_BYTES, LAUNCH, PROBE};
 use reprise_driver::runner::{Build, Supervisor, Wait};

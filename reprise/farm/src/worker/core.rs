@@ -1,4 +1,5 @@
-//! A thread that sees one lease after another through.
+//! The thread for one core. It takes one lease after another, and gives each to an executor
+//! process.
 
 use crate::api::{Assignment, End, Error};
 use crate::worker::builds::{Builds, Executable};
@@ -22,7 +23,8 @@ pub struct Core {
     pub run_limit: Duration,
 }
 
-/// An executor between leases. It is kept, because a build's first runs in a process are its slowest.
+/// An executor between leases. It is kept, because a build's first runs in a process are its
+/// slowest.
 struct IdleExecutor {
     executor: Executor,
     updates: UpdateStream,
@@ -71,8 +73,8 @@ impl Core {
         Ok(IdleExecutor { executor, updates, build_id: spec.build_id, executable })
     }
 
-    /// Gives the bench back if its executor is fit for more. Otherwise it says how the lease ends, in
-    /// case it has not.
+    /// Runs a lease, and returns the executor if it can be used again. Otherwise it returns how the
+    /// lease should end, in case it has not ended yet.
     fn run(
         &self,
         idle: IdleExecutor,

@@ -1,4 +1,4 @@
-//! One lease, from its announcement until its last update is acknowledged.
+//! A worker's state for one lease, from its assignment until its last update is acknowledged.
 
 use crate::api::{Assignment, End, LeaseUpdate, Task};
 use crate::worker::executor::Executor;
@@ -36,7 +36,7 @@ pub struct Lease {
     pub heard: Instant,
     /// When its seeds should run out, once they are under way.
     pub due: Option<Instant>,
-    /// Numbered, never to change, and not yet acknowledged.
+    /// Sealed updates: they have their numbers, will not change, and are not yet acknowledged.
     pub sealed: VecDeque<SizedUpdate>,
     open: Option<SizedUpdate>,
     updates_sealed: u32,
@@ -137,7 +137,8 @@ impl Lease {
         }
     }
 
-    /// What is left to say of it, if the worker were to die now.
+    /// The updates that would still have to be sent if the worker died now, the last of which ends
+    /// the lease.
     pub fn unsent_updates(&self) -> impl Iterator<Item = LeaseUpdate> {
         let closed = self.sealed.back().is_some_and(|last| last.update.end.is_some());
         let end = LeaseUpdate {

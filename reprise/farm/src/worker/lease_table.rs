@@ -18,7 +18,8 @@ const LEASES_PER_CORE_MAX: u32 = 6;
 const PASSED_OVER_MAX: Duration = Duration::from_secs(1);
 /// A lease that is this late may be stuck, and no other should be lined up behind it.
 const OVERDUE: Duration = Duration::from_secs(3);
-/// An executor limits each of its build's runs. This is for a build that has hung the executor itself.
+/// An executor limits each of its build's runs. This is for a build that has hung the executor
+/// itself.
 const SILENCE_MAX: Duration = Duration::from_secs(1800);
 /// The rest of a request is left for its list of leases.
 const LOAD_BYTES_MAX: usize = REQUEST_BYTES_MAX - (512 << 10);
@@ -93,7 +94,7 @@ impl LeaseTable {
         fitting.map(|sized| sized.update.clone()).collect()
     }
 
-    /// Forgets the updates that `orders` acknowledge, and carries those out.
+    /// Forgets the updates that `reply` acknowledges, and applies its assignments and withdrawals.
     pub fn apply(&self, sent: &[LeaseUpdate], reply: ExchangeReply) {
         let mut leases = self.leases();
         for update in sent {

@@ -30,7 +30,8 @@ pub struct Config {
     pub cores: u32,
     /// Where it keeps its spool and its cache. Workers may share one.
     pub state: PathBuf,
-    /// A program that calls [`run_helper_if_asked`](crate::worker::run_helper_if_asked), such as `/proc/self/exe`.
+    /// A program that calls [`run_helper_if_asked`](crate::worker::run_helper_if_asked), such as
+    /// `/proc/self/exe`.
     pub program: PathBuf,
     /// The longest that one run may take.
     pub run_limit: Duration,
@@ -127,7 +128,7 @@ struct WorkDir {
 }
 
 impl WorkDir {
-    /// A disk that is full or read-only gives a home in which nothing can be written.
+    /// If the disk is full or read-only, the result is a path at which nothing can be written.
     fn claim(state: &Path) -> WorkDir {
         let workers = state.join("workers");
         first_free(&workers).unwrap_or_else(|error| {

@@ -1,15 +1,15 @@
-//! A farm's worker: takes leases, runs them, and gets their results back.
+//! A farm's worker: takes leases, runs them, and reports their results.
 //!
-//! Three kinds of process are involved, each trusted less than the last.
+//! Three kinds of process are involved, each trusted less than the one before.
 //!
-//! - The **worker** has the token. One thread, the uploader, talks to the coordinators, and one
-//!   thread for each core sees leases through. They meet in the lease table.
-//! - A **executor** does one core's leases of one build. It has no token, and is all that ever reads
-//!   what a build says or contains. Whatever a build does to it, the worker loses one lease.
+//! - The **worker** has the token. Its `uploader` thread talks to the coordinators, and it has one
+//!   `core` thread for each core. They share the `lease_table`.
+//! - An **executor** does one core's leases of one build. It has no token, and is the only process
+//!   that parses a build's output or symbols. If a build crashes it, the worker loses one lease.
 //! - The **build** runs in a sandbox.
 //!
-//! Nothing on the worker's disk is needed for a right answer. The spool saves a restarted worker
-//! from having its failures found again, and the cache saves it a download.
+//! Nothing on the worker's disk is needed for a right answer. The `spool` keeps unsent failures
+//! across a restart, and the cache of `builds` saves a download.
 
 mod builds;
 mod core;

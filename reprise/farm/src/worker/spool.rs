@@ -1,8 +1,8 @@
-//! What a worker would have said next, kept on disk in case it is killed.
+//! The spool keeps a worker's unacknowledged updates on disk, in case the worker is killed.
 //!
-//! Each life of a worker has its own key and its own file. A successor says an earlier worker process's last
-//! words under that life's key, and never takes up its leases. So a file that is old, or is read
-//! twice, can only repeat updates, which a coordinator ignores.
+//! Each worker process has its own key and its own file. After a restart, the new process sends the
+//! old file's updates under the old key, and does not continue the old leases. So a file that is
+//! stale, or is read twice, can only repeat updates, which a coordinator ignores.
 
 use crate::api::{Key, LeaseUpdate};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 #[derive(Serialize, Deserialize)]
 pub struct SpooledReport {
     pub key: Key,
+    #[serde(rename = "pieces")]
     pub updates: Vec<LeaseUpdate>,
 }
 
@@ -33,8 +34,8 @@ impl Spool {
         (Spool { folder, file, written: Vec::new(), is_failing: false }, left.collect())
     }
 
-    /// Reads what an earlier worker process left. A file that is torn was never synced, and so had nothing
-    /// in it but passes.
+    /// Reads what an earlier worker process left. A file that is torn was never synced, and so had
+    /// nothing in it but passes.
     pub fn read(file: &Path) -> Option<SpooledReport> {
         serde_json::from_slice(&fs::read(file).ok()?).ok()
     }
@@ -71,7 +72,8 @@ impl Spool {
     }
 }
 
-/// Whether an update is worth a sync. A failure may not happen again, if it comes of a leak.
+/// Whether an update must be synced to the spool. A nondeterministic failure may never happen
+/// again.
 pub fn needs_sync(update: &LeaseUpdate) -> bool {
     !update.batch.failures.is_empty() || !update.batch.analyses.is_empty()
 }

@@ -1,4 +1,4 @@
-//! The thread that talks to the farm.
+//! The thread that makes a worker's exchanges with the farm: it sends results and fetches leases.
 
 use crate::api::{Client, End, Error, Exchange, ExchangeReply, Key};
 use crate::worker::builds::Builds;
@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 const TICK: Duration = Duration::from_millis(20);
-/// A flood of failures is sent, and synced, no more often than this.
+/// When seeds keep failing, their updates are sent and synced no more often than this.
 const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long before a core would idle its next lease is asked for, besides two round trips.
 const LEAD: Duration = Duration::from_millis(700);
@@ -107,7 +107,7 @@ impl Uploader {
         }
     }
 
-    /// Seals and spools the ends of leases at once, and failures unless they are flooding in.
+    /// Seals and spools the ends of leases at once, and failures at most once in each interval.
     fn seal_urgent_results(&mut self) {
         let is_due = self.failures_sent.is_none_or(|at| at.elapsed() > FAILURE_SEND_INTERVAL);
         let mut sealed_any = false;
@@ -172,7 +172,8 @@ impl Uploader {
             }
             Err(error @ Error::Refused { status: 401 | 403, .. }) => return Err(error),
             Err(error @ Error::Refused { status: 400 | 413 | 422, .. }) => {
-                // The same words would be refused for ever. Under a new key the leases lapse.
+                // The same request would be refused for ever. Under a new key, the old leases
+                // expire.
                 tracing::error!(%error, "giving up every lease");
                 self.lease_table.leases().clear();
                 self.identity.key = Key::random();

@@ -1,4 +1,5 @@
-//! The database's decisions, on both databases, with fake workers for workers and a clock that jumps.
+//! The database's decisions, on both databases, with fake workers for workers and a clock that
+//! jumps.
 
 mod failover;
 mod farm;

@@ -87,8 +87,8 @@ fn a_user_at_the_quota_loses_spare_builds_or_is_refused_and_nobody_else_is(datab
     let buggy = farm.submit_with("ann", "0..3", |it| it.build_id = build(0).0);
     farm.finish(buggy, &mut fake_workers(2, sevenths));
     (1..3).for_each(|number| upload(&farm, "ann", number).unwrap());
-    let refusal = upload(&farm, "ann", 3).unwrap_err();
-    assert!(matches!(&refusal, Error::Invalid(why) if why.contains("quota")), "{refusal}");
+    let error = upload(&farm, "ann", 3).unwrap_err();
+    assert!(matches!(&error, Error::Invalid(why) if why.contains("quota")), "{error}");
     assert_eq!([0, 1, 2, 3].map(|it| is_kept(&farm, it)), [true, true, true, false]);
     upload(&farm, "ann", 2).expect("a repeat takes no room");
     upload(&farm, "bob", 9).unwrap();

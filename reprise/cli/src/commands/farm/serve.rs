@@ -38,10 +38,12 @@ pub struct Args {
     /// Keep a build this long after its last use, or for as long as a finding needs it
     #[arg(long, value_name = "DAYS", default_value_t = (Settings::default().keep_builds.as_secs() / DAY) as u16)]
     keep_builds: u16,
-    /// The room for each user's builds; their oldest unneeded ones go first, and then uploads are refused
+    /// The space for each user's builds; their oldest unneeded ones are deleted first, and then
+    /// uploads are refused
     #[arg(long, value_name = "MIB", default_value_t = (Settings::default().build_quota >> 20) as u32)]
     build_quota: u32,
-    /// Run a campaign that must fail this often; 0 is never
+    /// The time between canaries, which are campaigns that must fail and so test the farm; 0 is
+    /// never
     #[arg(
         long,
         value_name = "SECONDS",
@@ -53,10 +55,11 @@ pub struct Args {
     parent_link: ParentLink,
 }
 
-/// Where a farm keeps its record.
+/// The option that names a farm's database.
 #[derive(clap::Args)]
 pub struct DatabaseChoice {
-    /// A postgres:// URL, or a SQLite file [default: the one that `farm up` or `farm serve` makes in the state directory]
+    /// A postgres:// URL, or a SQLite file [default: the one that `farm up` or `farm serve` makes
+    /// in the state directory]
     #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
     database: Option<String>,
 }

@@ -1,4 +1,4 @@
-//! One of the processes that `farm up` keeps running.
+//! A coordinator or worker process that `farm up` starts, restarts and stops.
 
 use crate::show::note;
 use anyhow::{Context as _, Result, ensure};
@@ -10,12 +10,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-/// A part that lived at least this long is started again at once. Others wait for the rest of it.
+/// A process that dies is restarted, but no sooner than this after its last start.
 const RESTART_GAP: Duration = Duration::from_secs(2);
-/// A part that has not stopped by then is killed.
+/// A process that has not stopped by then is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(9);
 
-/// The option by which a part knows that it must not outlive `farm up`.
+/// The hidden option that makes a coordinator or worker exit when `farm up` does.
 #[derive(clap::Args)]
 pub struct ParentLink {
     #[arg(long, hide = true)]
@@ -23,7 +23,7 @@ pub struct ParentLink {
 }
 
 impl ParentLink {
-    /// Has this process sent SIGTERM when its parent dies, if it is a part.
+    /// If `farm up` started this process, has it sent SIGTERM when `farm up` dies.
     pub fn exit_with_parent(&self) -> Result<()> {
         if let Some(parent) = self.part_of {
             nix::sys::prctl::set_pdeathsig(Signal::SIGTERM)?;
@@ -42,13 +42,14 @@ pub struct Service {
 }
 
 impl Service {
-    /// The start of a part's command: `reprise farm VERB`.
+    /// The start of a service's command line: `reprise farm VERB`.
     pub fn command(verb: &str) -> Command {
         // This very program, even if a compilation has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0(std::env::args_os().next().unwrap_or_default());
         command.args(["farm", verb, "--part-of", &std::process::id().to_string()]);
-        // In a group of its own, it is not stopped by Ctrl-C before its turn.
+        // It has its own process group, so that Ctrl-C does not reach it, and `farm up` decides the
+        // order.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
         command
     }
@@ -97,11 +98,11 @@ fn append_to(log: &Path) -> Result<File> {
     file.with_context(|| format!("cannot write {}", log.display()))
 }
 
-/// Stops these parts together.
+/// Stops these services together.
 pub fn stop(services: &mut [Service]) {
     for service in services.iter_mut() {
         if !service.has_ended() {
-            // One that has been frozen must thaw to hear it.
+            // A stopped process needs SIGCONT before it can act on SIGTERM.
             for signal in [Signal::SIGTERM, Signal::SIGCONT] {
                 let _ = kill(Pid::from_raw(service.child.id().cast_signed()), signal);
             }

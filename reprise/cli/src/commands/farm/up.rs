@@ -28,7 +28,8 @@ const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The address to serve on; port 0 is any that is free [default: as last time, or 127.0.0.1:7700, if that is free]
+    /// The address to serve on; port 0 is any that is free [default: as last time, or
+    /// 127.0.0.1:7700, if that is free]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
     /// How many workers to start, of one core each [default: one for each core]
@@ -114,7 +115,7 @@ fn keep_token(folder: &Path, file: &str, name: &str, role: Role) -> Result<Strin
     Ok(token.secret.0)
 }
 
-/// For what people are told, and so must be the same after a power cut.
+/// Tokens and addresses are shown to users, so they must survive a power cut.
 fn write_durably(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("draft");
     let write = || {

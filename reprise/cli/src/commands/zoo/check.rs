@@ -1,4 +1,5 @@
-//! Checks that the zoo has kept up with the code.
+//! `reprise zoo --check`: every patch must apply, and every bug's plan must fail only with its
+//! patch.
 
 use super::Args;
 use super::bug::{self, Bug};
@@ -10,8 +11,8 @@ use reprise_driver::runner::Source;
 use reprise_driver::triage::{Oracle, try_lucks};
 use serde_json::json;
 
-/// A directed plan has to outlast edits, which deal the luck anew. So it is tried under a round
-/// of lucks at a time, until one round catches the bug.
+/// A bug's plan has to keep working after edits, which shift the schedule as other luck does. So it
+/// is tried under a round of lucks at a time, until one round catches the bug.
 const ROUND: u64 = 16;
 const LUCKS_MAX: u64 = 32 * ROUND;
 

@@ -39,7 +39,8 @@ pub struct Args {
     search: SearchChoice,
     #[command(flatten)]
     profile: ProfileChoice,
-    /// Hunt nothing; check that every patch applies, and that directed plans fail only with theirs
+    /// Do not hunt; check that every patch applies, and that each bug's plan fails only with its
+    /// patch
     #[arg(long, conflicts_with_all = ["seeds", "from", "budget", "guided", "blind", "profile"])]
     check: bool,
     /// Check only that every patch applies, without compiling

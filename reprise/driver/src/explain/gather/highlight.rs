@@ -1,4 +1,4 @@
-//! The things in an event that a report might mention.
+//! A highlight is something in an event that a report might mention, such as a log line or a fault.
 
 use super::{Seen, field, fields};
 use crate::explain::words::{fault_name, payload};
@@ -17,7 +17,8 @@ pub enum HighlightKind {
     Log,
     /// A message arrived long after it was sent, and changed the node's state.
     LateMessage,
-    /// A field of the node's state changed. A counter that rises is routine, and is not marked.
+    /// A field of the node's state changed. A counter that rises is routine, and gives no
+    /// highlight.
     Change,
     /// A counter in the node's state went down.
     Fall,
@@ -86,7 +87,7 @@ impl Highlight {
                 let text = || format!("{name}: {} → {}", or_none(old), or_none(new));
                 match counter_moves(old, new) {
                     Some(Ordering::Greater) => add(HighlightKind::Fall, name.into(), text()),
-                    // Of a new process, only what it has lost is news.
+                    // For a restarted process, only the state that it has lost is worth showing.
                     None if old != new && event.kind != EventKind::Boot => {
                         add(HighlightKind::Change, name.into(), text());
                     }
@@ -99,7 +100,7 @@ impl Highlight {
 }
 
 impl HighlightKind {
-    /// Whether it is small print, beside the words of the system or the simulator.
+    /// Whether it is a detail, such as a probe or a change of state, and not a log line or a fault.
     pub fn is_detail(self) -> bool {
         matches!(self, HighlightKind::Change | HighlightKind::Fall | HighlightKind::Probe)
     }
@@ -123,7 +124,7 @@ fn or_none(value: &str) -> &str {
     if value.is_empty() { "none" } else { value }
 }
 
-/// A line with every word that holds a digit blurred, so that its repetitions compare equal.
+/// A line with every word that holds a digit masked, so that its repetitions compare equal.
 fn shape(line: &str) -> String {
     let blur = |word| if str::contains(word, char::is_numeric) { "…" } else { word };
     let mut words: Vec<&str> = line.split_whitespace().map(blur).collect();

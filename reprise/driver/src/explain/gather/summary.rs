@@ -86,7 +86,7 @@ impl FaultTrack {
     }
 }
 
-/// The course of one node.
+/// The history of one node.
 #[derive(Default)]
 pub struct NodeTrack {
     /// When it went down, why, and when it came back.
@@ -104,7 +104,7 @@ pub struct NodeTrack {
 /// All that the first pass learns.
 pub struct Summary {
     pub links: Links,
-    /// All that was marked up to the point of failure.
+    /// Every highlight up to the point of failure.
     pub series: Vec<Series>,
     /// How often each topic came up, over all actors.
     pub totals: BTreeMap<(HighlightKind, String), usize>,
@@ -114,7 +114,8 @@ pub struct Summary {
     pub evidence: Vec<u64>,
     /// The event and time at which the failure was complete. What follows cannot have caused it.
     pub failure: (u64, Span),
-    /// The last message of each kind to be delivered up to the point of failure, with its sender and receiver.
+    /// The last message of each kind to be delivered up to the point of failure, with its sender
+    /// and receiver.
     pub last_messages: BTreeMap<String, String>,
     /// Where each followed text appears.
     pub usage_logs: Vec<UsageLog>,

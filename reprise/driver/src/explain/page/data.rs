@@ -177,7 +177,7 @@ fn effects_of(
         PageEffect { verb, text: words::without_digest(&text), arrives: None, lost: None, places }
     };
     let mut effects: Vec<PageEffect> = event.effects.iter().enumerate().map(describe).collect();
-    // Of two like messages of which one arrived, the one that a fault struck is the lost one.
+    // Of two like messages of which one arrived, the one that a fault affected is the lost one.
     let struck = |index: usize| matches!(event.effects.get(index + 1), Some(Effect::Fault { .. }));
     let mut order: Vec<usize> = (0..effects.len()).collect();
     order.sort_by_key(|&index| struck(index));

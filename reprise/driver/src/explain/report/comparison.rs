@@ -12,7 +12,7 @@ const LINES_MAX: usize = 8;
 /// Of a long beginning that both runs share, so many words are kept at each end.
 const CONTEXT_WORDS: usize = 3;
 
-/// Where two runs part, and what each does then.
+/// Where two runs diverge, and what each does then.
 #[derive(Serialize)]
 pub struct Comparison {
     /// How the passing plan differs, and the first event at which the runs do.

@@ -12,7 +12,7 @@ use serde::Serialize;
 pub struct FaultReport {
     pub name: String,
     pub kind: &'static str,
-    /// When it struck, and at which event. `None` if it never did.
+    /// When it fired, and at which event. `None` if it never did.
     pub at: Option<Span>,
     pub event: Option<u64>,
     pub until: Span,
@@ -39,7 +39,8 @@ pub struct ChangeReport {
     pub text: String,
 }
 
-/// The faults that had struck by the point of failure, in order of time, and then those that never struck.
+/// The faults that had fired by the point of failure, in order of time, and then those that never
+/// fired.
 pub fn faults(case: &Case<'_>, summary: &Summary, experiments: &Experiments) -> Vec<FaultReport> {
     let faults = case.plan.faults.iter().zip(&summary.faults).enumerate();
     let mut told: Vec<FaultReport> = faults
@@ -133,7 +134,7 @@ fn with_roles(node: NodeId, track: &FaultTrack) -> String {
 
 /// What a fault did while it lasted, such as the kinds of message that it lost.
 fn difference(track: &FaultTrack) -> Option<String> {
-    // One blurred line says less than the report will.
+    // One masked line would say less than the report does.
     let worth_counting = |(what, times): &(&String, &usize)| **times > 1 || !what.contains('…');
     let mut effects: Vec<_> = track.effects.iter().filter(worth_counting).collect();
     effects.sort_by_key(|(_, times)| std::cmp::Reverse(**times));

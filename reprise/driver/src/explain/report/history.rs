@@ -103,7 +103,7 @@ fn last_write_request<'a>(summary: &Summary, uses: &[&'a Use]) -> Option<&'a Use
 /// One phrase for each distinct thing that a node did, such as "wrote log.3 #120".
 fn phrases(uses: &[&Use]) -> Vec<String> {
     let mut groups: Vec<Vec<&Use>> = Vec::new();
-    // What follows a loss is news again, even if the node has done it before.
+    // What follows a loss is shown again, even if the node has done it before.
     let mut first_open = 0;
     for &it in uses {
         let key =

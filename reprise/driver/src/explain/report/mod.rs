@@ -27,7 +27,7 @@ use sources::SourceExcerpt;
 /// No more lines of evidence than this are shown.
 const EVIDENCE_LIMIT: usize = 24;
 
-/// All that is told, ready to print or draw.
+/// The whole report, ready to print or draw.
 #[derive(Serialize)]
 pub struct Report {
     pub system: String,

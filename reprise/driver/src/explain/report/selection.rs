@@ -1,8 +1,8 @@
-//! Which steps to tell.
+//! Chooses the events that a report shows.
 //!
-//! Every highlight is weighed by what it is, how rare it is, whom it concerns, and how near it lies to a
-//! fault or to the evidence. The heaviest events are told. Heartbeats have no highlights, and whatever
-//! else is routine is light, so nothing here needs to know a system's names for things.
+//! Each highlight gets a weight for its kind, its rarity, the nodes that it concerns, and how near
+//! it is to a fault or to the evidence. The events with the highest weights are shown. Routine
+//! events such as heartbeats get little or no weight, so this needs no knowledge of the system.
 
 use crate::explain::Case;
 use crate::explain::experiments::Experiments;
@@ -10,30 +10,30 @@ use crate::explain::gather::{HighlightKind, Occurrence, Series, Summary, Verb};
 use reprise_plan::{Actor, EventKind, Span};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Lighter highlights are not told even if there is room.
+/// Lighter highlights are not shown even if there is room.
 const LEAST_WEIGHT: f64 = 1.0;
 /// At most this many pieces of evidence get a step: the first and the last ones.
 const EVIDENCE_LIMIT: usize = 8;
-/// This many steps are told from before the first fault.
+/// This many steps are shown from before the first fault.
 const BEFORE_FAULTS: usize = 3;
 /// A detail this soon after a log line is taken to follow from it, unless it is a probe this heavy.
 const AFTER_A_LOG: Span = Span::millis(20);
 const RARE_PROBE: f64 = 4.0;
-/// A run in which more faults struck has not been shrunk.
+/// A run in which more faults fired has not been shrunk.
 const FEW_FAULTS: usize = 10;
 /// Actors that say the same within this time share one step.
 const MERGED_WITHIN: Span = Span::millis(250);
 
-/// One highlight that is told.
+/// One highlight that is shown.
 pub struct Line<'a> {
     pub series: &'a Series,
     pub occurrence: &'a Occurrence,
-    /// Repetitions between the previous occurrence and this one that are not told.
+    /// Repetitions between the previous occurrence and this one that are not shown.
     pub skipped: usize,
     pub weight: f64,
 }
 
-/// One event that is told.
+/// One event that is shown.
 pub struct Selected<'a> {
     pub event: u64,
     pub at: Span,
@@ -45,19 +45,20 @@ pub struct Selected<'a> {
     pub role: Role,
 }
 
-/// Why an event is told.
+/// Why an event is shown.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     /// For its highlights.
     Marked,
     /// It sent a message that led straight to the evidence.
     Answer,
-    /// It made an unsynced change that the failure needs to lose, or took a followed text off a disk.
+    /// It made an unsynced change that the failure needs to lose, or took a followed text off a
+    /// disk.
     Data,
     Evidence,
 }
 
-/// The events that are told, in order.
+/// The events that are shown, in order.
 pub struct Selection<'a> {
     pub chosen: Vec<Selected<'a>>,
     /// How many more would have been, given room.
@@ -100,7 +101,7 @@ impl<'a> Selection<'a> {
         let chosen = merge_repeats(drop_details_after_logs(chosen.into_values()));
         let (mut marked, fixed): (Vec<_>, Vec<_>) =
             chosen.into_iter().partition(|selected| selected.role == Role::Marked);
-        // What came before the opening is routine, but its last lines set the scene.
+        // Events before the first fault are routine, but the last few are shown for context.
         let before_faults = marked.partition_point(|selected| selected.event < weights.opening);
         let mut routine = before_faults.saturating_sub(if weights.faults_fired == 0 {
             limit / 3
@@ -119,7 +120,7 @@ impl<'a> Selection<'a> {
         Selection { chosen, left_out }
     }
 
-    /// The numbers of the events that are told.
+    /// The numbers of the events that are shown.
     pub fn events(&self) -> Vec<u64> {
         self.chosen
             .iter()
@@ -131,7 +132,7 @@ impl<'a> Selection<'a> {
 impl Selected<'_> {
     pub fn weight(&self) -> f64 {
         let least = match self.role {
-            // The failure's own words say what its clients saw.
+            // The failure's summary and evidence already say what the clients saw.
             Role::Evidence if matches!(self.actors[0], Actor::Client(_)) => 6.0,
             Role::Evidence | Role::Data => 55.0,
             Role::Answer => 40.0,
@@ -167,7 +168,7 @@ fn data_events(summary: &Summary, experiments: &Experiments) -> impl Iterator<It
     made.chain(losses.take(2)).map(|event| (event, Role::Data))
 }
 
-/// The evidence, and the last two nodes' events that sent it on its way.
+/// The evidence, and the last two events of nodes in its chain of causes.
 fn fixed_points(summary: &Summary) -> BTreeMap<u64, Role> {
     let mut evidence = summary.evidence.clone();
     if evidence.len() > EVIDENCE_LIMIT {
@@ -185,7 +186,8 @@ fn fixed_points(summary: &Summary) -> BTreeMap<u64, Role> {
     points
 }
 
-/// Drops the everyday details that come with or just after an actor's own words, which say it better.
+/// Drops routine details that come with or just after a log line of the same actor, which says
+/// more.
 fn drop_details_after_logs<'a>(
     chosen: impl Iterator<Item = Selected<'a>>,
 ) -> impl Iterator<Item = Selected<'a>> {
@@ -205,7 +207,8 @@ fn drop_details_after_logs<'a>(
     })
 }
 
-/// Merges chosen in which different actors say the same at about the same time.
+/// Merges steps in which different actors log the same at about the same time. A detail that is
+/// true of only some of them is dropped.
 fn merge_repeats<'a>(chosen: impl Iterator<Item = Selected<'a>>) -> Vec<Selected<'a>> {
     let mut joined: Vec<Selected<'a>> = Vec::new();
     for mut selected in chosen {
@@ -242,7 +245,7 @@ struct Weights<'a> {
     focus: Vec<Span>,
     /// How often an ordinary run hits each probe.
     usual_hits: BTreeMap<String, f64>,
-    /// How many faults struck.
+    /// How many faults fired.
     faults_fired: usize,
     /// The event at which the run stopped being routine.
     opening: u64,
@@ -279,7 +282,8 @@ impl<'a> Weights<'a> {
         let total = self.summary.totals[&(series.kind, series.topic.clone())];
         let each = (total as f64 / self.summary.nodes.len().max(1) as f64).max(1.0);
         let mut weight = match series.kind {
-            // The list of faults says when each began and counts what it hit, so neither weighs much.
+            // The list of faults says when each began and counts what it hit, so neither weighs
+            // much.
             HighlightKind::Fault(fault) if self.begins(fault, occurrence) => 4.0,
             HighlightKind::Fault(_) if total > 2 && !self.is_first(series, index) => 0.0,
             HighlightKind::Fault(_) => 9.0 / (total as f64).powf(1.2),

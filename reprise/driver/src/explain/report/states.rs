@@ -11,7 +11,7 @@ const RECENT: Span = Span::secs(5);
 /// No more fields than this are compared.
 const FIELD_LIMIT: usize = 24;
 
-/// Each field with its values, nodes that agree being named together so that dissent stands out.
+/// Each field with its values. Nodes that agree are named together, so that an outlier stands out.
 pub fn compare(summary: &Summary) -> Vec<(String, String)> {
     let mut rows = Vec::new();
     let mut up = Vec::new();
@@ -55,9 +55,9 @@ pub fn compare(summary: &Summary) -> Vec<(String, String)> {
     rows
 }
 
-/// The messages delivered just before the point of failure, with the last of each kind. A system that is stuck
-/// is usually doing one thing over and over, or has stopped doing it. Told only of a hang, or of a
-/// failure long after the faults stopped.
+/// The messages delivered just before the point of failure, with the last of each kind. A system
+/// that is stuck is usually doing one thing over and over, or has stopped doing it. Shown only for
+/// a hang, or of a failure long after the faults stopped.
 pub fn traffic(case: &Case<'_>, summary: &Summary) -> Vec<String> {
     let (failure, at) = summary.failure;
     let is_stuck = |it: &Failure| it.kind == FailureKind::Hang || at >= case.plan.calm_at + RECENT;

@@ -43,7 +43,8 @@ pub struct Step {
 #[derive(Serialize)]
 pub struct StepLine {
     pub text: String,
-    /// Whether it is a particular, for smaller print: a change of state, a probe, a cause.
+    /// Whether it is a detail that is shown less prominently: a change of state, a probe or a
+    /// cause.
     pub is_detail: bool,
     /// Its share of the step's weight, from 0 to 1.
     pub share: f64,

@@ -1,5 +1,7 @@
-//! Tells an executable where its libraries keep the entropy that they have drawn, so that it can
-//! set those variables back. It has no way to read its own symbols.
+//! Writes into a build the addresses of its libraries' random number generators.
+//!
+//! Libraries such as `rand` keep their state in static variables. The build resets those so that
+//! one run cannot affect the next, but it cannot read its own symbol table to find them.
 
 use super::symbols::variables;
 use super::{BuildError, Static};

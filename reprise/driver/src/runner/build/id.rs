@@ -30,7 +30,8 @@ impl BuildId {
         &self.0
     }
 
-    /// The first 12 digits, which [`BuildCache::find`](crate::runner::BuildCache::find) accepts too.
+    /// The first 12 digits, which [`BuildCache::find`](crate::runner::BuildCache::find) accepts
+    /// too.
     pub fn short(&self) -> &str {
         &self.0[..12]
     }

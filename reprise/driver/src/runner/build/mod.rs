@@ -1,4 +1,4 @@
-//! From a source tree to a verified executable.
+//! Compiles a source tree into a build, and keeps builds by the hash of their contents.
 
 mod cache;
 mod compile;
@@ -86,7 +86,7 @@ impl Build {
         Build { id, symbols: Arc::new(Symbols::new(&path)), path, supervisor: None }
     }
 
-    /// The same build, all of whose processes are started and watched by `keeper`.
+    /// The same build, all of whose processes are started and watched by `supervisor`.
     pub fn supervised_by(&self, supervisor: Arc<dyn Supervisor>) -> Build {
         Build { supervisor: Some(supervisor), ..self.clone() }
     }
@@ -139,7 +139,7 @@ impl Build {
     /// the sources are found. It then carries out the gdb commands in `then`.
     pub fn debugger(&self, plan_file: &Path, event: u64, then: &[&str]) -> Command {
         let mut gdb = Command::new("gdb");
-        // That signal is how some of a system's reaches for the real world are answered.
+        // The simulator uses that signal to answer some of a system's OS calls.
         gdb.args(["--quiet", "-ex", "handle SIGSYS nostop noprint pass"]);
         // These two are how some instructions of an unmodified executable are answered.
         gdb.args(["-ex", "handle SIGILL SIGSEGV nostop noprint pass"]);

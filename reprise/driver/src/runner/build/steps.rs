@@ -18,7 +18,7 @@ pub struct Step {
 /// Downloaded sources never change, and generated ones follow from the rest, so both are left out.
 pub fn steps(workspace: &Workspace, tree: &Path, output_directory: &Path) -> Vec<Step> {
     let mut walk = ignore::WalkBuilder::new(output_directory);
-    // What a build script has put in its `out` is its own affair.
+    // A build script's `out` folder may hold `.d` files that are not the compiler's.
     walk.standard_filters(false).filter_entry(|entry| entry.file_name() != "out");
     let step = |file: &Path| match file.extension() {
         Some(extension) if extension == "d" => compilation(file, tree),
@@ -55,9 +55,9 @@ fn script_run(printed: &Path, workspace: &Workspace, tree: &Path) -> Option<Step
     let folder = workspace.scripted.get(package)?;
     let folder = tree.join(folder.strip_prefix(&workspace.root).unwrap_or(folder));
     let text = String::from_utf8_lossy(&fs::read(printed).ok()?).into_owned();
-    let orders = text.lines().filter_map(|line| line.strip_prefix("cargo:"));
+    let directives = text.lines().filter_map(|line| line.strip_prefix("cargo:"));
     let conditions: Vec<&str> =
-        orders.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-")).collect();
+        directives.filter_map(|it| it.trim_start_matches(':').strip_prefix("rerun-if-")).collect();
     let named = conditions.iter().filter_map(|it| Some(folder.join(it.strip_prefix("changed=")?)));
     let inputs = if conditions.is_empty() { vec![folder.clone()] } else { named.collect() };
     Some(Step { inputs, outputs: vec![printed.into()] })

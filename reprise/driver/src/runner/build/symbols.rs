@@ -43,7 +43,7 @@ pub struct Static {
     pub variable: Variable,
 }
 
-/// Remembers its answers, because a flood of crashes has few distinct addresses.
+/// Looks up symbols, and caches the results, since many crashes share a few addresses.
 #[derive(Debug)]
 pub struct Symbols {
     executable: PathBuf,

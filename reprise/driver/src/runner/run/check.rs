@@ -1,4 +1,7 @@
-//! Checked runs: the same input in processes that have as little in common as possible.
+//! Checked runs: one input is run in two processes, and the outcomes are compared.
+//!
+//! The two processes differ in environment, memory layout and history, so that a run which depends
+//! on any of those gives a mismatch.
 
 use super::crash::{MEMORY, SPIN};
 use super::process::Sink;
@@ -18,8 +21,8 @@ impl Runner {
     /// Runs twice and compares the whole outcomes. A failure, and a sample of passes, is also
     /// rerun with full tracing in a fresh process. A mismatch is located, and becomes the failure.
     pub fn check(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
-        // Two processes that ran the same seeds would share their history. With three taking
-        // turns, a seed's two runs never follow the same run.
+        // Two processes that ran the same seeds would share their history. Three are used in
+        // rotation, so that a seed's two runs never follow the same run.
         self.checks += 1;
         let slots = [self.checks % PERSISTENT, (self.checks + 1) % PERSISTENT];
         let mut check = Check { runner: self, input, cost: Cost::default() };
@@ -81,7 +84,7 @@ impl Check<'_> {
     }
 
     fn disagreement(&mut self, first: Attempt, second: Attempt) -> Result<Run, RunError> {
-        // A trap names the leak's very line, which is more than a comparison can.
+        // A trapped OS call names the exact line of source, which a comparison cannot.
         match (is_trapped(&first.run), is_trapped(&second.run)) {
             (true, _) => Ok(first.run),
             (_, true) => Ok(second.run),
@@ -136,7 +139,7 @@ fn is_endless_loop(failure: &reprise_plan::Failure) -> bool {
 
 fn crashes_agree(properties: [&str; 2], same_place: bool) -> bool {
     match properties {
-        // Tracing needs memory too, so a slow nondeterminism may reach the limit a few events sooner.
+        // Tracing needs memory too, so a slow memory leak may reach the limit a few events sooner.
         [MEMORY, MEMORY] => true,
         // Which limit stops a loop that allocates depends on the machine's speed.
         [MEMORY, SPIN] | [SPIN, MEMORY] => same_place,

@@ -1,4 +1,4 @@
-//! Turning a process's final message into a failure.
+//! Turns a build's report of a panic, signal, hang or forbidden OS call into a [`Failure`].
 
 use super::recording::Recording;
 use crate::runner::build::{Frame, Symbols, is_of_tester};
@@ -91,7 +91,7 @@ fn place_in_dependency(raised_at: &str, frames: &[Frame]) -> Option<String> {
     place.strip_prefix(DEPENDENCIES).map(String::from)
 }
 
-/// For a process that ends without a word, in the same place each time.
+/// For a process that ends without a message, in the same place each time.
 pub fn unexplained(status: &str, recording: &Recording) -> Failure {
     let handler = recording.last();
     let symptom = format!("{status} in {}", name(&handler));
@@ -133,7 +133,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
     }
 }
 
-/// A leak's property, and what the code did.
+/// The property under which a source of nondeterminism is reported, and what the code did.
 fn describe(leak: Leak) -> (&'static str, &'static str) {
     match leak {
         Leak::Clock => ("clock", "read a real clock"),

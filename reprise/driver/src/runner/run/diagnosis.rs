@@ -1,4 +1,4 @@
-//! What a mismatch was found to depend on.
+//! The causes of a mismatch between two runs of one plan, and how each is worded.
 
 use super::crash::innermost;
 use crate::runner::build::Frame;
@@ -15,7 +15,7 @@ pub enum Diagnosis {
     LeakedStatic(Option<String>),
     /// Whether the run is traced.
     Tracing,
-    /// Nothing that can be held still.
+    /// Something that varies even between identical processes.
     Chance,
 }
 

@@ -1,7 +1,8 @@
 //! Experiments in fresh processes, to learn what a mismatch depends on.
 //!
-//! A checked run changes everything at once, which is best for noticing a leak. These change one
-//! thing at a time. They only add to a report, so one that cannot be carried out gives `None`.
+//! The two runs of a check differ in many conditions at once, which is best for noticing
+//! nondeterminism. These experiments change one condition at a time. They only add detail to a
+//! report, so one that cannot be carried out gives `None`.
 
 use super::check::Check;
 use super::crash;
@@ -12,7 +13,8 @@ use crate::runner::build::Frame;
 use reprise_plan::protocol::{Reply, Request, Tracing, Trial};
 use reprise_plan::{HandlerInfo, TraceEvent};
 
-/// How often both sides must repeat before a condition is blamed. A coin passes once in 128.
+/// How often both sides must repeat before a condition is blamed. A run that differs at random
+/// passes this once in 128 times.
 const CONFIRMATIONS: usize = 3;
 
 /// How fresh processes behave.
@@ -43,7 +45,7 @@ impl Conditions {
 }
 
 impl Check<'_> {
-    /// Runs as far as `last_event`, by which runs in these two places had differed.
+    /// Runs as far as `last_event`, by which the runs in these two slots had differed.
     pub fn vary_conditions(&mut self, last_event: u64, slots: [usize; 2]) -> Option<Verdict> {
         let trial = Trial { last_event, ..Trial::default() };
         let plain = Conditions { variant: slots[0], traced: false, trial };
@@ -69,7 +71,7 @@ impl Check<'_> {
             if matches!(diagnosis, Diagnosis::Tracing) {
                 return Some(Verdict::Tracing);
             }
-            // These two may part sooner than the runs that gave the leak away.
+            // These two may diverge sooner than the runs that first showed the mismatch.
             let (handler, versions) = self.first_divergence([plain, changed])?;
             let diagnosis = match diagnosis {
                 Diagnosis::Uninitialised(_) => {

@@ -36,12 +36,13 @@ impl Check<'_> {
     }
 }
 
-/// Each is also another chance for a nondeterminism that shows only now and then.
+/// How many histories are tried. Each is also another chance for intermittent nondeterminism to
+/// show.
 const HISTORIES: u64 = 24;
 
 impl Runner {
-    /// Checks the plan of a `former` failure, if it is known to have had one. If that was a mismatch
-    /// and the plan passes, it is checked again after each of some other runs.
+    /// Checks the plan of a `former` failure, if it is known to have had one. If that was a
+    /// mismatch and the plan passes, it is checked again after each of some other runs.
     pub fn check_again(&mut self, plan: &Plan, former: Option<&Failure>) -> Result<Run, RunError> {
         let mut run = self.check(&Input::Plan(plan))?;
         if !former
@@ -70,8 +71,9 @@ impl Runner {
         Ok(run)
     }
 
-    /// The same story is the likeliest to reach the same static. It is told with other luck, or with
-    /// other settings too, and every third past is a plain seed.
+    /// A run to put in a process's history. The same faults are the likeliest to reach the same
+    /// static, so this is the plan with other luck, or with other settings too. Every third one is
+    /// an ordinary seed.
     fn history(&mut self, plan: &Plan, number: u64) -> Result<Plan, RunError> {
         let luck = Seed(plan.luck.0.wrapping_add(1 + number));
         let other_run = self.expand(luck, None)?;

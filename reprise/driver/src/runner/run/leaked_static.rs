@@ -1,7 +1,7 @@
-//! Naming the static variable through which one run affects the next.
+//! Names the static variable through which one run affects the next.
 //!
-//! Harmless statics change too, such as tables that are built on first use. So one is blamed only
-//! if setting it back makes a used process behave as a fresh one does.
+//! Harmless statics change too, such as tables that are built on first use. So a variable is blamed
+//! only if resetting it makes a used process behave like a fresh one.
 
 use super::check::Check;
 use super::diagnosis::Diagnosis;
@@ -11,7 +11,7 @@ use super::runner::FRESH;
 use crate::runner::build::Static;
 use reprise_plan::protocol::{Reply, Request};
 
-/// A used process that goes its own way by the end of `event`, where fresh ones have `fresh`.
+/// A used process whose digest after `event` differs from `fresh`, which fresh processes have.
 struct Suspect {
     process: Process,
     event: u64,
@@ -30,7 +30,8 @@ impl Check<'_> {
             // It is not put back, since its variables are about to be tampered with.
             let process = self.runner.processes[slot].take()?;
             let mut suspect = Suspect { process, event, fresh };
-            // A rare nondeterminism of another kind can make one run differ, so it must differ twice.
+            // A rare nondeterminism of another kind can make one run differ, so it must differ
+            // twice.
             let mut differs = || self.acts_fresh(&mut suspect, &[]).map(|fresh| !fresh);
             if !(differs()? && (differs()? || differs()?)) {
                 return None;

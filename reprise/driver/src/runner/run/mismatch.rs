@@ -1,4 +1,4 @@
-//! Finding where two runs of one plan parted, how that event went on both sides, and why.
+//! Finds the first event in which two runs of one plan differ, and reports it as a failure.
 
 use super::check::Check;
 use super::diagnosis::Diagnosis;
@@ -18,8 +18,8 @@ pub const MISMATCH: &str = "mismatch";
 const RERUNS_MAX: usize = 9;
 
 impl Check<'_> {
-    /// The place comes from the notes of the very runs that differed, so it is known even if the
-    /// difference never shows again. Only the event's contents need reruns.
+    /// Finds the event from the flight recorders of the two runs that differed, so it is known even
+    /// if the difference never shows again. Only the event's contents need reruns.
     pub fn locate(&mut self, first: &Attempt, second: &Attempt) -> Result<Failure, RunError> {
         let recordings = [first, second].map(|attempt| self.runner.recording(attempt.slot));
         let mut evidence = vec![

@@ -1,4 +1,9 @@
-//! Running a build under supervision.
+//! Runs a build in child processes.
+//!
+//! - `runner` and `process` make single runs, and `crash` turns a process's end into a failure.
+//! - `check` runs a seed twice. If the two runs differ, that is a *mismatch*.
+//! - `mismatch` finds the first event that differs, and `diff` shows both versions of it.
+//! - `experiments` and `leaked_static` find the cause, which `diagnosis` puts into words.
 
 mod check;
 mod crash;
@@ -63,7 +68,7 @@ impl<'a> Input<'a> {
 pub struct Run {
     /// `None` for a pass.
     pub failure: Option<Failure>,
-    /// `None` if the run died, hung or leaked.
+    /// `None` if the run crashed, hung or was nondeterministic.
     pub outcome: Option<Outcome>,
     /// The hash of the run to its end, or to the start of the fatal handler.
     pub trace_hash: TraceHash,

@@ -86,7 +86,7 @@ impl Process {
         Ok(Process { child, socket, watch, recording, charged: Duration::ZERO, retired: false })
     }
 
-    /// Gives `None` if the process ends without a word.
+    /// Gives `None` if the process ends without a message.
     pub fn ask(
         &mut self,
         request: &Request<'_>,

@@ -1,4 +1,5 @@
-//! The reading side of the [flight recorder](reprise_plan::recorder).
+//! Reads the [flight recorder](reprise_plan::recorder): shared memory in which a build notes the
+//! start of each event, so that the driver can tell where a process was when it crashed.
 
 use reprise_plan::recorder::{self as layout, FIRST_EVENTS, NAME_WORDS, NOTE_WORDS, Note};
 use reprise_plan::{EventKind, HandlerInfo, TraceHash};

@@ -1,4 +1,7 @@
-//! One job's processes, and single runs on them.
+//! A [`Runner`] keeps a few processes of one build, and makes single runs in them.
+//!
+//! Each process has a numbered *slot*, which decides its environment variables and working
+//! directory.
 
 use super::process::{Process, Sink, misunderstood};
 use super::recording::Recording;
@@ -14,7 +17,7 @@ use std::time::Duration;
 
 /// The number of processes that live from run to run.
 pub(super) const PERSISTENT: usize = 3;
-/// The place of the process that is started anew for each run.
+/// The slot of the process that is started anew for each run.
 pub(super) const FRESH: usize = PERSISTENT;
 
 /// A process that has grown beyond this is replaced, so that one big run or a slow leak does not
@@ -25,7 +28,7 @@ const ATTEMPTS_MAX: usize = 8;
 /// This many reference seeds show what is routine.
 const USUAL_RUNS: u64 = 3;
 
-/// One core's worth of a build: make one for each thread, and keep it.
+/// Runs a build on one core. Make one for each thread, and keep it.
 ///
 /// It starts processes when they are needed, replaces those that die, and kills them when dropped.
 /// Only one is busy at a time. Ctrl-C does not reach them, and they exit if the driver does.
@@ -43,7 +46,7 @@ pub struct Runner {
 /// One run in one process.
 pub(super) struct Attempt {
     pub run: Run,
-    /// The process's place in the runner.
+    /// The process's slot in the runner.
     pub slot: usize,
     /// See [`Reply::Finished`].
     pub leaked_statics: bool,
@@ -93,7 +96,7 @@ impl Runner {
         }
     }
 
-    /// Runs once. Only a trapped leak can show as nondeterminism.
+    /// Runs once. That shows nondeterminism only if the system makes a forbidden OS call.
     pub fn run(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         Ok(self.attempt(0, input, Tracing::Off, &mut |_| Ok(()))?.run)
     }
@@ -101,7 +104,7 @@ impl Runner {
     /// Some ordinary runs, to set beside one that is to be explained. A shrunk run is so short that
     /// all in it is rare, and these show what really is.
     pub fn usual_runs(&mut self, explained: &Run) -> Vec<Outcome> {
-        // Each hang takes the watchdog's whole patience.
+        // Each run that hangs would cost the watchdog's whole timeout.
         if explained.failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::Hang) {
             return Vec::new();
         }
@@ -151,7 +154,7 @@ impl Runner {
         Ok(run)
     }
 
-    /// A new process, in the environment of this place.
+    /// A new process, with the environment of this slot.
     pub(super) fn start(&self, slot: usize) -> Result<Process, RunError> {
         let mut command = match &self.build.supervisor {
             Some(supervisor) => supervisor.command(self.build.path()),
@@ -167,12 +170,12 @@ impl Runner {
         Process::start(command, self.build.supervisor.as_ref(), slot as u8)
     }
 
-    /// Whether the next run in this place will be its process's first.
+    /// Whether the next run in this slot will be its process's first.
     pub(super) fn needs_process(&self, slot: usize) -> bool {
         self.processes[slot].as_ref().is_none_or(|process| process.retired)
     }
 
-    /// The notes of the latest attempt in this place.
+    /// The flight recorder of the latest attempt in this slot.
     pub(super) fn recording(&self, slot: usize) -> &Recording {
         &self.processes[slot].as_ref().expect("an attempt was made there").recording
     }

@@ -43,7 +43,7 @@ pub enum StepEnd {
     Finished(Box<GuidedRun>),
     /// The run ended the process, which said why.
     Died(Box<Failure>),
-    /// The process ended without a word. It may have been killed from outside.
+    /// The process ended without a message. It may have been killed from outside.
     Vanished,
     /// The build is from an older version of reprise, which searched in another way.
     Unsupported,
@@ -57,7 +57,7 @@ impl Runner {
         profile: Option<&str>,
         shares: Shares,
     ) -> Result<SearchProcess, RunError> {
-        // A place of its own gives it environment unlike those of any second run.
+        // Its own slot gives it an environment unlike that of any second run.
         let process = self.start(FRESH + 1)?;
         Ok(SearchProcess {
             process,

@@ -1,4 +1,4 @@
-//! Running a build that is not trusted.
+//! The hook through which a farm's sandbox starts and watches a build that is not trusted.
 
 use super::RunError;
 use std::fmt::Debug;
@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 /// How often a supervisor is consulted while a process is waited for.
 pub(super) const TICK: Duration = Duration::from_millis(100);
 
-/// Starts a build's processes and watches over them. See [`Build::supervised_by`](crate::runner::Build::supervised_by).
+/// Starts a build's processes and watches over them. See
+/// [`Build::supervised_by`](crate::runner::Build::supervised_by).
 ///
-/// A build's own watchdog stops its honest mistakes. A supervisor is for a build that may have none.
+/// A build's own watchdog stops accidental hangs. A supervisor is for a hostile build, which may
+/// have none.
 pub trait Supervisor: Debug + Send + Sync {
     /// A command that becomes `executable`, and takes its arguments.
     fn command(&self, executable: &Path) -> Command;
@@ -35,7 +37,7 @@ pub enum Wait {
     ToAnswer(Duration),
 }
 
-/// A supervisor's attention to one process.
+/// Tracks how long one process has been waited for, and consults the supervisor.
 #[derive(Debug)]
 pub(super) struct Watch {
     supervisor: Arc<dyn Supervisor>,

@@ -1,7 +1,8 @@
-//! Comparing the words of two traces.
+//! Compares the text of two traces, for a sample of runs.
 //!
-//! Formatting log lines and descriptions on every run would cost too much, so the hash does not
-//! cover them. A leak there changes no verdict, but a replay would not be byte for byte the same.
+//! Formatting log lines and descriptions on every run would cost too much, so the trace hash does
+//! not cover them. Nondeterminism there changes no verdict, but a replay would not be the same byte
+//! for byte.
 
 use super::RunError;
 use super::check::Check;

@@ -1,7 +1,8 @@
-//! Finding the first event at which one plan's runs differ on two machines.
+//! Finds the first event at which one plan's runs differ on two machines.
 //!
-//! A whole trace is too large to send, so the machines take turns. Each compares its own run with
-//! the other's [`BisectStep`], and answers with a closer one. A run of a million events takes four turns.
+//! A whole trace is too large to send, so the machines bisect it. Each compares its own run with
+//! the hashes in the other's [`BisectStep`], and answers with hashes of a narrower range of events.
+//! A run of a million events takes four steps.
 
 use super::diff::show_both;
 use super::{Input, Run, RunError, Runner};
@@ -28,9 +29,9 @@ pub enum BisectStep {
 }
 
 impl Runner {
-    /// Takes this machine's turn, given the other's latest clue if there is one yet. Also returns
-    /// the run, by whose hash the caller can tell that this machine still takes its side. There is
-    /// no clue if no event differs.
+    /// Makes this machine's step, given the other's latest if there is one. Also returns the run,
+    /// by whose hash the caller can tell that this machine still behaves as before. There is no
+    /// step if no event differs.
     pub fn next_bisect_step(
         &mut self,
         plan: &Plan,

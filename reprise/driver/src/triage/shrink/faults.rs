@@ -24,7 +24,7 @@ fn without(plan: &mut Plan, faults: Range<usize>) {
     plan.faults.drain(faults);
 }
 
-/// Drops the faults that made no difference, and puts the rest in the order in which they struck.
+/// Drops the faults that made no difference, and puts the rest in the order in which they fired.
 pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
     let ended = search.failed_run().run.simulated;
     let keep = |keep_harmless: bool| {
@@ -47,7 +47,7 @@ pub(super) fn drop_idle(search: &mut Search<'_>) -> Result<(), TriageError> {
 pub(super) enum Aim {
     /// By the role that it had, if that is known.
     Role,
-    /// Likewise, but at the time that it struck, with no trigger.
+    /// Likewise, but at the time that it fired, with no trigger.
     RoleAndTime,
     /// By number.
     Node,
@@ -148,8 +148,8 @@ pub(super) fn make_minimal(search: &mut Search<'_>) -> Result<bool, TriageError>
     }
 }
 
-/// A version of a plan in which the other failure may stay out of the way. The mildest have other
-/// luck only from some fault on.
+/// A perturbed plan, in which the other failure that masks this one may not occur. The mildest have
+/// other luck only from some fault on.
 fn perturbed(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
     let rng = &mut KeyedRng::new(plan.luck, number);
     match rng.below(4) {

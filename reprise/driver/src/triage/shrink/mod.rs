@@ -1,9 +1,12 @@
 //! Reduces a failing plan to what its failure needs.
 //!
-//! The passes come in three stages. The first makes runs cheap. The second finds the faults that
-//! matter, while load and windows are still generous and so the failure survives other luck. The
-//! third thins what is left down to single messages and operations, which makes the plan easy to
-//! read and easy to upset, and therefore comes last.
+//! The passes come in three stages:
+//!
+//! 1. Make runs cheap, by cutting off what comes after the failure and long before it.
+//! 2. Remove faults. Load and fault windows are left generous, so that the failure survives the
+//!    changes of schedule that each removal causes.
+//! 3. Thin what is left, down to single messages and operations. That makes the plan easy to read
+//!    but fragile, so it comes last.
 
 mod faults;
 mod load;
@@ -63,7 +66,8 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         trimmed = Some(search.plan().clone());
         make_cheap(&mut search)?;
         find_faults(&mut search)?;
-        // The random search never exhausts a plan with many faults. It only gives up.
+        // The random search cannot try every subset of many faults, so such a plan is not called
+        // minimal.
         was_cut_short = search.is_out_of_budget() || search.plan().faults.len() > MANY_FAULTS;
         unthinned = Some(search.plan().clone());
         thin(&mut search)

@@ -138,7 +138,7 @@ fn without_some(search: &Search<'_>, number: u64) -> Option<Plan> {
 /// A small change to a plan that had fewer faults and broke the same property in another way.
 ///
 /// One bug often has several symptoms, and small plans may seldom give the one that must be kept.
-/// Which symptom shows depends on details, such as what was in flight when a fault struck.
+/// Which symptom shows depends on details, such as what was in flight when a fault fired.
 fn near_miss(search: &Search<'_>, number: u64) -> Option<Plan> {
     let rng = &mut KeyedRng::new(search.plan().luck, number.rotate_left(32));
     let choice = rng.below(search.near_misses().len() as u64) as usize;
@@ -180,7 +180,7 @@ fn suffix(search: &Search<'_>, number: u64) -> Option<Plan> {
     }
     if rng.one_in(2) {
         plan = varied(search, &plan, number);
-        // Load in the calm is the dearest part of a short run.
+        // Load in the calm is the most expensive part of a short run.
         if best.workload.only_during.is_some() && search.failed_run().at() < best.calm_at {
             let calm = Window { from: plan.calm_at, until: plan.calm_at + plan.calm_for };
             timeline::drop_load(&mut plan, calm);
@@ -190,19 +190,19 @@ fn suffix(search: &Search<'_>, number: u64) -> Option<Plan> {
 }
 
 /// A variation with no more background load than the plan, since variations of variations would
-/// otherwise swamp even a correct system.
+/// otherwise overload even a correct system.
 fn varied(search: &Search<'_>, plan: &Plan, number: u64) -> Plan {
     let mut varied = vary(plan, search.catalog(), number);
     varied.workload.rate = plan.workload.rate;
     varied
 }
 
-/// A run that died does not say when its faults struck, so they are taken to be on time.
+/// A run that crashed does not say when its faults fired, so they are taken to be on time.
 fn struck(search: &Search<'_>, index: usize) -> Option<Span> {
     search.effect(index).map_or(Some(search.plan().faults[index].at), |effect| effect.struck)
 }
 
-/// When the faults before the failure struck, in order.
+/// When the faults before the failure fired, in order.
 fn fault_times(search: &Search<'_>) -> Vec<Span> {
     let faults = 0..search.plan().faults.len();
     let mut times: Vec<_> = faults.filter_map(|index| struck(search, index)).collect();

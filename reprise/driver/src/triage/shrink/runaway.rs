@@ -1,7 +1,7 @@
-//! Failures that show only when a run goes over a limit, which takes many seconds each time.
+//! Runaway failures: hangs and runs out of memory, each of which takes seconds to reach its limit.
 //!
 //! They are shrunk under much tighter limits. Going over those proves nothing, so the result is the
-//! smallest plan on the way that also goes over the real ones.
+//! smallest plan on the way that also goes over the real limits.
 
 use crate::triage::FailureType;
 use reprise_plan::FailureKind;

@@ -1,13 +1,14 @@
-//! Whether a smaller plan's failure is still the same bug.
+//! Decides whether a smaller plan's failure is still the same bug.
 //!
-//! Two bugs can have one symptom, and a shrinker makes hundreds of runs, each a chance for the
-//! commoner bug to show. So a failure also has to pass most of the same *key probes*: probes that
-//! came closer to the first failure than coincidence explains, weighted by how rare they were in
-//! that run. Some will be irrelevant. They are forgiven when the failure is seen at the same instant
-//! on the same nodes without them, unless new ones took their place, which is how another bug looks.
+//! Two bugs can have one symptom, and each of a shrinker's hundreds of runs is a chance to slip
+//! from a rare bug to a common one. So a failure must also hit most of the same *key probes*: those
+//! that were hit too close to the original failure for coincidence. Rarer probes weigh more.
 //!
-//! Two signs of another bug are sharper than that: a summary in other words, and a new probe whose
-//! only hit is at the very instant of the failure.
+//! Some key probes are irrelevant. One is dropped if the failure recurs without it, at the same
+//! instant and on the same nodes, unless a new probe has taken its place.
+//!
+//! A failure is always rejected if its summary has other words, or if a new probe's only hit is at
+//! the very instant of the failure.
 
 use super::runaway::is_growth;
 use crate::triage::FailureType;
@@ -102,7 +103,8 @@ impl FailureContext {
 }
 
 impl SameBugTest {
-    /// Accepts any failure of the same failure type that shows no sharp sign of another bug.
+    /// A test with no key probes yet. It compares failure types, wording, and probes hit at the
+    /// instant of failure.
     pub fn by_failure_type(plan: &Plan, failed_run: FailedRun<'_>) -> SameBugTest {
         let initial_probes = failed_run.probe_hits().map(|hit| hit.probe).collect();
         let latest = FailureContext::of(plan, failed_run);
@@ -110,7 +112,7 @@ impl SameBugTest {
         SameBugTest { key_probes: Vec::new(), initial_probes, at_the_instant, latest }
     }
 
-    /// From now on, holds failures to the key probes of the latest.
+    /// From now on, a failure must hit the key probes of the latest accepted one.
     pub fn fix_key_probes(&mut self) {
         self.key_probes = self.latest.key_probes().collect();
     }
@@ -127,7 +129,8 @@ impl SameBugTest {
         for key_probe in &self.key_probes {
             *if context.passes(key_probe) { &mut kept } else { &mut lost } += key_probe.weight;
         }
-        // In a short run every probe is rare, so newcomers count only as far as they replace.
+        // In a short run every probe is rare, so new probes count against it only as far as key
+        // probes were lost.
         let is_novel = |key_probe: &KeyProbe| !self.initial_probes.contains(&key_probe.probe);
         let gained: u32 = context.key_probes().filter(is_novel).map(|it| it.weight).sum();
         let replaced = gained.min(lost);
@@ -138,7 +141,7 @@ impl SameBugTest {
             && 100 * kept >= strictness as u32 * (kept + against)
     }
 
-    /// Follows the failure to an accepted plan.
+    /// Makes an accepted plan's failure the one with which later failures are compared.
     pub fn follow(&mut self, plan: &Plan, failed_run: FailedRun<'_>) {
         let context = FailureContext::of(plan, failed_run);
         if context.coincides_with(&self.latest) {

@@ -1,4 +1,4 @@
-//! The best plan so far, and the ways of trying for a better one.
+//! The shrinker's state: the smallest failing plan so far, its budget, and ways to try candidates.
 
 use super::runaway::is_runaway;
 use super::same_bug::{SameBugTest, Strictness};
@@ -99,7 +99,7 @@ impl<'a> Search<'a> {
         self.failed_run().onset(&self.plan)
     }
 
-    /// What one of the best plan's faults did, if the run lived to say.
+    /// What one of the best plan's faults did, if the run did not crash.
     pub fn effect(&self, fault: usize) -> Option<&FaultEffect> {
         self.failed_run().effects().get(fault)
     }
@@ -123,7 +123,7 @@ impl<'a> Search<'a> {
         self.spent() >= BUDGET_RUNS
     }
 
-    /// From now on, holds failures to the key probes of the present one.
+    /// From now on, a failure must hit the key probes of the present one.
     pub fn fix_key_probes(&mut self) {
         self.same_bug.fix_key_probes();
     }

@@ -49,7 +49,7 @@ pub(super) fn skip_to_the_end(search: &mut Search<'_>) -> Result<(), TriageError
     Ok(())
 }
 
-/// The best plan from `from` on. Its faults strike when they did, with no triggers to wait for.
+/// The best plan from `from` on. Its faults fire when they did, with no triggers to wait for.
 pub(super) fn ending(search: &Search<'_>, from: Span, aim: impl Fn(usize) -> Aim) -> Plan {
     let clipped = |index: usize| {
         let mut fault = faults::as_it_struck(search, index, aim(index));

@@ -68,7 +68,7 @@ impl FiredFault<'_> {
         fault
     }
 
-    /// The fault at a fixed time, on the nodes that it did strike.
+    /// The fault at a fixed time, on the nodes that it acted on.
     fn untriggered(&self, at: Span) -> Fault {
         self.with(|fault| {
             (fault.at, fault.on) = (at, None);
@@ -213,7 +213,7 @@ fn single_kinds(struck: &FiredFault<'_>) -> Vec<Fault> {
     struck.search.catalog().message_kinds.iter().map(only).collect()
 }
 
-/// A narrow window that always strikes is plainer than one that happens to, and survives edits.
+/// A narrow window that always fires is plainer than one that happens to, and survives edits.
 fn certain(struck: &FiredFault<'_>) -> Vec<Fault> {
     let version = struck.with(|fault| match &mut fault.action {
         Action::Buggify { per_million, .. } => *per_million = Chance::CERTAIN,

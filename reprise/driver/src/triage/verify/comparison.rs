@@ -137,7 +137,7 @@ impl<'a> Comparison<'a> {
 
     pub fn observe(&self, catalog: &Catalog, run: Run) -> Observed {
         let mut missing = Vec::new();
-        // A run that died does not report its probes, and an edit may have removed a probe.
+        // A run that crashed does not report its probes, and an edit may have removed a probe.
         if run.outcome.is_some() {
             let hit = probes(catalog, &run);
             let declared = catalog.probes.iter().map(|probe| &probe.name);

@@ -138,7 +138,7 @@ impl<'a> ExtendedSearch<'a> {
     }
 
     fn lacked_feature(&self, new: &Observed) -> Option<Difference> {
-        // A run that died has its place in the code as its symptom, and an edit may move that.
+        // A run that crashed has its place in the code as its symptom, and an edit may move that.
         let can_tell = self.is_proven && new.same_property && new.run.outcome.is_some();
         new.missing.iter().find(|feature| can_tell && self.required.contains(feature)).cloned()
     }

@@ -9,7 +9,7 @@ use crate::triage::vary::{KeyedRng, vary};
 use reprise_plan::{Catalog, Plan, Span, Target, Window};
 use std::ops::Range;
 
-/// Each generation may multiply the load. Unchecked, that swamps a correct system, which then
+/// Each generation may multiply the load. Unchecked, that overloads a correct system, which then
 /// misses its deadline for recovery.
 const RATE_FACTOR_MAX: u32 = 4;
 /// Each generation may also lengthen the run. One that has grown this much is not varied further.
@@ -48,7 +48,8 @@ impl Parent {
 
 pub(super) struct Population {
     parents: Vec<Parent>,
-    /// The plan in question, as it is and aimed by role. These and the next are places in `parents`.
+    /// The plan in question, as it is and aimed by role. These and the next are places in
+    /// `parents`.
     roots: Vec<usize>,
     /// Those that failed like the original, on either build.
     failing: Vec<usize>,

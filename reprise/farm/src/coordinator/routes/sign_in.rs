@@ -1,7 +1,7 @@
-//! Who is reading the dashboard.
+//! Signing in to the dashboard.
 //!
-//! The cookie holds a token's fingerprint, which opens pages and nothing under `/v1`. Browsers send a
-//! cookie to every port of a host, so it must not be the token itself.
+//! The cookie holds a token's fingerprint, which opens pages but nothing under `/v1`. Browsers send
+//! a cookie to every port of a host, so it must not be the token itself.
 
 use super::Shared;
 use super::pages::{ErrorPage, page};

@@ -1,4 +1,4 @@
-//! One campaign's failures in memory, sorted by the same code as a local hunt's.
+//! One campaign's failures in memory, grouped by the same code as a local hunt's.
 
 use super::Snapshot;
 use super::publish::Conclusion;
@@ -48,7 +48,7 @@ impl CampaignGrouper {
         })
     }
 
-    /// Whether it has had a fair time in memory, and got some findings out of it.
+    /// Whether it may be evicted: it has been in memory long enough, and has published findings.
     pub fn can_yield(&self) -> bool {
         self.published.is_some() && self.began.elapsed() > TIME_IN_MEMORY_MIN
     }

@@ -1,7 +1,8 @@
-//! Turns failures into findings, chooses what to shrink, and finishes campaigns.
+//! Groups failures into findings, chooses what to shrink, and finishes campaigns.
 //!
-//! The sorting is done between transactions, so a flood never holds up a report. What a grouper keeps in
-//! memory is only a copy of the database, and any other can take over by reading that again.
+//! Grouping is done in memory, outside the write lock, so a campaign with a million failures does
+//! not hold up workers' reports. One coordinator at a time claims a campaign. What it holds is only
+//! a copy of the database, so another can take over by reading that again.
 
 mod campaign;
 mod publish;
@@ -18,15 +19,16 @@ use reprise_plan::Seed;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// How long a grouper that has fallen silent keeps others from a campaign. It gets a millisecond
-/// more for every few failures, or two groupers could take a flood from each other for ever.
+/// How long a grouper's claim on a campaign lasts without renewal. It grows with the number of
+/// failures, or two groupers could each take over before the other had finished loading them.
 const CLAIM_LIFE: i64 = 6_000;
 const FAILURES_A_MILLISECOND: u64 = 20;
-/// When floods have more failures than this between them, they run one at a time in memory.
+/// The most failures that are held in memory. Beyond this, large campaigns are grouped in rotation.
 const HELD_MAX: u64 = 400_000;
 /// A campaign with fewer failures than this never waits for room.
 const LARGE_CAMPAIGN_FAILURES: u64 = 2_000;
-/// The failures that one step reads, so that loading a flood takes a third of a core at most.
+/// The failures that one step reads, so that loading a large campaign takes a third of a core at
+/// most.
 const FAILURES_PER_STEP: u64 = 16_000;
 /// Keeps refreshing findings to 3% of a core.
 const IDLE_FACTOR: u32 = 33;
@@ -36,11 +38,12 @@ pub struct Grouper {
     db: Database,
     id: u64,
     groupers: BTreeMap<FarmId, CampaignGrouper>,
-    /// The floods for which there is no room, the longest waiting first.
+    /// The large campaigns for which there is no room in memory, the longest waiting first.
     waiting: Vec<FarmId>,
 }
 
-/// A campaign as a transaction saw it. That transaction has committed, so no failover can take any of it back.
+/// A campaign as a transaction saw it. That transaction has committed, so no failover can take any
+/// of it back.
 struct Snapshot {
     id: FarmId,
     progress: Progress,
@@ -99,7 +102,8 @@ impl Grouper {
             let failures =
                 Some(it.progress.seeds_failed).filter(|&count| count >= LARGE_CAMPAIGN_FAILURES);
             let has_room = failures.is_none_or(|count| held == 0 || held + count <= HELD_MAX);
-            // Counted either way, so that smaller floods cannot keep a large one out for ever.
+            // It is counted either way, so that smaller campaigns cannot keep a large one out for
+            // ever.
             held += failures.unwrap_or(0);
             if !has_room {
                 groupers.remove(&it.id);

@@ -1,4 +1,4 @@
-//! Writes what a grouper has concluded.
+//! Writes a grouper's findings, and adds the jobs that shrink and draw them.
 
 use super::{Snapshot, is_quiet};
 use crate::api::{FarmId, FindingSummary, Priority};
@@ -16,7 +16,7 @@ pub(super) struct Conclusion {
     /// The findings with their seeds, if they are to be replaced.
     pub findings: Option<Vec<(Finding, Vec<Seed>)>>,
     pub to_shrink: Vec<(Seed, Option<Plan>)>,
-    /// Whether these findings are the campaign's last word.
+    /// Whether these are the campaign's final findings.
     pub is_final: bool,
 }
 

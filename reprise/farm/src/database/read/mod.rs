@@ -1,4 +1,4 @@
-//! Answers to questions. Each is read from one moment of the database, without taking the write lock.
+//! Read-only queries. Each reads one snapshot of the database, and does not take the write lock.
 
 mod audit;
 mod overview;

@@ -10,7 +10,8 @@ use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::BTreeMap;
 
-/// A copy of a campaign holds this many plans of failing short runs, besides its findings' examples.
+/// A copy of a campaign holds this many plans of failing short runs, besides its findings'
+/// examples.
 const PLANS_EXPORTED: u64 = 2_000;
 
 impl Database {

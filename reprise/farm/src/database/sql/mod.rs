@@ -69,7 +69,8 @@ struct Dialect {
 pub(crate) struct Pool {
     backend: Box<dyn Backend>,
     idle: Mutex<Vec<Box<dyn Connection>>>,
-    /// Writers take turns in any case. This keeps all but one of a process's from polling for theirs.
+    /// The database runs one writer at a time anyway. This lock keeps a process's other threads
+    /// from polling it.
     writing: Mutex<()>,
 }
 

@@ -27,8 +27,9 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 /// The longest wait for a connection, or for one statement.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A coordinator that freezes or loses power in its turn holds up the others for three seconds.
-/// Tables grow a thousandfold within a minute of a flood, so no plan may count on one being small.
+/// A coordinator that freezes or loses power while it holds the lock blocks the others for three
+/// seconds. Tables can grow a thousandfold within a minute, so no query plan may assume that one is
+/// small.
 const SESSION: &str = "SET idle_in_transaction_session_timeout = '3s'; SET lock_timeout = '5s';
     SET tcp_keepalives_idle = 3; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 3;
     SET tcp_user_timeout = 6000; SET synchronous_commit = on;

@@ -64,7 +64,7 @@ integers! {
 
 impl From<&str> for Value {
     fn from(text: &str) -> Value {
-        // PostgreSQL's text cannot hold a zero, and would refuse the whole turn.
+        // PostgreSQL's text cannot hold a zero byte, and the whole transaction would fail.
         Value::Text(text.replace('\0', "\u{fffd}"))
     }
 }

@@ -1,7 +1,7 @@
 //! Stores a signature's features in a bit each.
 //!
-//! A failure may have hundreds of features, but all of a campaign's come from its build's few hundred
-//! probes and faults.
+//! A failure may have hundreds of features, but all of a campaign's come from its build's few
+//! hundred probes and faults.
 
 use reprise_driver::triage::FailureFeatures;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! What belongs to the farm as a whole.
+//! The state of the farm as a whole: its clock, its counters and each user's share.
 
 use crate::api::{Canary, FarmId};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ pub struct Farm {
     pub last_write: i64,
     /// What is added to the database's clock, which another host's may have set back.
     pub offset: i64,
-    /// When the last outage ended. Nobody's silence before that is held against them.
+    /// When the last outage ended. No lease expires because of silence before that.
     pub resumed: i64,
     /// When the tables were last tidied.
     pub tidied: i64,
@@ -45,7 +45,7 @@ pub struct WorkerCounts {
 /// The core time that each user has had. The one who has had least is served next.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Shares {
-    /// Nobody counts as having had less than this, so time away earns nothing.
+    /// No user counts as having had less than this, so that an idle user builds up no credit.
     floor: i64,
     used: BTreeMap<String, i64>,
 }

@@ -1,4 +1,4 @@
-//! What transactions read and write, as plain data. Times and spans are milliseconds.
+//! The state that write transactions read and store as JSON. Times and durations are milliseconds.
 
 mod dictionary;
 mod farm;
@@ -20,13 +20,14 @@ pub(crate) fn span(millis: i64) -> Duration {
     Duration::from_millis(millis.max(0).cast_unsigned())
 }
 
-/// What a user pays for some work: its CPU time, since a busy machine is not the user's doing. But
-/// a run that only sleeps keeps others from the core all the same.
+/// What a user is charged for some work: its CPU time, since a busy machine is not the user's
+/// fault. A run that only sleeps still occupies a core, so a quarter of the real time is the
+/// minimum.
 pub(crate) fn price(cpu: Duration, held: Duration) -> Duration {
     cpu.max(held / 4)
 }
 
-/// A name for some bytes that nobody can make other bytes match.
+/// A cryptographic hash of some bytes, cut to 64 bits.
 pub(crate) fn digest(bytes: &[u8]) -> i64 {
     i64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32"))
 }

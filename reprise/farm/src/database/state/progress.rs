@@ -19,7 +19,7 @@ const IGNORED_FAILURES_MAX: u64 = 10_000_000;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 const LEASE_SEEDS_MAX: u64 = 10_000;
-/// How long a worker that could not run a build is spared from it.
+/// How long a worker that could not run a build is not given that campaign's work.
 const SKIP_AFTER_ERROR: i64 = 60_000;
 /// The same for one that gave a lease back, so that it is not the first to be offered that again.
 const SKIP_AFTER_DECLINING: i64 = 4_000;
@@ -76,7 +76,7 @@ pub struct Progress {
     pub declined: BTreeMap<i64, i64>,
     /// When each worker last failed to run the build.
     pub worker_errors: BTreeMap<i64, i64>,
-    /// The time and the words of the first complaint since the last result.
+    /// The time and text of the first error that a worker has reported since the last result.
     pub trouble: Option<(i64, String)>,
 }
 
@@ -145,7 +145,7 @@ impl Progress {
         matches!(self.ending, Some(Ending::Cancelled | Ending::Broken(_)))
     }
 
-    /// Whether its owner is still waiting for a first sign of life.
+    /// Whether none of its seeds has been checked or leased yet.
     pub fn is_fresh(&self) -> bool {
         self.seeds_checked + self.seeds_leased == 0
     }
@@ -180,7 +180,7 @@ impl Progress {
         }
     }
 
-    /// How many more seeds it can hand out now. Those on lease are as good as paid for.
+    /// How many more seeds it can lease out now. Those on lease count against the budget already.
     pub fn available(&self) -> u64 {
         let unissued = self.goal.seeds.count() - self.seeds_checked - self.seeds_leased;
         let affordable = self.goal.budget.map_or(u64::MAX, |budget| {

@@ -1,4 +1,4 @@
-//! Workers, and what they are given to do.
+//! Workers, their leases, and jobs. A job is any work other than checking seeds, such as a shrink.
 
 use super::WorkerCounts;
 use crate::api::{FarmId, SpotCheck};
@@ -57,7 +57,7 @@ pub struct Job {
     pub leased: bool,
     /// Where it had better not run: where its subject came from, or where it failed.
     pub avoid: Option<Origin>,
-    /// Adds up the attempts that came to nothing.
+    /// Grows with each failed attempt, until the job is given up.
     pub penalty: u32,
 }
 
@@ -69,7 +69,7 @@ pub enum JobKind {
     Confirm(SpotCheck, String),
     /// Repeat a seed, which passed with this trace on this machine.
     Compare(SpotCheck, String),
-    /// Take one machine's turn in finding where its run differs from another machine's.
+    /// Make one machine's step of bisecting where its run differs from another machine's.
     Locate(Box<Mismatch>),
     /// Run the plan that this campaign had for this finding.
     Recheck(FarmId, FindingId),
@@ -82,7 +82,7 @@ pub enum JobKind {
 pub struct Mismatch {
     pub seed: Seed,
     pub plan: Plan,
-    /// The machine whose turn it is comes first.
+    /// The machine that makes the next step comes first.
     pub sides: [Side; 2],
     /// The latest answer of either machine.
     pub bisect_step: Option<BisectStep>,

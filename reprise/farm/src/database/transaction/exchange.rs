@@ -8,13 +8,13 @@ use crate::database::{Database, Error};
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
-/// A lease or a worker that has only shown itself alive is written at most this often in the life
-/// of a lease.
+/// If only its time of renewal has changed, a lease or worker is written at most this often in each
+/// lease timeout.
 const RENEWALS: i64 = 5;
 
 impl Database {
-    /// Records what workers report, and gives each its orders. Each exchange comes with the number
-    /// of its token, and must have passed [`Exchange::check`].
+    /// Records what workers report, and returns the reply to each. Each exchange comes with the
+    /// number of its token, and must have passed [`Exchange::check`].
     pub fn exchange(&self, exchanges: &[(u32, &Exchange)]) -> Result<Vec<ExchangeReply>, Error> {
         let identity =
             |(token, it): &(u32, &Exchange)| digest(format!("{token} {}", it.key.0).as_bytes());
@@ -128,7 +128,8 @@ impl Transaction<'_> {
         reply
     }
 
-    /// The leases that a worker is to be told of: first those that it never heard of, then new ones.
+    /// The leases that a worker is to be told of: first those that it never heard of, then new
+    /// ones.
     fn supply(&mut self, worker: &Worker, exchange: &Exchange) -> Vec<LeaseId> {
         let unannounced = self.leases.iter().filter(|(id, lease)| {
             lease.worker == worker.id && lease.updates == 0 && !exchange.holding.contains(id)

@@ -1,4 +1,4 @@
-//! Jobs, from being wanted to being answered or given up.
+//! Adds jobs, records their results, and retries or gives up those that fail.
 
 use super::Transaction;
 use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
@@ -105,7 +105,7 @@ impl Transaction<'_> {
         self.requeue(id, FAILURE_PENALTY, why);
     }
 
-    /// Puts a job back in the queue, unless it has come to nothing too often.
+    /// Puts a job back in the queue, unless it has failed too often.
     pub(super) fn requeue(&mut self, id: u64, penalty: u32, why: &str) {
         let job = self.jobs.row(id);
         (job.penalty, job.since) = (job.penalty + penalty, self.now);

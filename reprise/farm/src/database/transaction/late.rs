@@ -1,10 +1,10 @@
-//! Failures that are reported after their lease was taken back.
+//! Failures that are reported after their lease has expired.
 //!
-//! A late pass is dropped, since the seed is run again. A late failure may be one that does not
-//! repeat, and those matter most. So it becomes its seed's result, unless that has failed already.
+//! A late pass is dropped, since the seed is run again. A late failure may be nondeterministic and
+//! never recur, so it becomes its seed's result, unless the seed has failed already.
 //!
-//! An update has one sum for the statistics of all its seeds, so a late failure comes without any.
-//! Its seed is still run again for those, unless the campaign ends first.
+//! An update carries only the sum of its seeds' statistics, so a late failure is recorded without
+//! any. Its seed is still run again for those, unless the campaign ends first.
 
 use super::Transaction;
 use crate::api::{FarmId, LeaseId, LeaseUpdate};
@@ -102,7 +102,8 @@ impl Transaction<'_> {
         let Late { seed, signature, update, worker, .. } = *late;
         let example = &update.batch.examples[&signature.failure_type];
         let plan = update.plan_of(example.seed);
-        // A failure type needs an example with its plan. Without one, the failure stands as it was seen.
+        // A failure type needs an example with its plan. Without one, the failure stands as it was
+        // seen.
         let unrepeated =
             Example { seed, failure: unrepeated(example, worker), replayed: false, hash: None };
         let (example, features) = if has_passed

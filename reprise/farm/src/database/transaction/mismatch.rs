@@ -11,7 +11,7 @@ use reprise_driver::runner::{BisectStep, MACHINE_MISMATCH};
 use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::{Failure, FailureKind};
 
-/// No run is long enough to need more turns than this.
+/// No run is long enough to need more rounds of bisection than this.
 const ROUNDS_MAX: u32 = 8;
 
 impl Transaction<'_> {
@@ -23,7 +23,7 @@ impl Transaction<'_> {
         self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &());
     }
 
-    /// Takes the answer of the machine whose turn it was.
+    /// Takes one machine's step of the bisection.
     pub(super) fn take_bisect_step(
         &mut self,
         campaign: FarmId,

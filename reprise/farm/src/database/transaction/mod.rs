@@ -1,11 +1,13 @@
-//! One writer's transaction: lock, read what is open, decide in memory, write back what changed.
+//! A write transaction: take the lock, read the open campaigns, decide in memory, write what
+//! changed.
 //!
-//! Every transaction writes the `farm` row, even one that finds nothing to do. So its commit waits for
-//! the standby, and a repeated request is never acknowledged on the strength of a first attempt
-//! that only the primary has seen.
+//! Every transaction writes the `farm` row, even one that finds nothing to do, so its commit waits
+//! for the standby. Otherwise a retried request could be acknowledged because of a first attempt
+//! that only the primary has.
 //!
-//! Every round trip to the database within a transaction holds up the whole farm. So what a transaction is sure
-//! to need is asked for along with the lock, and what only its caller needs, along with the commit.
+//! Each round trip to the database under the lock holds up the whole farm. So the queries that a
+//! transaction is sure to need are sent with the lock, and those that only its caller needs are
+//! sent with the commit.
 
 mod campaigns;
 mod exchange;
@@ -53,8 +55,8 @@ pub(crate) struct Transaction<'a> {
     users: u64,
 }
 
-/// The transactions of one [`Database`] and its clones. A farm is full when those of all its coordinators
-/// together hold the lock all the time.
+/// The transactions of one [`Database`] and its clones. A farm is full when those of all its
+/// coordinators together hold the lock all the time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TransactionStats {
     /// How many have committed.
@@ -86,7 +88,8 @@ impl Database {
         let result = self.pool.write(|sql| {
             let lock = "UPDATE farm SET transactions = transactions + 1 RETURNING state, NOW_MS";
             let farm = sql.later(lock, values![]);
-            // Each of these is run once the lock is held, and sees all that earlier transactions did.
+            // Each of these is run once the lock is held, and sees all that earlier transactions
+            // did.
             let open = sql.later("SELECT campaign, state FROM progress WHERE open = 1", values![]);
             let jobs = sql.later("SELECT id, state FROM jobs", values![]);
             let asked = ask(sql);

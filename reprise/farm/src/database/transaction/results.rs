@@ -1,4 +1,4 @@
-//! Takes in updates, so that each seed gets exactly one result.
+//! Records workers' lease updates, so that each seed gets exactly one result.
 
 use super::Transaction;
 use crate::api::{End, FarmId, LeaseUpdate, Priority, SpotCheck};

@@ -1,4 +1,6 @@
-//! What the passing of time calls for.
+//! The checks that run each second: expired leases, builds that cannot run, and the canary.
+//!
+//! The canary is a campaign that must fail. It shows that a failure still becomes a finding.
 
 use super::Transaction;
 use crate::api::{Canary, Ending, Key, Priority, Submission};
@@ -15,13 +17,13 @@ const BROKEN_FOR_SOME: i64 = 30_000;
 const CANARY_TIMEOUT: i64 = 300_000;
 
 impl Database {
-    /// Takes back the leases of silent workers, ends campaigns whose time is up or whose builds
-    /// cannot run, and minds the canary. Every coordinator calls it each second.
+    /// Expires the leases of silent workers, ends campaigns whose time is up or whose builds cannot
+    /// run, and starts or judges the canary. Every coordinator calls it each second.
     pub fn sweep(&self) -> Result<(), Error> {
         self.transaction(|tx| {
             let life = millis(self.settings.lease_life);
             let worker_counts = tx.count_workers(tx.now - life);
-            // After an outage, workers get a lease's life to come back.
+            // After an outage, workers get a whole lease timeout to come back.
             if tx.now - tx.farm.resumed >= life {
                 tx.expire(tx.now - life)?;
             }

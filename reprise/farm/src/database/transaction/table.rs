@@ -1,4 +1,4 @@
-//! Rows in memory that know which of them to write back.
+//! An in-memory copy of some rows, which tracks those that must be written back.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

@@ -1,5 +1,7 @@
-//! What workers must be told about their new leases. It decides nothing, so it is read along with
-//! the commit, and put together once the lock is free.
+//! Builds the [`Assignment`] that describes each new lease to its worker.
+//!
+//! This decides nothing, so its queries are sent with the commit, and the assignments are put
+//! together after the lock is released.
 
 use super::Transaction;
 use crate::api::{

@@ -1,4 +1,4 @@
-//! An executor, as its worker sees it.
+//! The worker's handle on an executor process.
 
 use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX};
 use crate::api::{Assignment, End};
@@ -9,7 +9,8 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
-/// A kill comes from a person or from a lack of memory, and only a run of them points at the build.
+/// An operator or the out-of-memory killer may kill an executor. Only this many kills in a row
+/// blame the build.
 const KILLS_TOLERATED: u32 = 5;
 
 /// A running executor. Dropping this kills it, and the kernel then kills its builds.
@@ -45,15 +46,15 @@ impl Executor {
         }
     }
 
-    /// A failure to tell it shows as the end of its reports.
+    /// Sends it a message. An error here shows later, as the end of its updates.
     fn tell(&self, message: &impl serde::Serialize) {
-        let mut line = serde_json::to_vec(message).expect("orders are plain data");
+        let mut line = serde_json::to_vec(message).expect("messages are plain data");
         line.push(b'\n');
         let _ = self.child.stdin.as_ref().expect("it is piped").write_all(&line);
     }
 
-    /// How its lease ends, given that it fell silent without saying. `kills` counts the executors in
-    /// a row that have been killed.
+    /// How its lease ends, given that the process ended without a last update. `kills` counts the
+    /// executors in a row that have been killed.
     pub fn exit_reason(mut self, kills: &mut u32) -> End {
         let _ = self.child.kill();
         let status = self.child.wait().unwrap_or_default();

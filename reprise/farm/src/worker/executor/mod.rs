@@ -1,7 +1,7 @@
 //! The process that does a core's leases, for as long as they are of one build.
 //!
-//! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes unnumbered updates
-//! to its standard output, each a line of JSON.
+//! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes
+//! unnumbered updates to its standard output, each a line of JSON.
 
 mod handle;
 mod process;
@@ -22,7 +22,7 @@ const ARGUMENT: &str = "--do-leases";
 /// The longest update, which must fit in a request with room to spare.
 const UPDATE_BYTES_MAX: usize = crate::api::REQUEST_BYTES_MAX - (1 << 20);
 
-/// What an executor is for.
+/// The build that an executor is to run.
 #[derive(Serialize, Deserialize)]
 pub struct ExecutorSpec {
     pub build_id: BuildId,

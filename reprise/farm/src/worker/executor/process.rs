@@ -22,8 +22,8 @@ static DRAINING: AtomicBool = AtomicBool::new(false);
 /// Why a lease could not be done.
 pub type LeaseError = Box<dyn std::error::Error + Send + Sync>;
 
-/// Returns only if this process was not started by a worker, as an executor or as a build's launcher. A
-/// program that runs a worker calls this before it does anything else.
+/// Returns only if this process was not started by a worker, as an executor or as a build's
+/// launcher. A program that runs a worker calls this before it does anything else.
 pub fn run_helper_if_asked() {
     crate::sandbox::launch_if_asked();
     if std::env::args_os().nth(1).is_none_or(|first| first != ARGUMENT) {
@@ -52,7 +52,7 @@ pub fn run_helper_if_asked() {
     std::process::exit(0)
 }
 
-/// The leases that the worker hands over. An order to wind one up takes effect at once.
+/// The leases that the worker assigns. An instruction to drain one takes effect at once.
 fn listen() -> mpsc::Receiver<Box<Assignment>> {
     let (sender, assignments) = mpsc::channel();
     std::thread::spawn(move || {

@@ -1,4 +1,4 @@
-//! Each kind of lease.
+//! Carries out each kind of [`Task`].
 
 use super::process::{LeaseError, Report};
 use super::seeds::{self, CampaignSearch, abridge};

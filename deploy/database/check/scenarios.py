@@ -1,4 +1,4 @@
-"""What is done to a loaded cluster. Each story leaves all three members started."""
+"""What is done to a loaded cluster. Each scenario leaves all three members started."""
 
 import ssl
 import time
@@ -164,7 +164,7 @@ def every_disk_fills(_, *machines):
         machine.free_disk()
 
 
-def a_stranger_calls_etcd(_, primary, *others):
+def a_client_with_no_certificate_calls_etcd(_, primary, *others):
     def showing(password):
         directory = primary.disk / password
         directory.mkdir(exist_ok=True)
@@ -179,7 +179,7 @@ def a_stranger_calls_etcd(_, primary, *others):
     for address in (primary.member.etcd, primary.member.etcd_peer):
         assert web.ask(address, "/version", tls=showing(PASSWORD)), "a member was refused"
         for tls in strangers:
-            assert not web.ask(address, "/version", tls=tls), f"{address} answered a stranger"
+            assert not web.ask(address, "/version", tls=tls), f"{address} answered a client with no certificate"
 
 
 ALL = [
@@ -201,5 +201,5 @@ ALL = [
     all_lose_power_after_a_failover,
     the_disk_of_the_primary_fills,
     every_disk_fills,
-    a_stranger_calls_etcd,
+    a_client_with_no_certificate_calls_etcd,
 ]

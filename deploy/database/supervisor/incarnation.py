@@ -1,4 +1,4 @@
-"""One life of a member: from waiting, through catching up, until something makes it start over."""
+"""One incarnation of a member: it waits, catches up and serves, until it has to start over."""
 
 import fcntl
 import logging
@@ -10,7 +10,7 @@ import sys
 import time
 
 from . import certificate, child, copy, etcd, patroni, web
-from .watch import Sight, Watch
+from .watch import Observation, Watch
 
 TICK_SECONDS = 0.5
 # Well over what Patroni needs for a failover, so that it always has the first try.
@@ -25,7 +25,7 @@ class StartOver(Exception):
     """The member must stop everything, and wait as if it had just been started."""
 
 
-def live_forever(settings):
+def run_forever(settings):
     os.umask(0o077)
     settings.directory.mkdir(parents=True, exist_ok=True)
     os.chdir(settings.directory)
@@ -33,20 +33,20 @@ def live_forever(settings):
         fcntl.flock(os.open(".", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         sys.exit(f"another member is running in {settings.directory}")
-    life = Life(settings)
-    web.publish(settings.listening(settings.me.status), lambda: life.status)
+    incarnation = Incarnation(settings)
+    web.publish(settings.listening(settings.me.status), lambda: incarnation.status)
     while True:
         try:
-            life.live()
+            incarnation.run()
         except (StartOver, OSError, subprocess.CalledProcessError) as reason:
             logging.warning("starting over: %s", reason)
         finally:
-            life.end()
-        life = Life(settings)
+            incarnation.end()
+        incarnation = Incarnation(settings)
         time.sleep(1)
 
 
-class Life:
+class Incarnation:
     def __init__(self, settings):
         self.settings = settings
         self.status = {"life": secrets.token_hex(8), "state": "starting"}
@@ -59,7 +59,7 @@ class Life:
             logging.info("%s %s", state, facts or "")
         self.status = self.status | facts | {"state": state}
 
-    def live(self):
+    def run(self):
         settings = self.settings
         patroni.kill_postgres(settings)
         etcd.forget(settings)
@@ -92,12 +92,12 @@ class Life:
         """Returns who must lead, if this is a cold start."""
         while True:
             # In this order: a cold start is published before it can have a primary.
-            reign = self.reign()
+            leadership = self.leadership()
             if cold := self.cold_start():
                 self.become("in a cold start", cold_start=cold)
-                self.etcd = etcd.found(self.settings, "-".join(cold["lives"]))
+                self.etcd = etcd.bootstrap(self.settings, "-".join(cold["lives"]))
                 return cold["leader"]
-            if reign and (joined := etcd.join(self.settings, reign.leader)):
+            if leadership and (joined := etcd.join(self.settings, leadership.leader)):
                 self.become("joining etcd")
                 self.etcd, learner = joined
                 while not etcd.promote(self.settings, learner):
@@ -106,7 +106,7 @@ class Life:
             time.sleep(TICK_SECONDS)
 
     def cold_start(self):
-        """A life takes part in one at most, so of any two only one can gather a majority."""
+        """An incarnation takes part in one at most, so of any two only one can gather a majority."""
         statuses = {member.name: web.ask(member.status, "/") for member in self.settings.members}
         for status in filter(None, statuses.values()):
             if self.status["life"] in status.get("cold_start", {}).get("lives", []):
@@ -119,7 +119,7 @@ class Life:
         }
 
     def catch_up(self):
-        """Copies from one primary, begun and ended within one reign."""
+        """Copies from one primary, begun and ended within one leadership."""
         self.become("catching up")
         while True:
             source = self.tick()
@@ -138,40 +138,40 @@ class Life:
         self.patroni = patroni.start(self.settings)
         watch = Watch()
         while self.patroni.poll() is None:
-            if reign := self.tick():
+            if leadership := self.tick():
                 self.become("serving")
-            sight = self.look(reign)
-            if complaint := watch.complaint(time.monotonic(), sight):
-                logging.warning(complaint)
+            observation = self.look(leadership)
+            if restart_reason := watch.restart_reason(time.monotonic(), observation):
+                logging.warning(restart_reason)
                 child.stop(self.patroni)
         self.stop_database()
 
-    def look(self, reign):
+    def look(self, leadership):
         health = patroni.health(self.settings.me) or {}
-        follows = reign is not None and reign.leader != self.settings.me
-        return Sight(
+        follows = leadership is not None and leadership.leader != self.settings.me
+        return Observation(
             healthy=bool(health),
             responsive=patroni.is_responsive(self.settings),
             streaming=health.get("replication_state") == "streaming",
             replayed=health.get("xlog", {}).get("replayed_location"),
-            primary_log_end=patroni.log_end(reign.leader) if follows else None)
+            primary_log_end=patroni.log_end(leadership.leader) if follows else None)
 
     def stop_database(self):
         child.stop(self.patroni, grace_seconds=15)
         patroni.kill_postgres(self.settings)
 
     def tick(self):
-        """Waits a moment, makes the checks that hold in every state, and says who reigns."""
+        """Waits a moment, makes the checks that hold in every state, and returns who leads."""
         time.sleep(TICK_SECONDS)
         if self.etcd.poll() is not None:
             raise StartOver("etcd ended")
         # A primary that cannot grow a table fails every write, yet looks healthy to Patroni.
         if self.free_bytes() < self.settings.reserve_bytes:
             raise StartOver("the disk is nearly full")
-        reign = self.reign()
-        if reign is None:
+        leadership = self.leadership()
+        if leadership is None:
             self.consider_a_cold_start()
-        return reign
+        return leadership
 
     def consider_a_cold_start(self):
         self.leaderless_since = self.leaderless_since or time.monotonic()
@@ -181,20 +181,20 @@ class Life:
         if others & {None, "out of disk"}:
             return
         if others == {"waiting"}:
-            patience = 10
+            timeout = 10
         elif "leading a cold start" in others | {self.status["state"]}:
-            patience = RECOVERY_SECONDS
+            timeout = RECOVERY_SECONDS
         else:
-            patience = LEADERLESS_SECONDS
-        if time.monotonic() - self.leaderless_since > patience:
+            timeout = LEADERLESS_SECONDS
+        if time.monotonic() - self.leaderless_since > timeout:
             raise StartOver("there is no primary, and all three members are here")
 
-    def reign(self):
+    def leadership(self):
         """The holder of the leader key, if it is running as the primary."""
-        reign = etcd.reign(self.settings)
-        if reign and patroni.is_primary(reign.leader):
+        leadership = etcd.leadership(self.settings)
+        if leadership and patroni.is_primary(leadership.leader):
             self.leaderless_since = None
-            return reign
+            return leadership
         return None
 
     def free_bytes(self):
