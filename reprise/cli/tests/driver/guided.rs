@@ -108,6 +108,16 @@ fn one_core_makes_the_same_search_from_the_same_seed_and_corpus() {
 }
 
 #[test]
+fn a_hunt_for_the_first_failure_begins_with_short_runs_and_pays_their_time_back() {
+    let brief = Workdir::new().json(0, "hunt --build CLEAN --first --budget 0.5 --jobs 1");
+    assert!(number(&brief["guided_runs"]) > 0 && brief["seeds_checked"] == 1, "{brief:#}");
+
+    let hunt = Workdir::new().json(0, "hunt --build CLEAN --first --budget 3 --jobs 1");
+    let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());
+    assert!(guided < 0.75 * all, "{guided} of {all} core-seconds went to short runs");
+}
+
+#[test]
 fn a_plain_hunt_mixes_both_kinds_of_run_even_on_one_core() {
     let hunt = Workdir::new().json(0, "hunt --build CLEAN --budget 2 --jobs 1");
     let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());

@@ -56,3 +56,12 @@ fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
     }
     fires::<Denies>(&quiet(), "linearizability", "refused write took effect");
 }
+
+#[test]
+fn a_plan_that_reports_only_what_clients_see_has_the_same_trace_and_still_finds_a_stale_read() {
+    let mut plan = quiet();
+    let with_all_checks = crate::run::<chainkv_sim::ChainKv>(&plan).trace_hash;
+    plan.report.properties = vec!["linearizability".into(), "liveness".into()];
+    assert_eq!(crate::run::<chainkv_sim::ChainKv>(&plan).trace_hash, with_all_checks);
+    fires::<CachesReads>(&plan, "linearizability", "");
+}
