@@ -64,6 +64,7 @@ fn synchronise(from: &Path, files: &BTreeSet<PathBuf>, to: &Path) -> Result<(), 
     for stale in all_files(to).difference(files) {
         fs::remove_file(to.join(stale)).at(to.join(stale))?;
     }
+    remove_empty_folders(to);
     for file in files {
         match update(&from.join(file), &to.join(file)) {
             // Editors and databases remove their temporary files at any time.
@@ -72,6 +73,14 @@ fn synchronise(from: &Path, files: &BTreeSet<PathBuf>, to: &Path) -> Result<(), 
         }
     }
     Ok(())
+}
+
+/// Cargo would take the folder of a deleted package for a member without a manifest.
+fn remove_empty_folders(root: &Path) {
+    let entries = WalkBuilder::new(root).standard_filters(false).build().flatten();
+    let folders: Vec<_> = entries.filter(|e| e.file_type().is_some_and(|t| t.is_dir())).collect();
+    // The innermost come last, and removing one that is not empty fails.
+    folders.iter().skip(1).rev().for_each(|folder| drop(fs::remove_dir(folder.path())));
 }
 
 fn update(from: &Path, to: &Path) -> io::Result<()> {
@@ -117,5 +126,25 @@ fn link_neighbour(root: &Path, neighbour: &Path, slot: &Path) -> io::Result<()> 
     match symlink(folder, mirror(slot, folder).components().as_path()) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deleted_package_leaves_no_folder_in_the_copy() {
+        let (tree, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (tree, copy) = (tree.path(), copy.path());
+        for folder in ["crates/kept/src", "crates/deleted/src"] {
+            fs::create_dir_all(tree.join(folder)).unwrap();
+            fs::write(tree.join(folder).join("lib.rs"), "").unwrap();
+        }
+        synchronise(tree, &all_files(tree), copy).unwrap();
+        fs::remove_dir_all(tree.join("crates/deleted")).unwrap();
+        synchronise(tree, &all_files(tree), copy).unwrap();
+        assert!(copy.join("crates/kept/src/lib.rs").exists());
+        assert!(!copy.join("crates/deleted").exists());
     }
 }
