@@ -56,7 +56,8 @@ impl fmt::Debug for NodeSet {
     }
 }
 
-/// Names one life of one process. It is random, because a disk or a clock can go back in time.
+/// Identifies one run of a node's process. It is random, because a disk or a clock can go back in
+/// time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BootId(pub u64);
 
@@ -99,7 +100,8 @@ impl fmt::Debug for Epoch {
     }
 }
 
-/// Names one log entry, and with it all those before. A log's *rank* is its last position.
+/// Identifies one log entry, and with it all those before. Logs are compared by their last
+/// positions: first the epoch, then the index.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     /// The epoch whose head wrote the entry.
@@ -121,7 +123,7 @@ impl fmt::Debug for Position {
 pub struct Member {
     /// Its machine.
     pub node: NodeId,
-    /// Its life.
+    /// Its boot ID.
     pub boot: BootId,
 }
 

@@ -1,9 +1,10 @@
-//! What a replica emits to the simulator's checks.
+//! The events that a replica emits for the simulator's checks.
 
 use crate::{BootId, Chain, ReadId, RequestId};
 use reprise_host::ConnId;
 
-/// A hint. Checks use these to find things quickly, and verify what they find.
+/// What a replica says that it did. Checks use these only as hints of where to look, and verify
+/// what they find.
 ///
 /// A connection's commands are numbered from zero, counting those that are answered locally.
 #[derive(Clone, Debug)]
@@ -17,7 +18,8 @@ pub enum CheckEvent {
     DamageFound,
     /// `count` of a connection's commands were put in `request`, from its `offset`th command on.
     Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
-    /// It executed so many of `request`'s commands, for the first time, as the log's entry `index`.
+    /// It executed this many of `request`'s commands, for the first time, as the log's entry
+    /// `index`.
     Applied { request: RequestId, index: u64, executed: u32, reply_hash: u64 },
     /// As the tail, it received a read, perhaps from its own gateway.
     ReadArrived(ReadId),
@@ -33,7 +35,7 @@ pub enum CheckEvent {
     Checkpointed { index: u64 },
     /// It removed checkpointed log files.
     LogTrimmed,
-    /// So much of a peer's snapshot is durable.
+    /// This much of a peer's snapshot is durable.
     SnapshotSaved { bytes: u64 },
     /// It no longer needs that snapshot.
     SnapshotDiscarded,

@@ -21,7 +21,7 @@ pub enum StorageError {
     Foreign(String),
 }
 
-/// Opens the engine in a file, with a cache of so many bytes. An empty file becomes an empty
+/// Opens the engine in a file, with a cache of this many bytes. An empty file becomes an empty
 /// engine, which need not survive a crash until its first checkpoint has returned. The last number
 /// is the size from which the file counts as large.
 pub type OpenEngine = fn(Arc<dyn File>, usize, u64) -> Result<Box<dyn Engine>, StorageError>;
@@ -38,9 +38,10 @@ pub trait Engine: Send {
         self.finish(&due, summary)
     }
 
-    /// Begins a checkpoint that is made in steps. A large engine puts some changes by, and takes up
-    /// earlier ones in their place. Those that it gives back must all be passed on, in order, to
-    /// `stage` or `finish`. Until then a crash undoes it all, and no view may be asked for.
+    /// Begins a checkpoint that is made in steps. A large engine buffers some of `changes`, and
+    /// returns earlier buffered ones in their place. All that it returns must be passed, in order,
+    /// to `stage` or `finish`. Until then a crash undoes the whole checkpoint, and no view may be
+    /// requested.
     fn begin(&mut self, changes: Vec<Change>) -> Result<Vec<Change>, StorageError>;
 
     /// Writes some of those changes.

@@ -1,4 +1,4 @@
-//! The host as the replica's layers see it: with typed messages and named timers.
+//! A wrapper around the host, with typed messages and named timers.
 
 use crate::{Entry, Epoch, Message, Position};
 use alloc::collections::VecDeque;
@@ -8,7 +8,7 @@ use reprise_host::{Host, NodeId, Span, TimerId};
 /// A replica's timers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timer {
-    /// The pulse for heartbeats, lease renewal, resending and timeouts.
+    /// The periodic timer for heartbeats, lease renewal, resending and timeouts.
     Tick,
     /// Ends a proposer's backoff, or its wait for stragglers or for the old lease.
     Proposer,
@@ -19,7 +19,7 @@ impl Timer {
     pub const ALL: [Timer; 2] = [Timer::Tick, Timer::Proposer];
 }
 
-/// What outlives a handler.
+/// The part of [`Io`] that is kept between handlers.
 #[derive(Default)]
 pub(crate) struct Outbox {
     buffer: Vec<u8>,

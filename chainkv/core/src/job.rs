@@ -38,7 +38,8 @@ impl JobOutput {
         *output.downcast().expect("every job is started by this module")
     }
 
-    /// Whether the job had been counted by [`Store::acquire_view`](crate::storage::Store::acquire_view).
+    /// Whether the job had been counted by
+    /// [`Store::acquire_view`](crate::storage::Store::acquire_view).
     pub(crate) fn held_view(&self) -> bool {
         matches!(self, Self::ViewReleased | Self::Scanned(..) | Self::ChunkRead(..))
     }

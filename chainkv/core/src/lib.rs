@@ -1,13 +1,14 @@
 //! chainkv: five replicas in one chain, with lease reads and no outside coordinator.
 //!
-//! This crate makes every decision and does no IO, so the code that the simulator tests is the
-//! code that serves. A [`Replica`] has three layers, each ignorant of the one before it:
+//! This crate makes every decision and does no IO, so the code that the simulator tests is the code
+//! that serves. A [`Replica`] has three layers, each of which uses only those listed after it:
 //!
 //! - `gateway` speaks the Redis protocol to clients, and routes and retries for them;
 //! - `protocol` replicates the log, serves reads, changes the chain and catches nodes up;
 //! - `storage` keeps the log, applies it, checkpoints it and recovers it.
 //!
-//! `docs/chainkv/protocol.md` explains why it is correct.
+//! Each chain belongs to an *epoch*, which begins with a START entry in the log.
+//! `docs/chainkv/protocol.md` explains why the protocol is correct.
 
 #![no_std]
 

@@ -1,4 +1,4 @@
-//! What replicas say to each other. On the wire: a version, the message, a checksum.
+//! The messages between replicas. Each is sent as a version, the encoded message and a checksum.
 
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
@@ -20,7 +20,7 @@ pub const WIRE_VERSION: u8 = 5;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
-    /// To everyone, all the time. Only ever a hint.
+    /// Sent periodically to every node. It guides decisions about liveness.
     Heartbeat(Status),
 
     /// Gateway to head: please append this.
@@ -44,10 +44,10 @@ pub enum Message {
     ReadRefused { read: ReadId, why: Refusal },
     /// Tail to members: are you still in this epoch?
     Renew { epoch: Epoch, round: u64 },
-    /// Member to tail: yes, and my wall clock shows this.
+    /// Member to tail: yes, and this is my wall clock's reading.
     Renewed { epoch: Epoch, round: u64, wall: WallTime },
 
-    /// Proposer to everyone: leave every earlier epoch, for good.
+    /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
     /// The answer, once that promise is durable.
     Sealed(Status),
@@ -104,7 +104,8 @@ pub struct Status {
     pub promised: Epoch,
     /// Its log's last durable position.
     pub last_position: Position,
-    /// It has synced a START that names this very process, so it has forgotten nothing since.
+    /// It has synced a START that names this process's boot ID, so it cannot have forgotten
+    /// anything since.
     pub voter: bool,
     /// Its disk is new or was found damaged, and no voter has used it since.
     pub blank: bool,
@@ -126,8 +127,8 @@ pub struct Status {
     pub delays: Delays,
     /// Its log begins after this index.
     pub log_base: u64,
-    /// For timing round trips, in milliseconds that wrap round. A node's own place holds its clock.
-    /// Each peer's holds what that peer last sent there, plus the time for which it was held here.
+    /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
+    /// peer's entry echoes that peer's last clock reading, plus the time since it arrived.
     pub clocks: [u16; NODES],
 }
 
@@ -163,7 +164,8 @@ pub enum Slowness {
     /// A checkpoint has stopped, and its memory is full.
     #[error("checkpoint")]
     Checkpoint,
-    /// Nothing yet, but it is about to make a planned stop, and is to be left out in the same way.
+    /// The node is not slow, but is about to make a planned stop, and must be left out of the chain
+    /// too.
     #[error("stopping")]
     Stopping,
 }

@@ -1,4 +1,4 @@
-//! One process: hands each event to the layer that it concerns.
+//! One node's process, which passes each event to the layer that handles it.
 
 use crate::engine::StorageError;
 use crate::gateway::Gateway;
@@ -19,7 +19,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Recovers from the host's disk. If that cannot be done, exits and answers `None`.
+    /// Recovers from the host's disk. If that cannot be done, exits and returns `None`.
     pub fn boot(host: &mut dyn Host, config: Config) -> Option<Replica> {
         Replica::try_boot(host, config).map_err(|error| Replica::stop(host, &error)).ok()
     }
@@ -121,8 +121,8 @@ impl Replica {
 impl Node for Replica {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         let Err(error) = self.try_handle(host, event) else { return };
-        // Damaged files are kept for salvage. But if they leave no room for a sound copy, and a chain
-        // serves the data, the repair matters more.
+        // Damaged files are kept for salvage. But if they leave no room for a sound copy, and a
+        // chain serves the data, the repair matters more.
         if error == StorageError::Disk(DiskError::Full) && self.protocol.is_serving() {
             storage::remove_set_aside(host);
         }

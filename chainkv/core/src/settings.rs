@@ -86,8 +86,8 @@ settings! {
     checkpoint_keys = 1 << 18, 16, 1 << 26;
     /// The engine's page cache.
     cache_bytes = 128 * MIB, 16 * KIB, 64 * GIB;
-    /// The size of the engine's file from which it gathers changes in runs, and jobs fetch its pages
-    /// ahead of reads and checkpoints.
+    /// Once the engine's file is this large, it buffers changes in sorted runs, and jobs prefetch
+    /// its pages for reads and checkpoints.
     background_bytes = 128 * MIB, 0, u64::MAX >> 1;
     /// The size at which a new log file is begun.
     segment_bytes = 16 * MIB, KIB, GIB;

@@ -15,7 +15,8 @@ use std::sync::Arc;
 pub const VALUES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("values");
 pub const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 
-/// The most changes that one transaction of a large engine makes, for the reason that `stage` gives.
+/// The most changes that one transaction of a large engine makes, for the reason that `stage`
+/// gives.
 const SLICE_KEYS: usize = 4096;
 
 /// Opens the engine in a file, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes.

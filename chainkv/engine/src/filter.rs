@@ -6,7 +6,7 @@
 use xxhash_rust::xxh3::xxh3_128;
 
 const BLOCK_BYTES: usize = 32;
-/// Two bytes a key, for which fewer than one stranger in 400 gets through.
+/// Two bytes a key, which gives fewer than one false positive in 400.
 const KEYS_PER_BLOCK: usize = 16;
 
 /// A key, hashed once for all filters: 64 bits choose a block, and each further byte a bit in it.

@@ -43,7 +43,8 @@ impl Header {
 
     /// Finds the newest sound copy, and mends the other if it is torn, rotten or behind.
     pub fn recover(file: &dyn File) -> Result<Header, StorageError> {
-        // The last process may have left a copy unsynced, or in the cache alone after a failed sync.
+        // The last process may have left a copy unsynced, or in the cache alone after a failed
+        // sync.
         file.sync()?;
         file.drop_cache()?;
         let mut copies = Vec::new();
@@ -85,7 +86,7 @@ impl Header {
         bytes
     }
 
-    /// Answers `None` for a torn or rotten copy.
+    /// Returns `None` for a torn or rotten copy.
     fn decode(bytes: &[u8; ENCODED_BYTES]) -> Result<Option<Header>, StorageError> {
         let (words, _) = bytes.as_chunks::<8>();
         let number = |word: usize| u64::from_le_bytes(words[word]);

@@ -1,4 +1,4 @@
-//! Several runs read as one.
+//! Merges several runs into one sorted stream.
 
 use crate::runs::{Key, Value};
 use bytes::Bytes;

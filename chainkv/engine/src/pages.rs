@@ -1,8 +1,9 @@
 //! The file as redb sees it.
 //!
 //! Data pages go to the real file, at once or gathered. redb's header and its idea of the length
-//! stay in memory, and its syncs do nothing, except the one that makes a new transaction the primary: that
-//! one commits. After a crash redb thus finds itself exactly as it was at the end of a commit.
+//! stay in memory, and its syncs do nothing, except the one that makes a new transaction the
+//! primary: that one commits. After a crash redb thus finds itself exactly as it was at the end of
+//! a commit.
 //!
 //! The real file never shrinks. redb reuses the space that it frees.
 

@@ -1,9 +1,9 @@
-//! Changes that wait for their turn to enter the tree.
+//! Sorted runs, which buffer changes before they enter redb's tree, as in an LSM tree.
 //!
 //! In a large tree nearly every changed key lies on a page of its own, which would have to be read
-//! and rewritten for it. So a checkpoint's changes become a run: a table of their own, written in
-//! order. Each checkpoint also sweeps one stretch of keys out of all the runs and into the tree,
-//! where a page now gets several changes at once. The sweep goes round and round the keys.
+//! and rewritten for it. So a checkpoint's changes become a *run*: a table of their own, written in
+//! order. Each checkpoint also *sweeps* one range of keys out of all the runs and into the tree,
+//! where a page now gets several changes at once. The sweep cycles through the keys.
 //!
 //! A key's value is that of the newest run that has it, or else the tree's. That stays true because
 //! a key leaves all runs in the checkpoint in which it enters the tree.
@@ -25,7 +25,7 @@ const RUNS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("runs");
 /// The runs that one round of the sweep gathers should come to this fraction of the file, so that
 /// a page of the tree gets about that share of its keys changed at once.
 const FILE_DIVISOR: u64 = 6;
-/// A round takes about so many checkpoints, which is also how many runs a lookup must consider.
+/// A round takes about this many checkpoints, which is also how many runs a lookup must consider.
 const ROUND_MIN: u64 = 2;
 const ROUND_MAX: u64 = 32;
 /// What a change weighs beyond its bytes, so that a weight bounds memory too.

@@ -1,7 +1,8 @@
-//! Pages that redb has written and the file has yet to get.
+//! A write buffer for the pages of a large checkpoint.
 //!
-//! redb gives up its pages in no useful order, under locks that readers need, and on any thread,
-//! the event loop's too. Gathered here, they go out later, in order, from the checkpoint's job.
+//! redb writes its pages in no useful order, under locks that readers need, and on any thread,
+//! including the event loop's. They are buffered here, and the checkpoint's job writes them later,
+//! in order.
 
 use crate::layout::{PAGE_BYTES, page_offset};
 use crate::pages::lock;
@@ -25,13 +26,15 @@ impl Unwritten {
         lock(&self.0).insert(page, bytes.into());
     }
 
-    /// Writes the first pages, up to so many bytes. They stay readable here until the file has them.
+    /// Writes the first pages, up to this many bytes. They stay readable here until the file has
+    /// them.
     pub fn write_some(&self, file: &dyn File, limit: usize) -> Result<(), DiskError> {
         let first = |all: &BTreeMap<u64, Arc<[u8]>>| -> Vec<_> {
             all.iter().take(limit / PAGE_BYTES).map(|(&page, it)| (page, it.clone())).collect()
         };
         let pages = first(&lock(&self.0));
-        // The kernel merges neighbours. Given a long write, it would cache them as one from then on.
+        // The kernel merges neighbours. Given a long write, it would cache them as one from then
+        // on.
         for (page, bytes) in &pages {
             file.write(page_offset(*page), bytes)?;
         }

@@ -1,5 +1,5 @@
-//! Hostile input for the three decoders. `cargo xtask fuzz` runs the [`targets`] under libFuzzer, and
-//! `cargo test` runs them on their examples and on a fixed series of mutations.
+//! Hostile input for the three decoders. `cargo xtask fuzz` runs the [`targets`] under libFuzzer,
+//! and `cargo test` runs them on their examples and on a fixed series of mutations.
 //!
 //! The simulator takes milliseconds to form a chain, which is too slow for this. So replicas run
 //! on a [`Rig`], with no faults and no delays.

@@ -93,7 +93,7 @@ impl Rig {
         conn
     }
 
-    /// Answers whether the node took the bytes, which it does unless it has paused or closed.
+    /// Returns whether the node took the bytes, which it does unless it has paused or closed.
     pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
         let client = self.world.client(conn);
         let is_read = !client.is_paused && !client.is_closed;

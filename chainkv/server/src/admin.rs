@@ -1,4 +1,4 @@
-//! Asking nodes, over their client ports.
+//! The client with which operator commands talk to nodes.
 
 use crate::config::{self, DEFAULT_PORT, FIRST_PORT_MAX};
 use crate::credentials::{self, AUTHORITY, OPERATOR_PASSWORD, PASSWORD};

@@ -27,7 +27,7 @@ pub fn peer_name(cluster: &str, node: usize) -> String {
     format!("node{node}.{cluster}.chainkv.internal")
 }
 
-/// So many random bytes, in hexadecimal.
+/// This many random bytes, in hexadecimal.
 pub fn random_hex<const BYTES: usize>() -> Result<String> {
     let mut bytes = [0; BYTES];
     ensure!(getrandom(&mut bytes[..], GetRandomFlags::empty())? == BYTES, "too few random bytes");

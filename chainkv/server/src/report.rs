@@ -1,4 +1,4 @@
-//! Nodes' states, side by side.
+//! Formats the nodes' statuses as a table, and lists what is wrong with the cluster.
 
 use crate::admin::{Address, Status};
 use anyhow::Result;

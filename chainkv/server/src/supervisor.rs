@@ -14,7 +14,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// An exit is early if it comes within this time of the start.
 const EARLY: Duration = Duration::from_secs(10);
-/// So many early exits in a row show that a node cannot start.
+/// This many early exits in a row show that a node cannot start.
 const EARLY_EXITS_MAX: u32 = 4;
 
 /// Tells the user. A closed standard error must not bring the cluster down.

@@ -1,4 +1,4 @@
-//! What clients asked and were told, and where the store says that it did each thing.
+//! The history of the clients' operations, with the store's hints about when each took effect.
 
 use crate::model::{Command, KeyValue, Reply};
 use chainkv_core::{CheckEvent, ReadMode, RequestId};
@@ -41,7 +41,7 @@ pub struct Details {
     pub is_transaction: bool,
     pub called: EventTime,
     pub ended: Option<EventTime>,
-    /// The store's word.
+    /// Where the store says that it took effect.
     pub hint: Option<Hint>,
 }
 

@@ -1,5 +1,6 @@
 //! One workload for every embedded engine. Each program in `bin/` implements [`Engine`] and calls
-//! [`run`], which writes and reads from several threads and prints the history for reprise to check.
+//! [`run`], which writes and reads from several threads and prints the history for reprise to
+//! check.
 
 use std::process::exit;
 use std::thread;

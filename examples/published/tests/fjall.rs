@@ -1,4 +1,5 @@
-//! Defects in fjall, shown without the simulator. Each test fails for as long as its defect remains.
+//! Defects in fjall, shown without the simulator. Each test fails for as long as its defect
+//! remains.
 
 use std::os::unix::fs::FileExt;
 use std::thread;

@@ -1,4 +1,5 @@
-//! Defects in Persy, shown without the simulator. Each test fails for as long as its defect remains.
+//! Defects in Persy, shown without the simulator. Each test fails for as long as its defect
+//! remains.
 
 use std::cell::RefCell;
 use std::path::Path;

@@ -1,5 +1,5 @@
 //! Raft's own promises, which break before any client can tell. Votes and logs are checked on
-//! the wire, and what is applied from what nodes announce.
+//! the wire, and what is applied from the events that nodes emit.
 
 use crate::message::unpack;
 use crate::node::NODES;

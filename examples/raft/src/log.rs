@@ -77,7 +77,8 @@ impl Log {
         Ok(())
     }
 
-    /// Begins a new file with a snapshot, and whatever entries carry on from it. Waits for the disk.
+    /// Begins a new file with a snapshot, and whatever entries carry on from it. Waits for the
+    /// disk.
     pub fn restart_from(&mut self, disk: &dyn Disk, snapshot: Item) -> Result<(), DiskError> {
         let carries_on = self.term(snapshot.index) == Ok(snapshot.term);
         let later = self.entries.iter().filter(|entry| carries_on && entry.index > snapshot.index);

@@ -170,7 +170,7 @@ impl Replica {
         for message in messages {
             sometimes!(host, message.msg_type == MessageType::MsgRequestVote, "election.begun");
             host.send(node_id(message.to).expect("it is for somebody"), &pack(&message));
-            // Raft would wait for ever to hear how that went. If it was lost, a probe will tell.
+            // Raft would wait forever to hear how that went. If it was lost, a probe will tell.
             if message.msg_type == MessageType::MsgSnapshot {
                 self.raft.report_snapshot(message.to, SnapshotStatus::Finish);
             }

@@ -5,8 +5,8 @@
 //! volatile change, but leaves alone the bytes that no volatile write covered.
 //!
 //! Calls block. Reads and writes usually meet the page cache, and syncs are slow. But on a stalled
-//! disk any of them can wait for as long as the stall lasts. A node that must go on answering leaves
-//! them to [`Host::write_and_sync`](crate::Host::write_and_sync), IO tasks and jobs.
+//! disk any of them can wait for as long as the stall lasts. A node that must go on answering
+//! leaves them to [`Host::write_and_sync`](crate::Host::write_and_sync), IO tasks and jobs.
 
 use alloc::string::String;
 use alloc::sync::Arc;
@@ -49,7 +49,8 @@ pub trait Disk: Send + Sync {
     /// Makes every creation, renaming and removal so far durable.
     fn sync(&self) -> Result<(), DiskError>;
 
-    /// The room that is left, if the host can tell. It is for reports: a write may fail all the same.
+    /// The room that is left, if the host can tell. It is for reports: a write may fail all the
+    /// same.
     fn free_bytes(&self) -> Option<u64> {
         None
     }

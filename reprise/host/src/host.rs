@@ -1,4 +1,4 @@
-//! Everything that a node can do.
+//! The calls that a node can make: clocks, timers, the network, the disk and background work.
 
 use crate::{ConnId, Disk, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime};
 use alloc::boxed::Box;
@@ -6,7 +6,8 @@ use alloc::sync::Arc;
 use core::any::Any;
 use core::fmt;
 
-/// A node's world. Every call is a point at which the process may be paused or killed.
+/// A node's only access to the outside world. In simulation, the process may be paused or killed at
+/// any of these calls.
 pub trait Host: Instruments {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;
@@ -43,8 +44,8 @@ pub trait Host: Instruments {
     /// Queues bytes on a connection. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
-    /// How much of that is still queued. Where clients always read at once, as simulated ones do,
-    /// nothing is. The answer for a connection that is gone may be anything.
+    /// How many written bytes are still queued on a connection. Always zero in simulation, where
+    /// clients read at once. The answer for a closed connection is unspecified.
     fn unsent(&mut self, _conn: ConnId) -> usize {
         0
     }
@@ -70,8 +71,9 @@ pub trait Host: Instruments {
     /// Runs `job` off the event loop and answers with [`Event::JobDone`](crate::Event::JobDone).
     fn spawn(&mut self, job: Job);
 
-    /// The same, for a job that makes a few disk calls in a handler's place and computes little.
-    /// It takes as long as those calls do, and waits behind no other job.
+    /// Runs an *IO task*: a job that makes a few disk calls on a handler's behalf and computes
+    /// little. Unlike [`Host::spawn`], it takes only as long as those calls do, and never queues
+    /// behind other jobs.
     fn spawn_io(&mut self, job: Job) {
         self.spawn(job);
     }
@@ -94,7 +96,7 @@ pub trait Host: Instruments {
 /// races.
 pub type Job = Box<dyn FnOnce(&mut dyn JobHost) -> Box<dyn Any + Send> + Send>;
 
-/// A job's world.
+/// What a running job can use.
 pub trait JobHost: Instruments {
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;
@@ -109,9 +111,9 @@ pub enum Level {
     Warn,
 }
 
-/// The calls by which a node is watched and provoked. Apart from `log`, use them through
+/// Logging and the hooks for testing. Apart from `log`, use them through
 /// [`sometimes!`](crate::sometimes), [`buggify!`](crate::buggify), [`always!`](crate::always) and
-/// [`emit!`](crate::emit). The defaults are what production does.
+/// [`emit!`](crate::emit). The default methods are the production behaviour.
 pub trait Instruments {
     /// Records a line for operators, and for the trace.
     #[track_caller]
@@ -125,7 +127,7 @@ pub trait Instruments {
         false
     }
 
-    /// Tells the system's checks about something that the node did.
+    /// Passes an event to the simulation's checks.
     fn emit(&mut self, _event: &dyn Any) {}
 
     /// Reports how far the node is from breaking a rule; see [`margin!`](crate::margin).

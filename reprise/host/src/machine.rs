@@ -142,7 +142,7 @@ pub trait Machine: crate::Scheduling {
     /// Changes how long sent data may go undelivered before the connection times out.
     fn set_timeout(&mut self, socket: SocketId, timeout: Span);
 
-    /// How a socket stands. Asking is not a point at which faults fall.
+    /// A socket's state. No fault can strike during this call.
     fn socket_state(&self, socket: SocketId) -> SocketState;
 }
 

@@ -24,7 +24,7 @@ pub trait Scheduling {
     /// Adds something that the program did to the run's hash.
     fn add_to_hash(&mut self, word: u64);
 
-    /// Who follows this event.
+    /// Whether this event is being traced or searched for features.
     fn interest(&self) -> Interest;
 
     /// Adds a line to the trace.
@@ -38,7 +38,8 @@ pub trait Scheduling {
     fn reached_call_site(&mut self, site: u64);
 }
 
-/// Who follows an event, so that nothing is worked out for nobody. It never changes the run.
+/// What is being collected from an event, so that a node can skip work whose result is not needed.
+/// It must not change the node's behaviour.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Interest {
     /// The event is being traced.

@@ -1,6 +1,7 @@
-//! Marked places in a system's code, and the macros that mark them.
+//! The macros that instrument a system's code. Each use of `sometimes!` or `buggify!` is a *site*.
 //!
-//! The linker gathers every site into one table, so a campaign can list those that never fired.
+//! The linker collects all sites into one table, so that a campaign can list those that it never
+//! reached.
 
 /// A `sometimes!` or `buggify!` in the source.
 #[derive(Debug)]
@@ -43,13 +44,14 @@ pub fn sites() -> &'static [Site] {
     &SITES
 }
 
-/// Marks a situation that testing ought to reach: `sometimes!(host, "name")`, or with a condition,
-/// `sometimes!(host, queue.is_full(), "name")`. Faults can be set to strike when it is hit.
+/// Defines a *probe*: a situation that testing ought to reach. Write `sometimes!(host, "name")`, or
+/// with a condition, `sometimes!(host, queue.is_full(), "name")`. Hunts report probes that are
+/// never hit, and a fault can wait for a probe to be hit.
 ///
-/// The condition is not evaluated in production, so it must have no effects.
+/// The condition is not evaluated in production, so it must have no side effects.
 ///
-/// Code with no host at hand writes `sometimes!("name")` or `sometimes!(if condition, "name")`. Such
-/// a hit is counted at the handler's next host call, or at its end.
+/// Code with no host at hand writes `sometimes!("name")` or `sometimes!(if condition, "name")`.
+/// Such a hit is counted at the handler's next host call, or at its end.
 #[macro_export]
 macro_rules! sometimes {
     ($name:literal) => {
@@ -95,8 +97,9 @@ macro_rules! always {
     };
 }
 
-/// Passes a value to the system's checks: `emit!(host, CheckEvent::Decided(id))`. They get it in
-/// `System::observe`, and read it with `event.downcast_ref::<CheckEvent>()`. Not evaluated in production.
+/// Passes a value of any type to the simulation's checks: `emit!(host, Decided(id))`. They receive
+/// it in `System::observe`, and read it with `event.downcast_ref::<Decided>()`. The value is not
+/// evaluated in production.
 #[macro_export]
 macro_rules! emit {
     ($host:expr, $event:expr) => {

@@ -1,4 +1,4 @@
-//! Time, in whole microseconds, so that no result depends on a processor's floating point.
+//! Times and durations in whole microseconds, so that no result depends on floating point.
 
 use alloc::string::String;
 use core::fmt;
@@ -14,17 +14,17 @@ impl Span {
     /// No time at all.
     pub const ZERO: Span = Span(0);
 
-    /// So many microseconds.
+    /// This many microseconds.
     pub const fn micros(micros: u64) -> Span {
         Span(micros)
     }
 
-    /// So many milliseconds.
+    /// This many milliseconds.
     pub const fn millis(millis: u64) -> Span {
         Span(millis * 1_000)
     }
 
-    /// So many seconds.
+    /// This many seconds.
     pub const fn secs(secs: u64) -> Span {
         Span(secs * 1_000_000)
     }

@@ -1,4 +1,4 @@
-//! What a build says about itself.
+//! The names that a build understands: its roles, messages, settings, probes and so on.
 
 use serde::{Deserialize, Serialize};
 

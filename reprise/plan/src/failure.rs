@@ -1,4 +1,5 @@
-//! The one shape shared by everything that can go wrong in a run.
+//! One description for every way in which a run can fail: violations, crashes, hangs and
+//! nondeterminism.
 
 use crate::{Actor, EventKind, NodeId, Span, Violation};
 use serde::{Deserialize, Serialize};
@@ -12,9 +13,11 @@ use std::fmt;
 pub struct Failure {
     /// Which kind it is.
     pub kind: FailureKind,
-    /// The broken property; or the way of dying, such as `panic`; or what leaked, such as `clock`.
+    /// The broken property; or the kind of crash, such as `panic`; or the source of nondeterminism,
+    /// such as `clock`.
     pub property: String,
-    /// The way in which it broke, or the source of a death or leak.
+    /// The way in which the property broke, or the place in the code that crashed or was
+    /// nondeterministic.
     pub symptom: String,
     /// One sentence with the particulars.
     pub summary: String,
@@ -26,7 +29,7 @@ pub struct Failure {
     pub events: Vec<u64>,
     /// When it became visible.
     pub at: Option<Span>,
-    /// The handler that died, spun or leaked. Violations have none.
+    /// The handler that crashed, hung or was nondeterministic. Violations have none.
     pub handler: Option<HandlerInfo>,
 }
 
@@ -36,7 +39,7 @@ pub struct Failure {
 pub enum FailureKind {
     /// The system broke one of its properties.
     Violation,
-    /// The run reached for the real world, or two runs of it differed.
+    /// The run made a forbidden OS call, or two runs of it differed.
     Nondeterminism,
     /// The run died, or went over its limit on memory or output.
     Crash,

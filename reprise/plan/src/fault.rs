@@ -21,7 +21,7 @@ pub struct Fault {
     /// the restart.
     #[serde(default)]
     pub lasts: Span,
-    /// Whom it strikes, decided at that moment.
+    /// The nodes that it affects, resolved at the moment when it strikes.
     pub target: Target,
     /// What it does.
     #[serde(rename = "do")]
@@ -32,8 +32,8 @@ pub struct Fault {
     /// Places a timed `crash` or `power_loss` exactly. Other faults ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_point: Option<CrashPoint>,
-    /// The unsynced changes that survive a `power_loss` whatever else would befall them, by their
-    /// places in the list that `explain` gives, counting from zero.
+    /// Unsynced changes that always survive this `power_loss`, by their index from zero in the list
+    /// that `explain` prints.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keeps: Vec<u32>,
 }
@@ -130,7 +130,7 @@ impl Chance {
     pub const CERTAIN: Chance = Chance(1_000_000);
 }
 
-/// Which of the messages that a target sends are affected.
+/// Selects which of the messages that a target sends are affected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Pick {
@@ -265,7 +265,7 @@ pub enum Action {
     },
 }
 
-/// One list of the actions that pick, for both kinds of borrow.
+/// Lists the actions that have a [`Pick`], once for both `pick` and `pick_mut`.
 macro_rules! pick_in {
     ($action:expr) => {
         match $action {
@@ -280,7 +280,7 @@ macro_rules! pick_in {
 }
 
 impl Action {
-    /// Which messages it affects, if it picks among them.
+    /// The messages that it affects, if it is a fault on individual messages.
     pub fn pick(&self) -> Option<&Pick> {
         pick_in!(self)
     }

@@ -1,11 +1,10 @@
-//! One step of a guided search, as the driver asks for it and the build reports it.
-//! See `docs/reprise/guide.md`.
+//! One step of a guided search, as the driver requests it and the build reports it.
 
 use crate::{NodeId, Plan, Span, TraceHash, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// What each way of making plans has earned so far, by its name.
+/// Each specialist's share of the CPU, by name, as a percentage of its base share.
 pub type Shares = BTreeMap<String, u32>;
 
 /// Where the next short run comes from.

@@ -1,7 +1,9 @@
-//! The vocabulary shared by a build and the driver: a [`Plan`] goes in, an [`Outcome`] and perhaps
-//! a trace come out. Plain data, with no knowledge of how a run is made.
+//! The data that a build and the driver exchange: a [`Plan`] goes in, and an [`Outcome`] and
+//! perhaps a trace come out. This crate knows nothing of how a run is made.
 //!
-//! All times are true simulated time since the start of the run, unless a field says otherwise.
+//! A *build* is a system linked with the simulator, and the *driver* is the `reprise` program that
+//! runs builds. All times are true simulated time since the start of the run, unless a field says
+//! otherwise.
 
 mod catalog;
 mod failure;

@@ -118,7 +118,8 @@ impl Violation {
 pub struct FaultEffect {
     /// The name of the fault's [`FaultKind`](crate::FaultKind), or `buggify:` and its site.
     pub kind: String,
-    /// When it struck. `None` if its trigger never came, it found no target or the guard refused.
+    /// When it struck. `None` if its trigger never fired, it found no target, or it would have
+    /// exceeded the system's fault budget.
     pub struck: Option<Span>,
     /// The nodes that it struck.
     pub nodes: Vec<NodeId>,

@@ -1,27 +1,29 @@
-//! A plan: all that decides a run, apart from the build.
+//! A plan: everything that decides a run, apart from the build.
 
 use crate::{Fault, Reporting, Seed, Span, TraceHash, Workload};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// One run, spelled out. A seed expands into a plan; people and the shrinker edit it.
+/// A complete description of one run. A seed expands into a plan; people and the shrinker edit it.
 ///
-/// A run has two phases. Faults strike until `calm_at`, when all that still last are ended and
-/// every node is started. The system then has `calm_for` to show that it has recovered.
+/// A run has two phases. Faults strike until `calm_at`, when all remaining faults end and every
+/// node is started. The system then has the *calm*, of length `calm_for`, to show that it has
+/// recovered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     /// A remark for readers. It has no effect on the run.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub note: String,
-    /// The key of every random draw in the run.
+    /// The seed from which every random choice in the run is derived.
     pub luck: Seed,
-    /// Later keys, in order of time. The run is unchanged before each, so it can branch there.
+    /// Replacements for `luck` from given times on, in order of time. The run is unchanged before
+    /// each.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub luck_changes: Vec<LuckChange>,
-    /// When the nodes first boot. Luck goes with the time of day, so a run that starts late meets
-    /// the same luck as the end of a long one, for a fraction of the cost.
+    /// When the nodes first boot. Random choices depend on the absolute time, so a run that starts
+    /// late makes the same choices as the end of a long run, at a fraction of the cost.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub starts_at: Span,
     /// When faults stop.
@@ -39,7 +41,7 @@ pub struct Plan {
     pub fixed_settings: Vec<String>,
     /// What clients do.
     pub workload: Workload,
-    /// What goes wrong. No fault's luck depends on its place in this list.
+    /// What goes wrong. A fault's random choices do not depend on its place in this list.
     pub faults: Vec<Fault>,
     /// How the plan ran when it was saved. It has no effect on the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -60,7 +62,7 @@ pub struct RecordedRun {
     pub events: u64,
 }
 
-/// Fresh luck from some moment on.
+/// A new seed for all random choices from some moment on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LuckChange {

@@ -1,9 +1,10 @@
-//! How likely a failure was, moment by moment.
+//! How the probability of a failure changes over the course of a run.
 
 use crate::Span;
 use serde::Serialize;
 
-/// What came of branching a failing run at many moments, with fresh luck from each on.
+/// The result of rerunning a failing run from many moments, with new random choices from each
+/// moment on. Each such rerun is a *branch*.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FailureProbability {
     /// How many branches of each sort were made at each moment.

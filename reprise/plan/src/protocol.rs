@@ -55,13 +55,13 @@ pub enum Request<'a> {
         /// What the run may use.
         limits: Limits,
     },
-    /// Run the start of the plan on a heap made to order, and exit.
+    /// Run the start of the plan with a chosen heap layout, and exit.
     Try(Subject<'a>, Tracing, Limits, Trial),
-    /// Say which of these differ from what the process started with.
+    /// Say which of these variables have changed since the process started.
     #[serde(rename = "residue")]
     LeakedStatics(Vec<Variable>),
-    /// Run the plan with these set back to what the process started with, and then restore them.
-    /// That may break what they point to, so the process is of no other use afterwards.
+    /// Run the plan with these variables reset to their initial values, and then restore them. That
+    /// may break what they point to, so the process must not be used afterwards.
     RunWithout(Subject<'a>, Limits, Vec<Variable>),
 }
 
@@ -72,7 +72,7 @@ pub struct Trial {
     pub last_event: u64,
     /// Stop at this allocation, counting from zero.
     pub last_allocation: Option<u64>,
-    /// So many allocations start full of ones, and all later ones full of zeros.
+    /// This many allocations start full of ones, and all later ones full of zeros.
     pub dirty_allocations: u64,
     /// Reverse the order of the addresses of all small blocks.
     pub mirrored: bool,
@@ -198,7 +198,8 @@ pub enum Reply<'a> {
     Died(CrashReport<'a>),
 }
 
-/// A process's last words. They borrow, because a dying process cannot trust its heap.
+/// Why a process is about to exit. The fields borrow, because a crashing process cannot trust its
+/// heap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CrashReport<'a> {
     /// What ended it.
@@ -239,11 +240,11 @@ pub enum Cause {
     Standstill,
     /// There were far more events than the plan's length and load can explain.
     Storm,
-    /// It reached for the real world.
+    /// It made a forbidden OS call.
     Leak(Leak),
 }
 
-/// A part of the real world.
+/// A source of nondeterminism that a run is not allowed to use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Leak {
@@ -263,7 +264,8 @@ pub enum Leak {
     Process,
     /// A wait in real time.
     Sleep,
-    /// A mathematical function whose last digit depends on the processor. Only older builds trap these.
+    /// A mathematical function whose last digit depends on the processor. Only older builds trap
+    /// these.
     FloatingPoint,
     /// Any other system call.
     SystemCall,

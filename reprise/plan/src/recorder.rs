@@ -1,8 +1,8 @@
 //! The layout of the flight recorder: memory that a build's process shares with the driver, in
 //! which it notes every handler as it starts.
 //!
-//! The notes outlive the process, so any death at all can be pinned on a handler. And when two
-//! runs differ, their notes show where, with no need for the difference to happen again.
+//! The notes outlive the process, so any crash can be attributed to a handler. When two runs of a
+//! plan differ, their notes show where, without the difference having to be reproduced.
 //!
 //! The memory is an array of native 64-bit words. Every position here counts words.
 

@@ -1,4 +1,4 @@
-//! Values that are saved as they are shown.
+//! Serialisation of values as their display text.
 
 /// Has `serde` write a type with its `Display`, and read it with its `FromStr`.
 #[macro_export]

@@ -37,7 +37,7 @@ pub struct Workload {
     pub value_bytes_max: u32,
     /// Background operations a second, over all clients.
     pub rate: u32,
-    /// Short spells of heavy load, on top of the background.
+    /// Short periods of heavy load, on top of the background rate.
     #[serde(default)]
     pub bursts: Vec<Burst>,
     /// If present, arrivals outside these windows are dropped.
@@ -72,7 +72,7 @@ pub struct ReadAfterWrite {
     pub read_all: bool,
 }
 
-/// A spell of heavy load.
+/// A period of heavy load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Burst {

@@ -1,12 +1,13 @@
-//! Notes that a trace adds to its effects for explanations: which followed texts some bytes carry,
-//! and which calls led to an effect.
+//! Extra detail that a trace adds for `explain`: which of the keys and values being followed appear
+//! in some bytes, and the call stack that led to an effect.
 
 use crate::{LogSource, StackSource};
 use memchr::memmem::Finder;
 use reprise_plan::{Effect, Note};
 use std::rc::Rc;
 
-/// A text shorter than this turns up in checksums by chance, so it counts only where it is delimited.
+/// A text shorter than this turns up in checksums by chance, so it counts only where it is
+/// delimited.
 const UNDELIMITED_MIN: usize = 5;
 /// A smaller number has too few bytes to be recognised in binary.
 const BINARY_MIN: u64 = 1 << 24;

@@ -1,8 +1,8 @@
 //! When the workload's operations arrive.
 //!
-//! Time is cut into slots of one over the rate, counted from zero, and each slot holds one arrival
-//! that depends on nothing but its number and the luck in force. So trimming a burst, or dropping
-//! a client, leaves the other arrivals as they were.
+//! Time is divided into slots of length `1 / rate`, counted from zero. Each slot holds one arrival,
+//! which depends only on the slot's number and the plan's luck. So shortening a burst, or dropping
+//! a client, leaves the other arrivals unchanged, which the shrinker relies on.
 
 use crate::luck::{Purpose, mix};
 use crate::{Arrival, Rng};

@@ -1,4 +1,4 @@
-//! The names that a build knows.
+//! Builds a system's [`Catalog`] from its `Spec` and its sites.
 
 use crate::System;
 use crate::settings::all_settings;

@@ -46,7 +46,7 @@ impl MonotonicClock {
         (self.base, self.from) = (reading, now);
     }
 
-    /// Says whether that is a change.
+    /// Returns whether that is a change.
     pub fn set_drift(&mut self, now: u64, drift: i64) -> bool {
         (self.base, self.from) = (self.read(now), self.from.max(now));
         std::mem::replace(&mut self.drift, drift) != drift

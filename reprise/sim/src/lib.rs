@@ -16,7 +16,8 @@
 //! - `profile` and `expand` turn a seed into a plan; `validate` checks a plan from anywhere.
 //! - `explore` is the guided search: many short plans, each chosen by what the earlier ones showed.
 //! - `kit` and `linearizability` are the ready-made clients and checks.
-//! - `build` is the executable's `main`, which serves the driver. All `unsafe` code is in its `sys`.
+//! - `build` is the executable's `main`, which serves the driver. All `unsafe` code is in its
+//!   `sys`.
 //! - `run` is the event loop, `world` all that it acts on, and `disk` the largest part of that.
 //!
 //! A run has one thread and no floating point, and leaves no global state. Times are microseconds.

@@ -1,8 +1,9 @@
-//! Keyed randomness.
+//! Keyed random numbers, which the rest of the project calls *luck*.
 //!
-//! A draw depends on who makes it, why, roughly when, and how many draws that same party has made
-//! in the same millisecond. So one draw more or fewer disturbs only that millisecond's luck, and a
-//! failure tends to survive the removal of a fault that had nothing to do with it.
+//! There is no single random stream. Each draw is a hash of who makes it, why, in which
+//! millisecond, and how many draws that party has already made in that millisecond. So an extra
+//! draw changes only that party's other draws in that millisecond, and a failure usually survives
+//! the removal of an unrelated fault. Shrinking and mutation both depend on this.
 
 use crate::Rng;
 
@@ -75,7 +76,8 @@ pub(crate) struct Latency {
 }
 
 impl Latency {
-    /// Usually within half of typical. One draw in 32 is doubled, one in 64 doubled again, and so on.
+    /// Usually within half of typical. One draw in 32 is doubled, one in 64 doubled again, and so
+    /// on.
     #[inline]
     pub fn draw(self, bits: u64) -> u64 {
         let usual = self.typical / 2 + (((bits >> 44) * self.typical) >> 20);

@@ -1,7 +1,9 @@
-//! Every way of dying and of leaking that safe code can manage, each behind a setting of its name.
+//! Every kind of crash, hang and nondeterminism that safe code can cause. A setting of the same
+//! name turns each one on.
 //!
-//! A defect strikes in a follower's handler of `Copy`, from the third ticket on. With the setting
-//! `defect_needs_restart`, only in a follower that has restarted, so that it takes a fault.
+//! A defect acts in a follower's handler of `Copy`, from the third ticket on. With the setting
+//! `defect_needs_restart`, it acts only in a follower that has restarted, so that a fault is needed
+//! to show it.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 

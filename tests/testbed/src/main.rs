@@ -2,7 +2,7 @@
 //!
 //! Clients `take` a ticket from the leader, which hands it out once every node has synced it, and
 //! `peek` at any node. By default it is correct. Settings, turned on by a plan or by a profile's
-//! `[settings]` table, plant the bugs of [`bugs::Bugs`] and the deaths and leaks of [`defects`].
+//! `[settings]` table, plant the bugs of [`bugs::Bugs`] and the crashes and leaks of [`defects`].
 //!
 //! It is not the workspace's default simulation: choose it with `REPRISE_PACKAGE=reprise-testbed`.
 

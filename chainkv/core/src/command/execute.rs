@@ -9,7 +9,7 @@ use core::cell::LazyCell;
 /// A request's reads stop once their replies are this long. A few bytes can ask for a long value,
 /// and a node that is busy copying those seems dead.
 pub(crate) const REPLIES_BYTES: usize = 1 << 20;
-/// Replies of this size are long, and are rationed.
+/// Replies of this size count as long, and are rate limited.
 pub(crate) const LONG_BYTES: usize = REPLIES_BYTES / 2;
 /// One command cannot be answered in parts, so it is allowed more.
 pub(crate) const VALUES_BYTES_MAX: usize = 4 << 20;
@@ -77,7 +77,7 @@ fn read(
     Ok(true)
 }
 
-/// Executes a logged request's commands in order, and appends their replies. Answers how many it
+/// Executes a logged request's commands in order, and appends their replies. Returns how many it
 /// executed, which is all of them unless a [`Command::ReplyLimit`] stopped it.
 pub(crate) fn write(
     keys: &mut impl Keyspace,

@@ -39,7 +39,7 @@ pub enum Command<'a> {
     /// `TRANSFER` with an `ID`.
     TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
     /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
-    /// of a transaction: execution stops at the first read that follows so many bytes of replies.
+    /// of a transaction: execution stops at the first read that follows this many bytes of replies.
     ReplyLimit(u32),
     /// One page of `SCAN`: those of the next `count` keys, starting at `from`, that match.
     Scan { from: &'a [u8], count: u32, pattern: &'a [u8] },
@@ -88,7 +88,7 @@ pub enum Reply<'a> {
     Integer(i64),
     /// A key's value.
     Value(&'a [u8]),
-    /// So many parts follow, which belong to this reply.
+    /// This many parts follow, which belong to this reply.
     Array(u32),
     /// The key holds something other than an integer. Nothing changed.
     NotAnInteger,
@@ -102,7 +102,7 @@ pub enum Reply<'a> {
     IdReused,
     /// The key at which a `SCAN` goes on, unless it is complete.
     Cursor(Option<&'a [u8]>),
-    /// Not for the client: `DBSIZE` has counted so many keys before `next`.
+    /// Not for the client: `DBSIZE` has counted this many keys before `next`.
     Counted {
         /// Where the next page begins.
         next: &'a [u8],
@@ -136,7 +136,8 @@ impl<'a> Command<'a> {
         matches!(self, Command::Get(_) | Command::GetMany(_) | Command::Exists(_)) || self.is_scan()
     }
 
-    /// Whether it reads a range of keys. Such a command is alone in its request, and is never logged.
+    /// Whether it reads a range of keys. Such a command is alone in its request, and is never
+    /// logged.
     pub(crate) fn is_scan(&self) -> bool {
         matches!(self, Command::Scan { .. } | Command::Count { .. })
     }

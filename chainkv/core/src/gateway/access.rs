@@ -1,4 +1,4 @@
-//! Who may use a node.
+//! Passwords, and what each one allows.
 
 use alloc::sync::Arc;
 use core::fmt;
@@ -78,7 +78,7 @@ impl Secrets {
     }
 }
 
-/// The time that this takes tells nothing but the secret's length.
+/// Compares in constant time, which reveals only the secret's length.
 fn same(secret: &[u8], offered: &[u8]) -> bool {
     secret.ct_eq(offered).into()
 }

@@ -1,4 +1,4 @@
-//! Admission control: bounds on what clients can cost together: places, memory and time.
+//! Admission control: limits on the connections, memory and time that all clients together can use.
 
 use super::Gateway;
 use super::connection::Connection;
@@ -10,7 +10,7 @@ use reprise_host::{ConnId, Instant, Span};
 /// How long a client may take to log in, or to finish sending a request.
 const REQUEST_ARRIVAL_TIMEOUT: Span = Span::secs(30);
 
-/// Why a client is sent away. This is the answer to its next command.
+/// Why a client is disconnected. It gets this as the answer to its next command.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum Eviction {
     #[error("ERR max number of clients reached")]
@@ -22,8 +22,8 @@ pub(super) enum Eviction {
 }
 
 impl Gateway {
-    /// Whether another connection fits. One that has not logged in gives way, the oldest first, so
-    /// that such connections cannot keep clients out by sitting still.
+    /// Whether another connection fits. If need be, the oldest connection that has not logged in is
+    /// closed, so that idle unauthenticated connections cannot lock clients out.
     pub(super) fn make_room(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
         if (self.connections.len() as u64) < self.settings.connections_max {
             return true;
@@ -33,14 +33,14 @@ impl Gateway {
         anonymous.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
     }
 
-    /// Whether clients that are ahead of their replies should wait. That is enough for any but a
-    /// great many, so it begins well before [`Self::shed`] does.
+    /// Whether to stop reading from clients that have unanswered commands. That is usually enough
+    /// to bound memory, so it begins well before [`Self::shed`] does.
     pub(super) fn is_low_on_memory(&self) -> bool {
         self.metrics.held_bytes > self.settings.client_bytes / 4
     }
 
-    /// Sends away the clients with the most input, until the rest fit. Waiting would not do, since
-    /// half a request frees nothing until more of it is read.
+    /// Disconnects the clients with the most buffered input, until the rest fit. Waiting would not
+    /// help, since an incomplete request frees no memory until more of it is read.
     pub(super) fn shed(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
         while self.metrics.held_bytes > self.settings.client_bytes {
             let sizes = self.connections.iter().map(|(&conn, it)| (it.input_bytes(), conn));
@@ -49,7 +49,8 @@ impl Gateway {
         }
     }
 
-    /// Goes on with clients that were behind with their reading, and sends away the slow.
+    /// Resumes clients that have caught up on reading their replies, and disconnects those that
+    /// timed out.
     pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
         let clogged =
             self.connections.iter().filter(|(_, connection)| connection.has_unread_replies);

@@ -1,5 +1,6 @@
-//! Commands on their way to the chain. A few requests are in flight at once, each on its own lane.
-//! Commands that find every lane busy queue up and leave together, so batches grow with the load.
+//! Commands on their way to the chain. A gateway has a fixed number of *lanes*, each of which
+//! carries one request at a time. Commands that find every lane busy queue up and leave together in
+//! one request, so batches grow with the load.
 
 use super::resp::REQUEST_BYTES_MAX;
 use crate::protocol::TICK;
@@ -8,7 +9,7 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant};
 
-/// The way that commands travel.
+/// How commands are served: through the log, or by the tail in one of the read modes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Path {
     Write,

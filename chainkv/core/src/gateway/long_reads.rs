@@ -1,4 +1,4 @@
-//! Reads of long values, which the tail answers a part at a time.
+//! Rate limiting for reads of long values, which the tail answers a part at a time.
 
 use super::Gateway;
 use super::lanes::{Batch, InFlight, Lanes, Path};
@@ -13,8 +13,8 @@ const LONG_BYTES_PER_TICK: usize = 32 << 20;
 /// Room beyond that for reads that are not known to be long, so that they need not wait for a tick.
 const SPARE_BYTES_PER_TICK: usize = 8 << 20;
 
-/// Keeps long reads from taking all of the tail's time, so that its heartbeats are late. The
-/// tail's own clients need this most, since no network slows them.
+/// Keeps long reads from using this much of the tail's time that its heartbeats are late. This
+/// matters most for the tail's own clients, since no network slows them.
 #[derive(Default)]
 pub(super) struct Throttle {
     narrow_ticks: u8,
@@ -50,8 +50,8 @@ impl Throttle {
 }
 
 impl Gateway {
-    /// Only so many of a request's commands were executed. Leaves the request with those, and queues
-    /// the rest again. The batch that it stopped in goes behind all others.
+    /// Only the first `executed` of a request's commands were executed. Leaves the request with
+    /// those, and queues the rest again. The batch that it stopped in goes behind all others.
     pub(super) fn requeue_after(
         &mut self,
         mut executed: u32,
@@ -68,7 +68,7 @@ impl Gateway {
             commands.by_ref().take((source.count - done) as usize).for_each(|it| rest.add(&it));
             (executed, source.count) = (executed - done, done);
             source.reads -= rest.source.reads;
-            // A client that has left is owed nothing.
+            // A client that has disconnected needs no replies.
             let waiting = self.connections.get(&source.conn).and_then(|it| it.waiting);
             let Some(waiting) = waiting.filter(|_| rest.source.count > 0) else { continue };
             rest.deadline = waiting.deadline;

@@ -1,7 +1,11 @@
-//! What a node counts, in Prometheus's text format.
+//! What a node counts, and `GET /metrics`, which serves it in Prometheus's text format. HTTP
+//! requests come to the clients' port, and so share its TLS and its limits.
 
+use super::connection::Context;
+use crate::io::Io;
 use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 use core::fmt::{Display, Write};
 use reprise_host::Span;
 
@@ -70,7 +74,8 @@ pub(crate) struct Metrics {
     pub(super) denials: u64,
     pub(super) chains: u64,
     pub(crate) unreadable_messages: u64,
-    /// For writes and for reads. Timing costs a reading of the clock, so the first scrape begins it.
+    /// For writes and for reads. Timing costs a reading of the clock, so the first scrape begins
+    /// it.
     pub(super) latencies: Option<[Histogram; 2]>,
 }
 
@@ -176,4 +181,43 @@ impl Page {
 
 fn seconds(micros: u64) -> String {
     format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000)
+}
+
+const HTTP_REQUEST_BYTES_MAX: usize = 8 << 10;
+
+/// Whether a connection's first words are those of an HTTP request.
+pub(super) fn is_http(words: &[&[u8]]) -> bool {
+    matches!(words, [b"GET", _, b"HTTP/1.0" | b"HTTP/1.1"])
+}
+
+/// The whole response, after which the connection ends, or `None` if the request is incomplete.
+pub(super) fn respond(io: &mut Io<'_>, input: &[u8], context: &mut Context<'_>) -> Option<Vec<u8>> {
+    let mut headers = [httparse::EMPTY_HEADER; 64];
+    let mut request = httparse::Request::new(&mut headers);
+    let (status, body): (_, String) = match request.parse(input) {
+        Ok(httparse::Status::Partial) if input.len() < HTTP_REQUEST_BYTES_MAX => return None,
+        Ok(httparse::Status::Partial) | Err(_) => ("400 Bad Request", String::new()),
+        Ok(_) if request.path.and_then(|path| path.split('?').next()) != Some("/metrics") => {
+            ("404 Not Found", "This port speaks the Redis protocol, and has /metrics.\n".into())
+        }
+        Ok(_) if !context.secrets.opens_metrics(token(request.headers)) => {
+            context.metrics.denials += 1;
+            ("401 Unauthorized\r\nWWW-Authenticate: Bearer", "Send the metrics token.\n".into())
+        }
+        Ok(_) => (
+            "200 OK",
+            context.metrics.scrape(&context.protocol.describe(), io.host.disk().free_bytes()),
+        ),
+    };
+    let response = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    Some(response.into())
+}
+
+fn token<'a>(headers: &[httparse::Header<'a>]) -> &'a [u8] {
+    let header = headers.iter().find(|header| header.name.eq_ignore_ascii_case("authorization"));
+    header.and_then(|header| header.value.strip_prefix(b"Bearer ")).unwrap_or_default()
 }

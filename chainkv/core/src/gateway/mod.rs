@@ -1,5 +1,6 @@
-//! A node's face to clients. It takes their commands, whatever its own place in the chain, sends
-//! writes to the head and reads to the tail, and retries across chain changes.
+//! The gateway: the part of a node that serves clients. Every node accepts commands, whatever its
+//! place in the chain. It sends writes to the head and reads to the tail, and retries across chain
+//! changes.
 //!
 //! Retried writes take effect once: the gateway registers a session through the log, and every
 //! replica remembers the last request on each of the session's lanes.
@@ -13,7 +14,6 @@ mod metrics;
 mod request;
 mod resp;
 mod scans;
-mod scrape;
 mod stop;
 mod transaction;
 
@@ -38,7 +38,8 @@ use resp::Writer;
 use scans::Cursors;
 use stop::Stop;
 
-/// A logged request's pipelined reads stop once its replies are this long, and the rest is sent again.
+/// A logged request's pipelined reads stop once its replies are this long, and the rest is sent
+/// again.
 const LOGGED_REPLIES_BYTES: u32 = LONG_BYTES as u32;
 
 /// Why a command has no reply of its own.
@@ -375,7 +376,7 @@ impl Gateway {
             .find_map(|path| Some((path, self.paths[path.index()].take_in_flight(is_it)?)))
     }
 
-    /// Deals a request's replies out to the connections whose commands it carried.
+    /// Distributes a request's replies to the connections whose commands it carried.
     fn answer(
         &mut self,
         io: &mut Io<'_>,

@@ -1,4 +1,4 @@
-//! From a request's words to what it asks for.
+//! Parses a request's words into a command.
 
 use super::access::{Login, USER};
 use super::resp::{NOT_AN_INTEGER, OVERFLOW};
@@ -11,8 +11,8 @@ const VALUE_BYTES_MAX: usize = 64 << 10;
 const ID_BYTES_MAX: usize = 128;
 /// Matching takes time in proportion to a pattern's length times a key's.
 const PATTERN_BYTES_MAX: usize = 256;
-/// The keys that one `SCAN` looks at, without a `COUNT` and at most. Each page costs the tail a pass
-/// over its unsaved changes, so Redis's default of 10 would be wasteful.
+/// The keys that one `SCAN` looks at, without a `COUNT` and at most. Each page costs the tail a
+/// pass over its unsaved changes, so Redis's default of 10 would be wasteful.
 const SCAN_KEYS: u32 = 1_000;
 const SCAN_KEYS_MAX: i64 = 10_000;
 
@@ -50,7 +50,7 @@ pub(super) enum Local<'a> {
     Recover(Vec<BootId>),
     Restart,
     Quit,
-    /// Something that clients send as they connect, and that only needs agreeing to.
+    /// A command that client libraries send when they connect, and that only needs an `OK`.
     NoOp,
     /// A question about Redis's own configuration or commands.
     Introspection,

@@ -143,7 +143,7 @@ impl Writer<'_> {
         self.output.extend_from_slice(b"\r\n");
     }
 
-    /// Emits so many keys, each with its value.
+    /// Starts a map of this many pairs.
     pub(super) fn map(&mut self, pairs: i64) {
         match self.dialect {
             Dialect::Resp2 => self.number(b'*', 2 * pairs),

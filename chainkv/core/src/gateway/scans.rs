@@ -37,7 +37,8 @@ impl Cursors {
         Some(cursor.from.clone())
     }
 
-    /// A new cursor. Its number is random, so that no other node or process mistakes it for its own.
+    /// A new cursor. Its number is random, so that no other node or process mistakes it for its
+    /// own.
     pub(super) fn issue(&mut self, io: &mut Io<'_>, from: &[u8]) -> u64 {
         if self.0.len() == CURSORS_MAX {
             self.0.remove(self.0.iter().position(|cursor| cursor.is_used).unwrap_or(0));
@@ -56,7 +57,7 @@ pub(super) fn count_page<'a>(io: &mut Io<'_>, from: &'a [u8], so_far: u64) -> Co
 }
 
 impl Gateway {
-    /// If `replies` say that `DBSIZE` has more to count, asks for its next page and answers true.
+    /// If `replies` say that `DBSIZE` has more to count, asks for its next page and returns true.
     /// Each page gets the full request timeout, since a large store takes longer than one.
     pub(super) fn count_on(
         &mut self,

@@ -1,5 +1,6 @@
 //! A planned stop. The node first has itself replaced in the chain, so that no request sent to
-//! another node fails. It then answers what its own clients have sent, and closes their connections.
+//! another node fails. It then answers what its own clients have sent, and closes their
+//! connections.
 
 use super::Gateway;
 use crate::CheckEvent;

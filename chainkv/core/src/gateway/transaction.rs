@@ -60,8 +60,8 @@ impl Transaction {
     /// Its commands, and their number.
     pub(super) fn end(mut self) -> Result<(Load, u32), BadTransaction> {
         if self.has_reads {
-            // It must not share a request: an entry may read only so much, and one that holds
-            // pipelined reads may stop at any read.
+            // It must not share a request: an entry's replies are limited in size, and an entry
+            // that holds pipelined reads may stop at any read.
             self.load.keys = KEYS_MAX;
         }
         if self.spoiled { Err(BadTransaction::Spoiled) } else { Ok((self.load, self.count)) }

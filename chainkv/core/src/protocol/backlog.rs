@@ -1,5 +1,5 @@
 //! Entries that have reached a member but cannot be appended yet. Dropping them would be safe, but
-//! resending is slow, and under steady load the chain might never work off its debt.
+//! resending is slow, and under steady load the chain might never catch up.
 
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;

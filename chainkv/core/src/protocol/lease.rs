@@ -1,8 +1,9 @@
-//! The tail's lease: its licence to answer reads without asking anyone.
+//! The tail's lease, which lets it answer reads without contacting other nodes.
 //!
-//! The tail probes every member. If all are still in the epoch, no later chain can have frozen its
-//! quorum before the requests were sent, and a later head waits [`LEASE_WAIT`] after doing so.
-//! Safety therefore rests on how fast monotonic clocks run. Wall clocks are only a cross-check.
+//! In a *renewal round*, the tail asks every member whether it is still in the epoch. If all are,
+//! no later chain can have fixed its quorum before the requests were sent, and a later head waits
+//! [`LEASE_WAIT`] after doing so. Safety therefore depends only on the rates of monotonic clocks.
+//! Wall clocks are a cross-check.
 
 use crate::Refusal;
 use crate::chain::NodeSet;
@@ -53,7 +54,8 @@ impl ClockReading {
 struct Round {
     began: ClockReading,
     waiting_for: NodeSet,
-    /// The least and greatest offset that any clock seen so far may have from ours, in microseconds.
+    /// The least and greatest offset that any clock seen so far may have from ours, in
+    /// microseconds.
     offsets: (i64, i64),
     skew_confirmed: bool,
 }
@@ -86,7 +88,7 @@ impl Lease {
         self.round.as_ref().map(|round| (self.number, round.waiting_for))
     }
 
-    /// Counts a member's answer, and says whether that completed the round.
+    /// Counts a member's answer, and returns whether that completed the round.
     pub(super) fn answered(
         &mut self,
         from: NodeId,
@@ -138,7 +140,8 @@ mod tests {
         }
     }
 
-    /// A lease probed at time zero, and answered at 100 ms by a member whose clock showed this.
+    /// A lease whose round began at time zero, and was answered at 100 ms by a member whose clock
+    /// showed this.
     fn lease_with_member_at(wall_ms: i64) -> Lease {
         let mut lease = Lease::default();
         let round = lease.begin_round(at(0, 0), [NodeId(1)].into_iter().collect());

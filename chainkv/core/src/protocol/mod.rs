@@ -1,9 +1,9 @@
-//! Chain replication with no master. Its rule: trust a running process's memory, never one
-//! restarted disk.
+//! Chain replication with no master. A disk may have been wiped or rolled back, so the protocol
+//! trusts what a running process remembers, but never the disk of a single restarted node.
 //!
-//! Four parts keep their own state: `replication`, `reads`, `reconfiguration` and `catch_up`. A fifth,
-//! `health`, only checks. Handlers change state; [`Protocol::advance`] then does whatever has become
-//! possible, so that no step depends on which event enabled it.
+//! Four parts keep their own state: `replication`, `reads`, `reconfiguration` and `catch_up`. A
+//! fifth, `health`, detects failures. Handlers only change state; [`Protocol::advance`] then does
+//! whatever has become possible, so that no step depends on which event enabled it.
 
 mod backlog;
 mod catch_up;
@@ -308,7 +308,8 @@ impl Protocol {
         }
     }
 
-    /// An epoch that has started has sealed all before it, whether or not this node was asked.
+    /// Once an epoch has started, all earlier ones are over, even if this node never received its
+    /// seal.
     fn learn_of_start(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         if epoch > self.store.log.promised() {
             sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");

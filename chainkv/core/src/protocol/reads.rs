@@ -1,5 +1,6 @@
-//! Reads at the tail. Its state holds every acknowledged write, for as long as no later chain has
-//! started. The lease vouches for that, and so does a renewal round begun after the read arrived.
+//! Reads at the tail. The tail's state holds every acknowledged write, as long as no later chain
+//! has started. Either a valid lease proves that, or a renewal round that began after the read
+//! arrived.
 
 use super::Protocol;
 use super::lease::ClockReading;
@@ -27,11 +28,12 @@ const LONG_BYTES_MAX: usize = 64 << 20;
 /// Beyond this many pages of `SCAN` or `DBSIZE` being read at once, more are left to be retried.
 const SCANS_MAX: usize = 8;
 
-/// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its client
-/// would be wasted, and so would every retry. So on a slow disk a long request is answered in parts.
+/// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its
+/// client would be wasted, and so would every retry. So on a slow disk a long request is answered
+/// in parts.
 const LOOKUPS_PER_TIMEOUT: u64 = 8;
 
-/// What outlasts a chain, since jobs do.
+/// The state of reads that is kept across chain changes, because lookups may still be running.
 pub(super) struct Reads {
     /// The size of the long answers since the last tick.
     long_bytes: usize,
@@ -77,9 +79,10 @@ struct ColdRead {
 }
 
 enum Then {
-    /// To all that follows, the read has merely come later.
+    /// The read has not been authorised yet, and starts over as if it had just arrived.
     Begin(ReadMode),
-    /// A round of this epoch has vouched for it. The state can only have grown newer since.
+    /// A renewal round of this epoch has authorised the read. The state can only have become newer
+    /// since.
     Answer(Epoch),
 }
 
@@ -210,7 +213,8 @@ impl Protocol {
             match self.try_lease_read(io, &read)? {
                 Ok(()) => return Ok(()),
                 Err(why) if mode == ReadMode::Lease => {
-                    // A chain change alone should fail no read, so one is refused only on its retry.
+                    // A chain change alone should fail no read, so one is refused only on its
+                    // retry.
                     let waiting =
                         &mut self.serving_tail().expect("checked above").reads.for_first_lease;
                     let has_room = waiting.len() < WAITING_MAX;
@@ -242,7 +246,7 @@ impl Protocol {
         io: &mut Io<'_>,
         read: &Read,
     ) -> Result<Result<(), Refusal>, StorageError> {
-        // Values first and clocks second: a pause after the clocks are read is then harmless.
+        // Read the values before checking the lease, so that a pause after the check is harmless.
         let replies = self.store.read(io.host, &read.commands)?;
         let lease = &mut self.serving_tail().expect("only the tail reads").lease;
         let was_held = lease.refusal().is_none();

@@ -74,8 +74,9 @@ impl Protocol {
             sometimes!(io.host, "write.sent_to_wrong_node");
             return;
         };
-        // A slow chain makes gateways retry, and logging each try would make it slower still. The tail
-        // answers only for what follows the START, so a request from before that is logged again.
+        // A slow chain makes gateways retry, and logging each try would make it slower still. The
+        // tail answers only for what follows the START, so a request from before that is logged
+        // again.
         let mut under_way =
             self.store.log.unapplied_after(self.store.applied().index.max(head.start));
         let is_retry =

@@ -16,7 +16,7 @@ pub(super) const SHORT_SILENCE: Span = Span::secs(1);
 /// a few unlucky syncs, and leaves time to drop the node within five seconds.
 pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);
 
-/// How long a slow node must then be quick before it may join a chain.
+/// How long a node that was slow must be fast again before it may join a chain.
 pub(super) const PROBATION: Span = Span::secs(2);
 
 /// The probation doubles, up to this, for a member that is slow again within [`RELAPSE`]. So a

@@ -114,7 +114,8 @@ fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
     Ok(())
 }
 
-/// Recovers as a boot would, and reads every key, since the engine finds damage only where it reads.
+/// Recovers as a boot would, and reads every key, since the engine finds damage only where it
+/// reads.
 fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<Position, BackupError> {
     let recovered = recover(disk, config)?;
     recovered.store.table.view().scan(&[], &mut |_, _| true)?;

@@ -21,8 +21,8 @@ pub struct Batch<Entries> {
     pub promised: Epoch,
     /// Whether the disk is blank.
     pub blank: bool,
-    /// What `entries` follow. Whatever followed it in earlier batches is void. If they do not
-    /// hold it, a snapshot does, and they are void altogether.
+    /// The position that `entries` follow. Entries after it in earlier batches are replaced. If
+    /// earlier batches do not reach it, a snapshot does, and they are all obsolete.
     pub after: Position,
     /// The entries, if any.
     pub entries: Entries,

@@ -20,14 +20,14 @@ const DAMAGED: &str = "damaged";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
 const ASIDE: &str = "aside.";
 
-/// Makes a file's bytes safe to rely on. The cache outlives a process, and may hold bytes that
-/// are not durable yet or, after a failed sync, never will be.
+/// Syncs a file and drops its cached pages. The page cache outlives a process, and may hold bytes
+/// that are not durable yet or, after a failed sync, never will be.
 pub(super) fn trust(file: &dyn File) -> Result<(), DiskError> {
     file.sync()?;
     file.drop_cache()
 }
 
-/// Opens the engine, first making an empty one if the directory is new. Also answers whether part
+/// Opens the engine, first making an empty one if the directory is new. Also returns whether part
 /// of a snapshot lies beside it.
 pub(super) fn open_engine(
     disk: &dyn Disk,

@@ -31,7 +31,8 @@ impl Incoming {
         let config = store.config.clone();
         job::spawn(host, move |host| {
             let disk = host.disk();
-            // Power loss may have torn the file before its first checkpoint. It can be copied again.
+            // Power loss may have torn the file before its first checkpoint. It can be copied
+            // again.
             JobOutput::SnapshotWritten(match Incoming::reopen(&*disk, &config) {
                 Err(StorageError::Damaged(_)) => Incoming::default().remove(&*disk),
                 reopened => reopened,

@@ -1,7 +1,8 @@
 //! Reading the engine without waiting for the disk. Before commands are carried out, an IO task
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
-//! That changes no result. If a key is missing from memory all the same, the table reads the engine.
+//! That changes no result. If a key is missing from memory all the same, the table reads the
+//! engine.
 
 use super::Store;
 use super::key::Key;
@@ -18,7 +19,7 @@ const WEIGHT_MAX: usize = 2 << 20;
 const KEY_WEIGHT: usize = 96;
 /// What has been found is kept, up to this fraction of `cache_bytes`.
 const CACHE_DIVISOR: u64 = 32;
-/// Each IO task is a thread, and a stuck disk must not gather them without end.
+/// Each IO task is a thread, so their number must be bounded even if the disk hangs.
 const UNDER_WAY_MAX: usize = 32;
 /// One round of lookups serves as many entries as bring it to this many keys.
 const WRITE_KEYS: usize = 1_024;
@@ -105,7 +106,7 @@ impl Store {
         });
     }
 
-    /// Answers false if a checkpoint has ended meanwhile, so that the keys must be looked up again.
+    /// Returns false if a checkpoint has ended meanwhile, so that the keys must be looked up again.
     pub(crate) fn learn(
         &mut self,
         host: &mut dyn Host,
@@ -129,7 +130,8 @@ impl Store {
         if self.lookups.for_writes > 0 {
             return false;
         }
-        // Entries that have yet to commit are looked up too, which hides the wait behind their syncs.
+        // Entries that have yet to commit are looked up too, which hides the wait behind their
+        // syncs.
         let mut entries = self.log.unapplied_after(self.applied().index);
         let next = entries.next().map_or(&[][..], Entry::commands);
         if core::mem::take(&mut self.lookups.next_is_looked_up) || !self.lacks(next) {
@@ -160,7 +162,7 @@ impl Store {
         found: Found,
     ) -> Result<(), StorageError> {
         self.lookups.for_writes -= 1;
-        // A round is learnt as a whole, so that one part cannot push another out of memory.
+        // A round's results are cached together, so that one part cannot evict another.
         let found = match self.lookups.found_for_writes.take() {
             Some(earlier) => earlier.merge(found),
             None => found,
@@ -184,7 +186,7 @@ impl Store {
         self.lookups.under_way > 0
     }
 
-    /// To be called at each tick. Answers whether lookups have stood still since the last.
+    /// To be called at each tick. Returns whether lookups have stood still since the last.
     pub(crate) fn tick_lookups(&mut self) -> bool {
         self.lookups.ticks_waited += u64::from(self.is_looking_up());
         self.lookups.ticks_waited > 1

@@ -176,8 +176,8 @@ impl Store {
 
     /// Whether memory is full until the checkpoint gets further.
     ///
-    /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a slow
-    /// checkpoint slows writes down, where it would otherwise stop them until its end.
+    /// There is slack for a second checkpoint's worth. It is given out slice by slice, so that a
+    /// slow checkpoint slows writes down, where it would otherwise stop them until its end.
     pub(crate) fn is_full(&self) -> bool {
         self.holds_percent_of_a_checkpoint(100 + self.staged_percent)
     }
@@ -204,7 +204,8 @@ impl Store {
 
     /// Whether an entry can be applied now. If not, starts whatever it must wait for.
     pub(crate) fn prepare_next(&mut self, host: &mut dyn Host) -> bool {
-        // Asked before each entry, so that members checkpoint at the same one whatever their stride.
+        // Checked before each entry, so that all members checkpoint at the same entry, however they
+        // batch.
         if self.holds_percent_of_a_checkpoint(100) {
             self.begin_checkpoint(host);
         }
@@ -338,7 +339,8 @@ impl Store {
         self.viewers -= 1;
     }
 
-    /// Whether no disk work is under way that an installed snapshot would undercut.
+    /// Whether a snapshot can be installed now, which requires that no disk work uses the old
+    /// state.
     pub(crate) fn can_install(&self) -> bool {
         let is_viewed = self.viewers > 0 || self.is_looking_up();
         self.log.is_settled() && !self.table.is_checkpointing() && !is_viewed
@@ -346,8 +348,9 @@ impl Store {
 
     /// Replaces the state and the log with a complete snapshot that the log does not reach.
     ///
-    /// The disk follows in an IO task, which answers with [`JobOutput::SnapshotAdopted`]. Until then the log is not
-    /// settled, so the node reports and confirms nothing, and no other snapshot may be written.
+    /// The disk follows in an IO task, which answers with [`JobOutput::SnapshotAdopted`]. Until
+    /// then the log is not settled, so the node reports and confirms nothing, and no other snapshot
+    /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         let (engine, summary) = incoming.complete.expect("it is complete");
         let position = summary.applied;

@@ -1,9 +1,9 @@
 //! Reading the state for a peer, in chunks, while checkpoints go on changing it.
 //!
 //! While a view is held the engine reuses no page, and under load its file would soon double. So
-//! each chunk is read from the latest checkpoint. Before it goes on to new keys, it repeats the keys
-//! already sent that the log has written to since. The sender thus needs no memory of the transfer:
-//! the [`Cursor`] and the log are enough, and any replica has both.
+//! each chunk is read from the latest checkpoint. Before it goes on to new keys, it repeats the
+//! keys already sent that the log has written to since. The sender thus needs no memory of the
+//! transfer: the [`Cursor`] and the log are enough, and any replica has both.
 
 use super::Store;
 use super::log::Log;
@@ -18,8 +18,8 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use reprise_host::{Host, buggify, sometimes};
 
-/// However small checkpoints are, a job may write this much of a snapshot. Less would make a rebuild
-/// crawl.
+/// However small checkpoints are, a job may write this much of a snapshot. Less would make a
+/// rebuild crawl.
 const WRITE_BYTES_MIN: u64 = 2 << 10;
 /// One chunk looks through up to this many times its size of log, which mostly names keys that have
 /// not been sent yet, or names one key many times.
@@ -115,8 +115,8 @@ impl Store {
         log.base().index <= cursor.log_index && log.contains(cursor.newest)
     }
 
-    /// The chunk after a cursor that [`Store::can_resume`], or else the first. The task that reads it
-    /// holds a view.
+    /// The chunk after a cursor that [`Store::can_resume`], or else the first. The task that reads
+    /// it holds a view.
     pub(crate) fn outgoing(&mut self, host: &mut dyn Host, after: Option<Cursor>) -> Outgoing {
         let (newest, chunk_bytes) = (self.checkpoint, self.config.settings.chunk_bytes);
         let cursor = after.unwrap_or(Cursor { log_index: newest.index, ..Cursor::default() });
@@ -137,7 +137,8 @@ impl Outgoing {
         self.cursor.log_index
     }
 
-    /// About `limit` bytes. The log comes first, since a copy that cannot keep up with it never ends.
+    /// About `limit` bytes. The log comes first, since a copy that cannot keep up with it never
+    /// ends.
     pub(crate) fn read(mut self) -> Result<Chunk, StorageError> {
         let (is_first, mut changes, mut size) = (!self.cursor.has_begun(), Vec::new(), 0);
         let log = self.log.take();
@@ -167,7 +168,7 @@ impl Outgoing {
     }
 
     /// Adds the present values of the keys that the peer holds and that these entries may have
-    /// written. Answers whether that reached the view's checkpoint.
+    /// written. Returns whether that reached the view's checkpoint.
     fn repeat_written_keys(
         &mut self,
         log: LogRange,

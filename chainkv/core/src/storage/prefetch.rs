@@ -1,7 +1,8 @@
-//! A large checkpoint, written in slices. Other jobs prefetch each slice's pages, since they can wait
-//! for the disk side by side, which a checkpoint cannot.
+//! A large checkpoint, written in slices. Other jobs prefetch each slice's pages, since they can
+//! wait for the disk side by side, which a checkpoint cannot.
 //!
-//! Prefetching decides nothing: the checkpoint still looks each key up afterwards, and meets any error.
+//! Prefetching decides nothing: the checkpoint still looks each key up afterwards, and meets any
+//! error.
 
 use super::table::Opened;
 use super::{Staging, Store};
@@ -14,7 +15,7 @@ const PREFETCH_JOBS: usize = 8;
 const CACHE_BYTES_PER_KEY: u64 = 32 << 10;
 /// With fewer, starting a slice's nine jobs would take longer than their work.
 const SLICE_KEYS_MIN: u64 = 64;
-/// Each job is a thread, and a stuck disk must not gather them without end.
+/// Each job is a thread, so their number must be bounded even if the disk hangs.
 const JOBS_MAX: usize = 64;
 
 impl Store {

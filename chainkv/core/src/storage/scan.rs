@@ -1,7 +1,8 @@
 //! `SCAN` and `DBSIZE`, which read a range of keys one page at a time.
 //!
 //! The handler captures the state at one instant: the checkpoint's view, and the changes since. A
-//! job then merges those, so that a long page neither holds up the event loop nor sees later writes.
+//! job then merges those, so that a long page neither holds up the event loop nor sees later
+//! writes.
 
 use super::Store;
 use super::table::Changes;

@@ -1,6 +1,6 @@
-//! The log's files: writing batches, finding them again, and giving up old ones.
+//! The log's files, called segments: writing batches, finding them again, and removing old files.
 //!
-//! Once they are recovered, no handler touches them. The host and IO tasks do.
+//! After recovery, all their disk calls are made in the background, never in a handler.
 
 use super::batch::{Batch, ReadBatch, segment_name, segment_number};
 use crate::engine::StorageError;
@@ -151,11 +151,12 @@ impl Segments {
         self.places.front().map(|place| place.after)
     }
 
-    /// Where the durable entries are that follow index `after`, up to `last` or about `limit` bytes.
+    /// Where the durable entries are that follow index `after`, up to `last` or about `limit`
+    /// bytes.
     pub(super) fn range(&self, after: u64, last: u64, limit: u64) -> LogRange {
         let (mut batches, mut size, mut reached) = (Vec::new(), 0, after);
-        // Entries weigh less than their batches, and most of a batch may be void or not wanted. Naming
-        // too many costs little, since reading stops at the limit.
+        // Entries weigh less than their batches, and most of a batch may be void or not wanted.
+        // Naming too many costs little, since reading stops at the limit.
         while reached < last && size < 4 * limit {
             let next = self.places.partition_point(|place| place.after.index <= reached);
             let place = self.places[next - 1];
@@ -191,7 +192,8 @@ fn create(host: &mut dyn JobHost, number: u64) -> Result<Segment, DiskError> {
     Ok(Segment { number, file, size: 0 })
 }
 
-/// Part of the log, to be read by an IO task. Durable batches never change, and their files stay open.
+/// Part of the log, to be read by an IO task. Durable batches never change, and their files stay
+/// open.
 pub(crate) struct LogRange {
     after: u64,
     limit: u64,

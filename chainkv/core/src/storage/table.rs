@@ -112,8 +112,9 @@ impl Table {
         sorted(&self.recent)
     }
 
-    /// Hands the recent changes and the engine to a job, which answers with [`JobOutput::Checkpointed`].
-    /// With `in_slices` it only begins, and answers with [`JobOutput::Staged`].
+    /// Hands the recent changes and the engine to a job, which answers with
+    /// [`JobOutput::Checkpointed`]. With `in_slices` it only begins, and answers with
+    /// [`JobOutput::Staged`].
     pub(super) fn begin_checkpoint(
         &mut self,
         host: &mut dyn Host,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 const PAGE: usize = 4096;
 
-/// Reads everything, checkpoints on top and reads again. Answers whether damage was reported.
+/// Reads everything, checkpoints on top and reads again. Returns whether damage was reported.
 fn is_reported(device: &Arc<Device>, expected: &Contents) -> bool {
     let use_fully = || {
         let mut expected = expected.clone();

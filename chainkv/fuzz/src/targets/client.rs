@@ -46,7 +46,7 @@ fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
     }
 }
 
-/// Every command, inline and as a list, from a client and from a stranger.
+/// Every command, inline and as a list, both with and without logging in.
 pub fn examples() -> Vec<Vec<u8>> {
     let scripts = [
         "SET k v;GET k;SET k w NX;SET k w XX;SET k x IFEQ w;EXISTS k j;DEL k j",

@@ -23,7 +23,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-/// Checks what handlers take for granted, and answers whether the message is a gateway's.
+/// Checks what handlers take for granted, and returns whether the message is a gateway's.
 fn inspect(message: &Message) -> bool {
     let mut encoded = Vec::new();
     message.encode(&mut encoded);

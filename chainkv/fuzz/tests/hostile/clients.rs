@@ -1,4 +1,4 @@
-//! Clients that are strangers, slow or too many, where time can be made to pass.
+//! Clients that are unauthenticated, slow or too many.
 
 use chainkv_core::Settings;
 use chainkv_fuzz::{PASSWORD, Rig};

@@ -95,7 +95,7 @@ fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<P
     Ok(path)
 }
 
-/// Takes the next step of a first boot, if this is one, and answers whether every node serves.
+/// Takes the next step of a first boot, if this is one, and returns whether every node serves.
 fn bring_up(addresses: &[Address], record: &mut Record, directory: &Directory) -> Result<bool> {
     // Until a node has failed to get its port, some other cluster may be answering there.
     let id = format!("{:016x}", config::cluster_id(&record.name));

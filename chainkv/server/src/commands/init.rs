@@ -18,8 +18,8 @@ pub const NODE_FILE: &str = "node.toml";
 
 /// Write the certificates, password and configuration for five machines
 ///
-/// Makes a folder for each node, to be copied to its machine, one for clients and one for operators.
-/// It starts nothing, and needs no network.
+/// Makes a folder for each node, to be copied to its machine, one for clients and one for
+/// operators. It starts nothing, and needs no network.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The five machines, in order. Clients use PORT, by default 6379, and peers the next one
@@ -66,8 +66,8 @@ impl Machine {
         self.address(self.port + 1)
     }
 
-    /// Puts this machine in a node's own file. Many machines take their own name for a loopback
-    /// address, so one that is given by name listens everywhere.
+    /// Sets the addresses on which a node listens. Many machines resolve their own name to a
+    /// loopback address, so a node that is given by name listens on all interfaces.
     pub fn set_addresses(&self, file: &mut NodeFile) {
         let ip = self.host.parse().unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
         file.listen = Some(SocketAddr::new(ip, self.port).to_string());

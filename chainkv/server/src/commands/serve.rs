@@ -21,8 +21,8 @@ const PEERS_GAP: Duration = Duration::from_secs(2);
 /// Run one node
 ///
 /// It logs to standard error. On SIGTERM it hands over to the other nodes, and exits with status 0
-/// within ten seconds. Any other signal stops it at once, which is safe too. Exit status 1 asks for a
-/// restart, and 2 means that it cannot start. A new cluster waits for `chainkv recover`.
+/// within ten seconds. Any other signal stops it at once, which is safe too. Exit status 1 asks for
+/// a restart, and 2 means that it cannot start. A new cluster waits for `chainkv recover`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Its configuration, in TOML

@@ -1,4 +1,5 @@
-//! Disks that fill up. A limit on the size of files stands in for that, since it needs no privilege.
+//! Disks that fill up. A limit on the size of files stands in for that, since it needs no
+//! privilege.
 
 use crate::harness::{Process, eventually, free_ports, read, redis};
 use crate::operating::{await_answers, on_ports, serve};

@@ -2,7 +2,7 @@
 //! and with the same replies; and that at the end, recovering each disk gives the same keys and
 //! values. Only the tail's answers reach clients, so nothing else would notice the others' state.
 //!
-//! It leaves alone entries that are not committed, and disks that have fallen behind.
+//! It does not check entries that are not committed, and disks that have fallen behind.
 
 use super::Chains;
 use super::rising_map::RisingMap;

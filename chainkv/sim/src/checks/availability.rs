@@ -2,7 +2,7 @@
 //! disks: if nothing else happens for long enough, and the rest are a quorum, some write succeeds.
 //! On disks that are merely slow, clients may time out, but some write must still be executed.
 //!
-//! It leaves alone time in which nodes copy from each other, and how many of the writes succeed.
+//! It does not check time in which nodes copy from each other, and how many of the writes succeed.
 
 use super::View;
 use super::excuses::{Nodes, steadily_untouched, steady_slowness};
@@ -23,7 +23,7 @@ const SLACK: Span = Span::secs(14);
 /// The slack has room for a chain change on disks that take this long over a sync.
 const SLOW_SYNC_MAX: Span = Span::millis(500);
 
-/// The evidence is so many writes, sent between these two times ago.
+/// A violation needs at least this many failed writes, sent between these two times ago.
 const WRITES_MIN: usize = 3;
 const SENT_AGO: (Span, Span) = (Span::secs(6), Span::secs(2));
 

@@ -1,8 +1,8 @@
-//! Which chain is current and which replicas are intact, as several checks need to know.
+//! Tracks which chain is current and which replicas are intact, for several checks.
 //!
-//! The current chain is that of the highest-epoch START ever created, committed or not. Whether a
-//! member is intact follows from injected damage and never from what its disk holds, or a missing
-//! sync would excuse itself.
+//! The current chain is that of the highest-epoch START ever created, committed or not. A member is
+//! *intact* if no fault has damaged its disk. That is decided from the injected faults and never
+//! from the disk's contents, or a node that skipped a sync would simply count as damaged.
 
 use crate::record::EventTime;
 use chainkv_core::{BootId, Chain, CheckEvent, Epoch, Member, NODES};

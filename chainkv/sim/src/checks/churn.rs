@@ -56,11 +56,12 @@ impl Churn {
         };
 
         let has_grown = new.members.iter().any(|member| !old.members.contains(member));
-        // A head may send for a node on the strength of a heartbeat from before the old chain began.
+        // A head may add a node because of a heartbeat from before the old chain began.
         let stale = if old.members.len() == NODES { Span::ZERO } else { self.heartbeat_life };
         let since = created.at.min(world.now().saturating_sub(stale));
         let was_sound = || steady(since).is_some_and(|sound| are_among(&old.members, sound));
-        // With fewer than three sound nodes there may be no chain that works, and trying is no fault.
+        // With fewer than three sound nodes there may be no chain that works, and trying is no
+        // fault.
         let could_settle = |sound: Nodes| sound.iter().filter(|&&it| it).count() > NODES / 2;
         let has_settled =
             || steady(lately).is_some_and(could_settle) || self.is_used_to_slow_disks(view);

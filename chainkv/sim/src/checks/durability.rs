@@ -4,7 +4,7 @@
 //! write that is not in a node's log must be covered by the checkpoint that real recovery finds on
 //! a copy of its disk. Real recovery also checks a sample of disks in full, and all at the end.
 //!
-//! It leaves alone nodes outside the chain and damaged ones. What a checkpoint holds is left to
+//! It does not check nodes outside the chain and damaged ones. What a checkpoint holds is left to
 //! the agreement check.
 
 use super::Chains;
@@ -18,8 +18,8 @@ use reprise::{Inspector, NodeId, Rng, Span};
 pub const PROPERTY: (&str, &str) =
     ("durability", "An acknowledged write is in the synced bytes of every intact replica.");
 
-/// Real recovery follows one in so many of the ends of processes, and the first checkpoint in each
-/// such period. A node's own next boot tries its disk too, but does not say what it lacks.
+/// Real recovery follows one in this many of the ends of processes, and the first checkpoint in
+/// each such period. A node's own next boot tries its disk too, but does not say what it lacks.
 const ENDS_PER_SAMPLE: u64 = 4;
 const SAMPLE_PERIOD: Span = Span::secs(200);
 
@@ -29,7 +29,7 @@ pub struct Context<'a> {
     pub chains: &'a Chains,
 }
 
-/// Why a disk was looked at, which says much about why it lacks a write.
+/// When a disk was checked. It is part of the symptom, since it suggests why a write is missing.
 #[derive(Clone, Copy)]
 pub enum Occasion {
     Acknowledgement,

@@ -2,7 +2,7 @@
 //! without waiting for a timeout. Retries, resends and chain changes can make up for a broken
 //! ordinary path so well that no other check notices.
 //!
-//! Any one write may be unlucky, so only the best of many is checked. It leaves alone the store
+//! Any one write may be unlucky, so only the best of many is checked. It does not check the store
 //! under load, and networks and disks so slow that the store's timeouts are bound to go off.
 
 use super::Chains;

@@ -1,4 +1,5 @@
-//! What the injected faults excuse. Asking is slow, so a check asks only once it has a suspicion.
+//! Which delays the injected faults can explain. These queries are slow, so a check makes them only
+//! once it has seen something suspicious.
 
 use chainkv_core::{NODES, Settings};
 use reprise::plan::Action;
@@ -92,8 +93,8 @@ pub fn steadily_untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
     untouched(world, since)
 }
 
-/// How much longer some or all disks have taken over each sync, if that has been so from `since` on,
-/// and nothing else has been wrong.
+/// How much longer some or all disks have taken over each sync, if that has been so from `since`
+/// on, and nothing else has been wrong.
 pub fn steady_slowness(world: &dyn Inspector, since: Span) -> Option<Span> {
     match &faults_since(world, since)[..] {
         [only @ FiredFault { action: Action::DiskSlow { by }, .. }] => {

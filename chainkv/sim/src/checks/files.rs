@@ -2,7 +2,7 @@
 //! `window_entries`, `checkpoint_bytes`, `checkpoint_keys`, `segment_bytes` and `log_retain_bytes`.
 //! Also that no stray log file is left behind.
 //!
-//! It leaves alone disks that may be corrupt.
+//! It does not check disks that may be corrupt.
 
 use super::View;
 use super::excuses::has_fired;
@@ -16,7 +16,8 @@ use std::ops::RangeInclusive;
 pub const PROPERTY: (&str, &str) =
     ("resource_limits", "Memory and files stay within what the settings allow.");
 
-/// One checkpoint in so many is weighed, since that takes a look at each of its entries.
+/// Only one checkpoint in this many has its size checked, since that means reading each of its
+/// entries.
 const CHECKPOINTS_PER_SAMPLE: u64 = 3;
 
 pub struct Files {

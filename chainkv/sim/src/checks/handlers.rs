@@ -1,7 +1,8 @@
-//! Verifies that, once a node has booted, its handlers leave the disk to IO tasks and jobs. One that
-//! does not holds up all else for as long as the disk takes, which shows only when that stalls.
+//! Verifies that, once a node has booted, its handlers leave the disk to IO tasks and jobs. One
+//! that does not holds up all else for as long as the disk takes, which shows only when that
+//! stalls.
 //!
-//! It leaves alone workloads of values so long that one request may need megabytes of them.
+//! It does not check workloads of values so long that one request may need megabytes of them.
 
 use super::efficiency::PROPERTY;
 use super::excuses::has_fired;

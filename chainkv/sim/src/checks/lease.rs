@@ -4,9 +4,10 @@
 //! - No chain starts while an earlier tail holds a lease, whether or not anyone reads by it.
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
 //! - A lease read needs such a round from less than a lease before it arrived, during which any two
-//!   members' clocks could be read within the bound of each other; and no later chain may have started.
+//!   members' clocks could be read within the bound of each other; and no later chain may have
+//!   started.
 //!
-//! It leaves alone the value that was read, and reads that are refused.
+//! It does not check the value that was read, and reads that are refused.
 
 use super::Chains;
 use super::rising_map::RisingMap;

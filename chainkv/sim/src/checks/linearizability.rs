@@ -2,7 +2,7 @@
 //! order, explains every reply. Writes of unknown outcome may take effect at any later time or
 //! never; refused ones must not.
 //!
-//! It leaves alone how long operations take, and whether the store's hints were right.
+//! It does not check how long operations take, and whether the store's hints were right.
 
 use crate::record::{Hint, Record};
 use reprise::linearizability::{

@@ -2,10 +2,10 @@
 //! one chain, and writes, clock-free reads and lease reads then succeed through each. Also that
 //! every command sent in that time is answered, if only by an error.
 //!
-//! It is checked only from what clients see: replies, and each node's `CHAINKV STATUS`. The deadline
-//! is postponed while those show progress.
+//! It is checked only from what clients see: replies, and each node's `CHAINKV STATUS`. The
+//! deadline is postponed while those show progress.
 //!
-//! It leaves alone progress while faults last, and after so many wipes that the store must stop.
+//! It does not check progress while faults last, and after so many wipes that the store must stop.
 
 use super::Chains;
 use crate::record::Record;

@@ -2,7 +2,8 @@
 //! node that has heard of a rebuild may keep `log_pin_bytes` too, until that has ended.
 //!
 //! Removals need not be synced, so a checkpoint is checked only once a later log file has been
-//! created, which syncs the directory. It leaves alone the engine's file, and a log cut too short.
+//! created, which syncs the directory. It does not check the engine's file, and a log cut too
+//! short.
 
 use super::View;
 use super::files::PROPERTY;

@@ -1,8 +1,9 @@
-//! Verifies that a node vouches for an epoch only as a process that its chain names, and only
-//! until it has promised a later one; that it confirms only its latest promise; and that it gives up its data as damaged only if damage was
-//! injected. A torn write, a failed sync or a full disk must not cost a replica its disk.
+//! Verifies that a node vouches for an epoch only as a process that its chain names, and only until
+//! it has promised a later one; that it confirms only its latest promise; and that it gives up its
+//! data as damaged only if damage was injected. A torn write, a failed sync or a full disk must not
+//! cost a replica its disk.
 //!
-//! It leaves alone who is chosen for a chain.
+//! It does not check who is chosen for a chain.
 
 use super::Chains;
 use crate::record::EventTime;

@@ -75,7 +75,7 @@ pub const PROPERTIES: &[(&str, &str)] = &[
 pub struct Checks {
     pub chains: Chains,
     /// False if the plan reports only properties that the clients' own history decides. The checks
-    /// of disks, messages and announcements are then not run at all.
+    /// of disks, messages and check events are then not run at all.
     watches_nodes: bool,
     durability: Durability,
     agreement: Agreement,

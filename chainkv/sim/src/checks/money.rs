@@ -2,7 +2,7 @@
 //! whole group of accounts, and on the disks at the end. Unlike linearizability, this is not
 //! weakened by transfers of unknown outcome.
 //!
-//! It leaves alone which account holds the money.
+//! It does not check which account holds the money.
 
 use super::agreement::Contents;
 use crate::model::{Command, Key, Reply, Space, Value};

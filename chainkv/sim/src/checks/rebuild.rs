@@ -1,8 +1,9 @@
-//! Verifies that a rebuild goes on from where it was interrupted. What a node has saved of a
-//! snapshot is the store's word, the same that its status gives.
+//! Verifies that a rebuild resumes from where it was interrupted. How much of a snapshot a node has
+//! saved is taken from the node's own events.
 //!
-//! It leaves alone a rebuild whose disk was damaged, and one whose peers could not keep the log for
-//! it: because `log_pin_bytes` is small, its messages were lost, or two of them were away too.
+//! It does not check a rebuild whose disk was damaged, or one whose peers could not keep the log
+//! for it: because `log_pin_bytes` is small, its messages were lost, or two of them were
+//! unavailable too.
 
 use super::Chains;
 use super::efficiency::PROPERTY;

@@ -3,7 +3,7 @@
 //! status gives its own number, and a role that fits the chain that it gives; that at rest it is
 //! true, and recovery cannot be forced; and that nothing is done for a client without the password.
 //!
-//! It leaves alone whether a reply is the right one, and the wording after an error's first word.
+//! It does not check whether a reply is the right one, and the wording after an error's first word.
 
 use super::Chains;
 use crate::describe;

@@ -1,7 +1,7 @@
 //! Verifies that a running process goes on sending heartbeats, whatever its disk does. They come
 //! from the tick, which also answers the clients whose time is up.
 //!
-//! It leaves alone a process that has not finished booting, or was paused.
+//! It does not check a process that has not finished booting, or was paused.
 
 use super::availability::PROPERTY;
 use super::excuses::has_fired;

@@ -2,7 +2,7 @@
 //! over four seconds, and a node whose disk or link is slow is out of the chain within five, and
 //! stays out for as long as it is slow. Timeouts above their defaults add to both.
 //!
-//! It leaves alone faults that overlap or closely follow each other, and how soon a node rejoins.
+//! It does not check faults that overlap or closely follow each other, and how soon a node rejoins.
 
 use super::View;
 use super::availability::PROPERTY;

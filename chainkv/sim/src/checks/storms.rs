@@ -1,6 +1,6 @@
 //! Verifies that no node sends a peer the same message over and over, faster than any timer would.
 //!
-//! It leaves alone writes, reads and their answers, whose repeats follow those of their requests.
+//! It does not check writes, reads and their answers, whose repeats follow those of their requests.
 
 use super::efficiency::PROPERTY;
 use super::excuses::is_disturbed;

@@ -59,7 +59,7 @@ impl Key {
         self.0 / SPACES.len() as u32
     }
 
-    /// The key so many places on, going round within its group.
+    /// The key this many places on, going round within its group.
     pub fn neighbour(self, steps: u32) -> Key {
         Key::new(self.space(), self.index() / GROUP * GROUP + (self.index() + steps) % GROUP)
     }

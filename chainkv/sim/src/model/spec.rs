@@ -56,7 +56,8 @@ impl Model for KeyValue {
                 Reply::Integer(new)
             }
             Command::Transfer(from, to, amount, None) => transfer(cells, from, to, amount),
-            // Clients reuse an ID only between the same accounts, so the amount tells transfers apart.
+            // Clients reuse an ID only between the same accounts, so the amount tells transfers
+            // apart.
             Command::Transfer(from, to, amount, Some(id)) => match get(&id.key()) {
                 Value::Integer(first) if first / 4 == amount => {
                     TRANSFER_REPLIES[first as usize % 4].clone()

@@ -11,8 +11,9 @@ use reprise::plan::Violation;
 use reprise::{Clients, ConnId, NodeId, Span};
 use rustc_hash::FxHashMap;
 
-/// A client moves to its next home this often, and forgets which nodes failed it. So a fault's
-/// effect on who talks to whom dies out, and deleting one leaves later traffic as it was.
+/// A client moves to another node this often, and forgets which nodes failed it. So a fault's
+/// effect on which client uses which node wears off, and removing the fault leaves later traffic
+/// unchanged.
 const MOVE_EVERY: Span = Span::secs(30);
 
 /// How long clients wait for an answer. Some give up before the store does.
@@ -34,7 +35,8 @@ pub struct Lane {
 #[derive(Default)]
 struct Route {
     conn: Option<ConnId>,
-    /// The stay in which it was last used, and how many nodes have failed it during that.
+    /// The period of `MOVE_EVERY` in which it was last used, and how many nodes have failed it in
+    /// that period.
     stay: u64,
     failures: u64,
 }

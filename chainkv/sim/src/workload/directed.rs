@@ -9,7 +9,7 @@ use reprise::linearizability::OpId;
 use reprise::{Answer, Clients, Directed, Rng};
 use std::collections::BTreeMap;
 
-/// Each node has so many clients for these operations. They come after the recovery clients.
+/// Each node has this many clients for these operations. They come after the recovery clients.
 const CLIENTS_PER_NODE: u32 = 16;
 const FIRST_CLIENT: u32 = FIRST_OWN_CLIENT + 20;
 
@@ -35,7 +35,8 @@ impl DirectedClients {
         rng: &mut Rng,
     ) {
         let register = |key| Key::new(Space::Register, self.first_key + key);
-        // Most reads ask for a lease, since those are refused at once and leave the connection free.
+        // Most reads ask for a lease, since those are refused at once and leave the connection
+        // free.
         let (mode, offsets) = match (directed, rng.below(8)) {
             (Directed::Write { .. }, _) => (ReadMode::Auto, 0..4),
             (Directed::ReadAll { .. }, _) => (ReadMode::Auto, 4..5),

@@ -35,7 +35,7 @@ pub struct Generator {
     /// When the latest operation arrived.
     now: Span,
     value_bytes: (u32, u32),
-    /// One value in so many is very long, whatever the plan's workload says. With 0, none is.
+    /// One value in this many is very long, whatever the plan's workload says. With 0, none is.
     long_values: u64,
     /// What clients last wrote to or heard of each key; `None` if it is untouched.
     latest: Vec<Option<Value>>,
@@ -127,8 +127,8 @@ impl Generator {
         }
     }
 
-    /// Now and then an earlier transfer to send again: one that is in doubt or still on its way, one
-    /// of any age, or one whose ID is used by mistake for another amount.
+    /// Now and then an earlier transfer to send again: one that is in doubt or still on its way,
+    /// one of any age, or one whose ID is used by mistake for another amount.
     fn repeated_transfer(&self, rng: &mut Rng) -> Option<Command> {
         let kind = rng.below(32);
         let earlier = if kind < 6 { &self.unanswered } else { &self.transfers };

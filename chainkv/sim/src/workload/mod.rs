@@ -45,8 +45,8 @@ const REST_EVERY: Span = Span::secs(1);
 #[derive(Clone, Copy)]
 pub struct ClientOptions {
     pub password: Option<&'static str>,
-    /// Whether every fourth client load windows `MGET` and `MSET` out between `MULTI` and `EXEC`. That
-    /// means the same only if transactions are atomic.
+    /// Whether every fourth client load windows `MGET` and `MSET` out between `MULTI` and `EXEC`.
+    /// That means the same only if transactions are atomic.
     pub transactions: bool,
 }
 
@@ -55,7 +55,7 @@ pub struct Workload {
     connections: Connections,
     directed: DirectedClients,
     pub operator: Operator,
-    /// None comes where delays alone could upset the chain at any moment.
+    /// `None` if delays alone could change the chain at any moment.
     status_client: Option<StatusClient>,
     password: Option<&'static str>,
     pub recovery_client: RecoveryClient,

@@ -1,6 +1,6 @@
-//! The traffic that shows, once faults have stopped, that the store has recovered. It does not
-//! depend on the plan's arrivals, so a plan with none still tests liveness. After that,
-//! a trickle of writes and reads shows what the store does at rest.
+//! The client that shows, once faults have stopped, that the store has recovered. It does not
+//! depend on the plan's arrivals, so a plan with none still tests liveness. Afterwards it sends a
+//! few writes and reads to the idle store, which the `efficiency` check times.
 
 use super::connections::{Connections, Lane};
 use super::generator::Generator;

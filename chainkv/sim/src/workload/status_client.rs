@@ -1,5 +1,5 @@
-//! An operator's visits to a store at rest: to one node a second, for its status, and with orders to
-//! recover that it must refuse.
+//! An operator who visits one node a second once the store has recovered and is idle. Each visit
+//! asks for the node's status, and tries to force a recovery, which the node must refuse.
 
 use super::OPERATOR_PASSWORD;
 use super::resp::{self, Frame, Frames, NoFrame};
@@ -23,7 +23,7 @@ pub struct StatusClient {
 struct NodeState {
     conn: Option<ConnId>,
     unread: Vec<u8>,
-    /// How many replies have come in this visit, and the first complaint about one.
+    /// How many replies have come in this visit, and the first problem found in one.
     replies: usize,
     problem: Option<(&'static str, String)>,
     bad_visits: u32,

@@ -13,11 +13,11 @@ static SAVED: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 static TURN: Mutex<()> = Mutex::new(());
 
 #[derive(Default)]
-struct Follows {
+struct RecordsProgress {
     is_rebuilt: bool,
 }
 
-impl InjectedBug for Follows {
+impl InjectedBug for RecordsProgress {
     fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
         self.is_rebuilt = me == NodeId(4);
     }
@@ -36,7 +36,7 @@ impl InjectedBug for Follows {
 fn is_rebuilt_once(interruptions: &[Value]) {
     let _turn = TURN.lock().unwrap();
     let wipe = json!({ "at": "40s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
-    let outcome = run::<WithBug<Follows>>(&slow_copies(
+    let outcome = run::<WithBug<RecordsProgress>>(&slow_copies(
         [&[wipe], interruptions].concat().into(),
         Span::secs(70),
     ));

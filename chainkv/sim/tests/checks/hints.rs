@@ -1,7 +1,7 @@
 //! Hints only make the checks faster. Wrong or missing ones change no verdict.
 
 use crate::firing::{CachesReads, SkipsSync};
-use crate::injected_bug::{InjectedBug, WithBug};
+use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{plan, run};
 use chainkv_core::{CheckEvent, Message};
 use reprise::{Disk, File, Host, NodeId};
@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 /// Another injected bug, with hints that are wrong if `LIES`, and otherwise missing.
 #[derive(Default)]
-struct Misleads<S, const LIES: bool>(S);
+struct WrongHints<S, const LIES: bool>(S);
 
-impl<S: InjectedBug, const LIES: bool> InjectedBug for Misleads<S, LIES> {
+impl<S: InjectedBug, const LIES: bool> InjectedBug for WrongHints<S, LIES> {
     fn emit(&mut self, mut event: CheckEvent) -> Option<CheckEvent> {
         match &mut event {
             CheckEvent::Submitted { .. } | CheckEvent::ReadAnswered { .. } if !LIES => return None,
@@ -23,12 +23,7 @@ impl<S: InjectedBug, const LIES: bool> InjectedBug for Misleads<S, LIES> {
         Some(event)
     }
 
-    fn receive(
-        &mut self,
-        host: &mut dyn Host,
-        from: NodeId,
-        message: Message,
-    ) -> Vec<(NodeId, Message)> {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         self.0.receive(host, from, message)
     }
 
@@ -42,22 +37,22 @@ impl<S: InjectedBug, const LIES: bool> InjectedBug for Misleads<S, LIES> {
 }
 
 #[derive(Default)]
-pub struct Honest;
+pub struct NoBug;
 
-impl InjectedBug for Honest {}
+impl InjectedBug for NoBug {}
 
 fn broken_properties<S: InjectedBug>() -> [Option<String>; 2] {
     let plan = plan(
         json!([{ "at": "10s", "lasts": "4s", "target": { "role": "head" }, "do": "power_loss" }]),
     );
-    [run::<WithBug<Misleads<S, true>>>(&plan), run::<WithBug<Misleads<S, false>>>(&plan)]
+    [run::<WithBug<WrongHints<S, true>>>(&plan), run::<WithBug<WrongHints<S, false>>>(&plan)]
         .map(|outcome| outcome.violation.inspect(|found| println!("{found:#?}")))
         .map(|violation| violation.map(|found| found.property))
 }
 
 #[test]
 fn bad_hints_invent_no_violation() {
-    assert_eq!(broken_properties::<Honest>(), [None, None]);
+    assert_eq!(broken_properties::<NoBug>(), [None, None]);
 }
 
 #[test]

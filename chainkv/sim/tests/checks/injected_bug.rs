@@ -1,4 +1,4 @@
-//! Makes the real store misbehave by standing between it and its host.
+//! Injects a bug into the real store, by intercepting its events and its host calls.
 
 use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
@@ -14,6 +14,9 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+/// Messages for a node to handle, each with its sender.
+pub type Inbox = Vec<(NodeId, Message)>;
+
 /// One process's misbehaviour. By default there is none.
 pub trait InjectedBug: Default + 'static {
     /// Settings that the store goes by in place of the plan's.
@@ -22,12 +25,7 @@ pub trait InjectedBug: Default + 'static {
     fn before_boot(&mut self, _me: NodeId, _disk: &dyn Disk) {}
 
     /// The messages to handle in place of one that arrived.
-    fn receive(
-        &mut self,
-        _host: &mut dyn Host,
-        from: NodeId,
-        message: Message,
-    ) -> Vec<(NodeId, Message)> {
+    fn receive(&mut self, _host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         vec![(from, message)]
     }
 
@@ -60,7 +58,8 @@ pub trait InjectedBug: Default + 'static {
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
 }
 
-/// The system that checks, and the one whose nodes are booted.
+/// chainkv with a bug. The first field runs the checks with the plan's settings, and the second
+/// boots the nodes with the bug's.
 pub struct WithBug<S>(ChainKv, ChainKv, PhantomData<S>);
 
 pub struct BuggyNode<S> {

@@ -1,4 +1,5 @@
-//! A check that cannot fail is worthless, so each is shown a store that breaks its promise.
+//! Tests of the checks themselves, each of which must catch a store that breaks its promise, and
+//! scripted scenarios for the real store.
 
 mod copies;
 mod firing;

@@ -23,8 +23,9 @@ const SOON_FULL: &str = "
     settings.job_latency_us = 1000
 ";
 
-/// Checkpoints take up to ten seconds, and a node's memory fills in half of that. The slowest job takes
-/// 1.6 s, which is less than a client waits, and than the stall for which a member is rightly dropped.
+/// Checkpoints take up to ten seconds, and a node's memory fills in half of that. The slowest job
+/// takes 1.6 s, which is less than a client waits, and than the stall for which a member is rightly
+/// dropped.
 const TOO_SLOW: &str = "
     workload.keys = 20000
     workload.clients = 4

@@ -1,8 +1,8 @@
 //! An independent checker's opinion of histories recorded from the real store.
 
 use crate::firing::CachesReads;
-use crate::hints::Honest;
-use crate::injected_bug::{InjectedBug, WithBug};
+use crate::hints::NoBug;
+use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{plan, run};
 use chainkv_core::Message;
 use chainkv_sim::ChainKv;
@@ -25,23 +25,18 @@ fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
         (plan.luck, plan.calm_at) = (Seed(luck), Span::secs(10));
         // Porcupine takes minutes once an outage piles dozens of operations on one group of keys.
         (plan.workload.rate, plan.workload.keys, plan.workload.key_skew) = (20, 64, 1);
-        assert_eq!(run::<WithBug<SecondOpinion<Honest>>>(&plan).violation, None);
-        let verdict = run::<WithBug<SecondOpinion<CachesReads>>>(&plan).violation;
+        assert_eq!(run::<WithBug<ComparedWithPorcupine<NoBug>>>(&plan).violation, None);
+        let verdict = run::<WithBug<ComparedWithPorcupine<CachesReads>>>(&plan).violation;
         violations += u32::from(verdict.is_some());
     }
     assert!(violations >= 20, "only {violations} of the sabotaged histories were bad");
 }
 
 #[derive(Default)]
-struct SecondOpinion<S>(S);
+struct ComparedWithPorcupine<S>(S);
 
-impl<S: InjectedBug> InjectedBug for SecondOpinion<S> {
-    fn receive(
-        &mut self,
-        host: &mut dyn Host,
-        from: NodeId,
-        message: Message,
-    ) -> Vec<(NodeId, Message)> {
+impl<S: InjectedBug> InjectedBug for ComparedWithPorcupine<S> {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         self.0.receive(host, from, message)
     }
 

@@ -1,6 +1,6 @@
 //! A node that sends its state must not run out of disk for it.
 
-use crate::injected_bug::{InjectedBug, WithBug};
+use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{run, slow_copies};
 use chainkv_core::Message;
 use reprise::{Host, NodeId};
@@ -12,15 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 static SIZES: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 #[derive(Default)]
-struct Weighs;
+struct RecordsFileSize;
 
-impl InjectedBug for Weighs {
-    fn receive(
-        &mut self,
-        host: &mut dyn Host,
-        from: NodeId,
-        message: Message,
-    ) -> Vec<(NodeId, Message)> {
+impl InjectedBug for RecordsFileSize {
+    fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         if let Message::SnapshotFetch { .. } = message {
             host.spawn_io(Box::new(|host| {
                 let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
@@ -37,7 +32,7 @@ impl InjectedBug for Weighs {
 fn growth() -> u64 {
     let wipe = json!({ "at": "60s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" });
     let plan = slow_copies(json!([wipe]), reprise::Span::secs(120));
-    assert_eq!(run::<WithBug<Weighs>>(&plan).violation, None);
+    assert_eq!(run::<WithBug<RecordsFileSize>>(&plan).violation, None);
     let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
     println!("the sender's file went from {first} to {last} bytes");
     (last - first) * 100 / first

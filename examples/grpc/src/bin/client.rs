@@ -1,4 +1,4 @@
-//! Reads and writes a few keys for ever, and prints the history for reprise to check.
+//! Reads and writes a few keys forever, and prints the history for reprise to check.
 
 use grpc_example::Entry;
 use grpc_example::store_client::StoreClient;

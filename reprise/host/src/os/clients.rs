@@ -1,4 +1,5 @@
-//! Clients' connections, and the streams between peers, with bounds on what one that does not read can cost.
+//! Connections with clients, and streams opened with `Host::connect`. Buffers and timeouts bound
+//! the memory that a peer or client which does not read can use.
 
 use crate::os::log::Log;
 use crate::os::peers::{Outbound, PeerStream};
@@ -38,7 +39,7 @@ struct Client {
     progress_at: Instant,
     /// The node wants input.
     reading: bool,
-    /// Neither side will hear of it again, but its output is still owed.
+    /// The node has closed it, but its remaining output must still be sent.
     closed: bool,
     input_ended: bool,
 }
@@ -143,7 +144,7 @@ impl Clients {
 
     fn insert(&mut self, stream: Stream, peer: Option<NodeId>, early_input: BytesMut) -> ConnId {
         let conn = self.next;
-        // Without this a vanished client only holds its place for longer.
+        // If this fails, a vanished client merely keeps its slot for longer.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
         let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
         self.next.0 += 1;
@@ -227,7 +228,8 @@ impl Clients {
         self.broken.remove(&conn);
         let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
         client.closed = true;
-        // A stranger must not hold a place by dragging out a handshake that leads nowhere.
+        // An unauthenticated client must not keep a connection slot by never finishing its
+        // handshake.
         if client.stream.is_handshaking() && client.peer.is_none() {
             self.output_bytes -= std::mem::take(&mut client.output).len();
         }
@@ -268,7 +270,7 @@ impl Clients {
     pub fn sweep(&mut self, now: Instant) {
         let overdue = |client: &Client| match client.output.is_empty() {
             true => client.closed && now.since(client.progress_at) > LINGER,
-            // A peer may push back for as long as it likes.
+            // A peer may stop reading for as long as it needs to.
             false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
                 false
             }

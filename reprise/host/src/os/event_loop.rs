@@ -1,4 +1,4 @@
-//! The loop: wait, hand the node all that is ready, and send what it said.
+//! The event loop: waits for sockets and timers, calls the node's handler, and sends its output.
 
 use crate::os::clients::Clients;
 use crate::os::clock::{self, Timers};
@@ -22,7 +22,8 @@ const SWEEP_GAP: Span = Span::secs(1);
 /// The most that is read in one turn from a peer, and from a client.
 const PEER_READ_BYTES: usize = 1 << 20;
 const CLIENT_READ_BYTES: usize = 16 << 10;
-/// The most time that clients get in one turn. No number of them can make a node seem dead.
+/// The most time spent on clients in one turn of the loop, so that heavy load cannot delay
+/// heartbeats.
 const CLIENTS_SHARE: Span = Span::millis(10);
 const ACCEPTS_MAX: usize = 64;
 

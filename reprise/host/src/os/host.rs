@@ -1,4 +1,4 @@
-//! The calls that a node and its jobs make.
+//! The implementations of `Host` and `JobHost` on the real operating system.
 
 use crate::os::EXIT_TO_RESTART;
 use crate::os::clients::Clients;

@@ -1,8 +1,8 @@
 //! The real host: runs one [`Node`](crate::Node) as a Linux process.
 //!
-//! It only moves bytes. Whatever decides anything belongs in the node, where the simulator can
-//! test it. One thread runs every handler; syncs and jobs get threads of their own.
-//! `tests/conformance` holds this host and the simulated one to the same behaviour.
+//! It only moves bytes. All decisions belong in the node, where the simulator can test them. One
+//! thread runs every handler; syncs and jobs get threads of their own. The simulator's
+//! `tests/conformance` checks that this host and the simulated one behave alike.
 
 mod clients;
 mod clock;
@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 /// The process's exit status after [`Host::exit`](crate::Host::exit), or a panic in a job.
 pub const EXIT_TO_RESTART: i32 = 1;
 
-/// Where a node lives.
+/// A node's identity, addresses and data directory.
 #[derive(Clone, Debug)]
 pub struct Setup {
     /// Which node this is.

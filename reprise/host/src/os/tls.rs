@@ -1,4 +1,5 @@
-//! TLS 1.3: who a node is, whom it trusts, and one connection's encryption.
+//! TLS 1.3: a node's certificate, the authority that it trusts, and the encryption of one
+//! connection.
 
 use crate::NodeId;
 use crate::os::HostError;
@@ -135,7 +136,7 @@ fn unusable<E: ToString>(path: &Path) -> impl FnOnce(E) -> HostError {
 /// One connection's encryption.
 pub struct Session {
     connection: Box<Connection>,
-    /// So many bytes at the front of the output are encrypted, but not yet all sent. They stay
+    /// This many bytes at the front of the output are encrypted, but not yet all sent. They stay
     /// there until then, so that an empty output means the same with and without TLS.
     sealed: usize,
     barren_bytes: usize,
@@ -180,7 +181,7 @@ impl Session {
         length
     }
 
-    /// Sends what TLS has to say for itself, and the rest of a record that is begun.
+    /// Sends TLS's own messages, and the rest of a partly sent record.
     pub fn flush(&mut self, socket: &mut impl Write) -> io::Result<()> {
         while self.connection.wants_write() {
             self.connection.write_tls(socket)?;
@@ -203,7 +204,7 @@ impl Session {
         Ok(())
     }
 
-    /// Says goodbye, if the kernel has room for that.
+    /// Sends `close_notify`, if the socket has room for it.
     pub fn close(mut self, socket: &mut impl Write) {
         self.connection.send_close_notify();
         let _ = self.flush(socket);

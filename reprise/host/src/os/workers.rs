@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-/// After a job this long, its thread makes way for a new one. An allocator keeps what a thread has
-/// allocated for that thread, even once others have freed it, until the thread runs again or ends.
+/// A thread exits after a job this long. Allocators cache memory for the thread that allocated it,
+/// and release it only when that thread runs again or exits.
 const LONG_JOB: Duration = Duration::from_millis(2);
 
 type Task = Box<dyn FnOnce() -> Event<'static> + Send>;
@@ -62,7 +62,7 @@ impl Worker {
         std::thread::spawn(move || {
             while let Ok(task) = self.tasks.recv() {
                 let began = Instant::now();
-                // A node that outlived its job would wait for the answer for ever.
+                // A node that outlived its job would wait for the answer forever.
                 let answer = catch_unwind(AssertUnwindSafe(task))
                     .unwrap_or_else(|_| std::process::exit(EXIT_TO_RESTART));
                 let is_spent = matches!(answer, Event::JobDone(_)) && began.elapsed() >= LONG_JOB;

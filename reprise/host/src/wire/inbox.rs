@@ -1,4 +1,4 @@
-//! From the bytes of connections to whole values.
+//! Reassembles whole frames from the bytes of connections.
 
 use crate::ConnId;
 use crate::wire::frame::{decode_next, size};
@@ -6,7 +6,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use serde::de::DeserializeOwned;
 
-/// So that a stranger cannot make a node wait for gigabytes.
+/// Stops a hostile client from making a node buffer gigabytes.
 const FRAME_BYTES_MAX: usize = 16 << 20;
 
 /// Holds the start of each connection's next frame.

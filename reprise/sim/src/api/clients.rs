@@ -1,4 +1,5 @@
-//! The clients' side of the world. Clients never crash, and read true time.
+//! What simulated clients can do, and the events that they receive. Clients never crash, and their
+//! clocks show true time.
 
 use crate::Inspector;
 use reprise_host::{ConnId, NodeId, Span};
@@ -34,7 +35,7 @@ pub struct Arrival {
     pub client: u32,
     /// Its index in [`Spec::operations`](crate::Spec::operations).
     pub operation: usize,
-    /// Luck for its keys and values, untouched by anything else in the run.
+    /// Random numbers for its keys and values, independent of everything else in the run.
     pub rng: Rng,
     /// Present if the simulator wants one particular operation in place of `operation`; see
     /// [`ReadAfterWrite`](reprise_plan::ReadAfterWrite). Clients that ignore this merely get more
@@ -93,7 +94,7 @@ pub trait Clients: Inspector {
     /// Asks for [`ClientEvent::Timer`] with `token`. Timers cannot be cancelled.
     fn set_timer(&mut self, token: u64, after: Span);
 
-    /// Luck for one client's decision at this moment.
+    /// Random numbers for one client's decision at this moment.
     fn rng(&mut self, client: u32) -> Rng;
 
     /// Says that an operation has succeeded. Reads through every node follow a directed write, and
@@ -104,12 +105,12 @@ pub trait Clients: Inspector {
     fn log(&mut self, message: fmt::Arguments<'_>);
 }
 
-/// A private stream of random numbers (SplitMix64).
+/// A small deterministic random number generator (SplitMix64).
 #[derive(Clone, Debug)]
 pub struct Rng(u64);
 
 impl Rng {
-    /// The stream with this key.
+    /// A generator with this seed.
     pub fn new(key: u64) -> Rng {
         Rng(key)
     }

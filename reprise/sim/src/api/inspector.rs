@@ -1,4 +1,5 @@
-//! The truth about the world, for checks. Looking never changes a run.
+//! What checks can see of the simulated world: true time, injected faults and synced bytes.
+//! Inspecting never changes a run.
 
 use crate::Survival;
 use reprise_host::{Disk, NodeId, Span};
@@ -8,8 +9,9 @@ use std::sync::Arc;
 
 /// What checks can look at.
 pub trait Inspector {
-    /// True time. Inside a handler that has waited for a pause or a sync, this is the later time,
-    /// which the rest of the world has yet to reach. So successive observations may go back.
+    /// True time. Inside a handler that has waited for a pause or a sync, this is the time after
+    /// the wait, which other nodes have not reached yet. So a later observation may have an earlier
+    /// time.
     fn now(&self) -> Span;
 
     /// The number of the event being handled, for [`Violation::events`](reprise_plan::Violation).
@@ -30,8 +32,8 @@ pub trait Inspector {
     /// Reports how far the run is from breaking a rule, as [`margin!`](reprise_host::margin) does.
     fn margin(&self, _name: &'static str, _value: u64) {}
 
-    /// The least skew that readings of two nodes' wall clocks could show, each taken at some moment
-    /// from `since` until now. Unless both clocks moved, that is the least skew that there was.
+    /// The smallest difference between two nodes' wall clock errors, taking each clock at any
+    /// moment from `since` until now.
     fn least_skew(&self, a: NodeId, b: NodeId, since: Span) -> Span;
 
     /// How long a node's monotonic clock has stood still, in all, since the run began.
@@ -49,7 +51,7 @@ pub trait Inspector {
     /// All damage injected so far, in order of time.
     fn damage(&self) -> &[Damage];
 
-    /// What the system claims after that damage.
+    /// What the system claims to survive after that damage.
     fn survival(&self) -> Survival;
 
     /// The sorted names that a node's directory would hold if every unsynced change were lost.
@@ -63,8 +65,8 @@ pub trait Inspector {
     /// Appends to `into` the synced bytes of such a file, from `offset` to its synced length.
     fn read_durable(&self, node: NodeId, name: &str, offset: u64, into: &mut Vec<u8>);
 
-    /// A number that changes whenever a node's durable state does, except by a file's growth.
-    /// While it stands, a check that follows a log need only read on from where it stopped.
+    /// A number that changes whenever a node's durable state does, except when a file merely grows.
+    /// While it is unchanged, a check that follows a log need only read on from where it stopped.
     fn durable_generation(&self, node: NodeId) -> u64;
 
     /// A number that changes whenever anything on a node's disk may have. It costs almost nothing,
@@ -75,7 +77,7 @@ pub trait Inspector {
     fn durable_copy(&self, node: NodeId) -> Arc<dyn Disk>;
 }
 
-/// Something that a node did or suffered.
+/// Something that a node did, or that happened to it.
 #[derive(Debug)]
 pub enum Observation<'a> {
     /// A process is about to start.
@@ -107,7 +109,7 @@ pub enum Observation<'a> {
         /// The message, perhaps corrupted.
         bytes: &'a [u8],
     },
-    /// A node used `emit!`. This is the system's own word, to be verified and not trusted.
+    /// A node called `emit!`. A buggy node may emit false events, so checks should verify them.
     Emitted {
         /// Who.
         node: NodeId,
@@ -116,20 +118,20 @@ pub enum Observation<'a> {
     },
 }
 
-/// What a process has asked of its disk, for checks of how it goes about that.
+/// Counts of a process's disk work, for checks that its handlers do not block on the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskWork {
     /// The calls that its boot and its handlers have made themselves, and so waited for.
     pub handler_calls: u32,
-    /// The IO tasks that it has sent.
+    /// The IO tasks that it has started.
     pub io_tasks: u32,
-    /// Those of them that it has not been told the end of.
+    /// Those IO tasks whose result has not been delivered yet.
     pub io_tasks_under_way: u32,
-    /// The background syncs that it has been told the end of.
+    /// The background syncs whose result has been delivered.
     pub syncs: u32,
-    /// When it began the latest, unless it has been told of an end since.
+    /// When it began the latest background sync, if no result has been delivered since.
     pub syncing_since: Option<Span>,
-    /// That time as it last was, and when it was told.
+    /// When the last finished sync began, and when its result was delivered.
     pub last_sync: Option<(Span, Span)>,
 }
 

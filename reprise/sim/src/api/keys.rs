@@ -31,8 +31,9 @@ impl KeyDistribution {
     }
 }
 
-/// A rank from zero, with a chance in proportion to `1 / (rank + 1)`. Each power of two is as likely
-/// as another, and a draw within one is kept with the chance that makes the proportion exact.
+/// A rank from zero, with a chance in proportion to `1 / (rank + 1)`. Each power of two is as
+/// likely as another, and a draw within one is kept with the chance that makes the proportion
+/// exact.
 fn zipf(rng: &mut Rng, count: u32) -> u32 {
     let count = u64::from(count.max(1));
     loop {

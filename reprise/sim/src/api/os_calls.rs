@@ -1,27 +1,30 @@
-//! What happens when code that was not written for the simulator reaches for the real world.
+//! What happens when a system, or a library that it uses, calls the operating system for the time
+//! or for randomness instead of using its `Host`.
 
 use reprise_host::{Span, WallTime};
 
 /// A system's choice, made in [`System::OS_CALLS`](crate::System::OS_CALLS).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OsCalls {
-    /// Every reach stops the run, and is reported as a leak.
+    /// Any such call stops the run, and is reported as nondeterminism.
     Forbidden,
-    /// Entropy comes from the run's luck, and `Instant` and `SystemTime` read the node's simulated
-    /// clocks. So `HashMap` and `rand` can be used. Threads, files and the rest are still trapped.
+    /// Entropy comes from the run's seed, and `Instant` and `SystemTime` read the node's simulated
+    /// clocks, so `HashMap` and `rand` can be used. Threads, files and all else are still
+    /// forbidden.
     ///
-    /// Such a system runs only in a build that the driver has made.
+    /// Such a system must be run through `reprise` or `reprise::test`.
     Simulated,
 }
 
-/// Takes the operating system's place for [`OsCalls::Simulated`]. A build provides it.
+/// Answers clock and entropy calls in place of the operating system, for [`OsCalls::Simulated`].
 ///
-/// A reach comes while a handler has borrowed the world, so the answers are handed over beforehand.
+/// These calls come while a handler has borrowed the simulated world, so the simulator supplies the
+/// values before each handler runs.
 pub trait OsShim {
     /// Starts to answer, with nothing left over from an earlier run.
     fn begin_run(&self);
 
-    /// Gives the key of the next handler's entropy. No generator may go on from an earlier one.
+    /// Seeds the entropy for the next handler, and resets libraries' own generators.
     fn set_entropy(&self, key: u64);
 
     /// Gives what the clocks read from now on.

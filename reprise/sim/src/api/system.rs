@@ -1,11 +1,12 @@
-//! A system under test.
+//! The trait that a system under test implements.
 
 use crate::{ClientEvent, Clients, Damage, Inspector, Machines, Observation, OsCalls};
 use reprise_host::{Host, Node, NodeId, TimerId};
 use reprise_plan::{PlanError, Setting, Violation, Workload};
 use std::collections::BTreeMap;
 
-/// Nodes, the clients that drive them, and the checks that check them. One value lives for one run.
+/// A system under test: its nodes, the clients that drive them, and its checks. A new value is made
+/// for each run.
 pub trait System: Sized {
     /// One process.
     type Node: Node;
@@ -28,12 +29,12 @@ pub trait System: Sized {
     /// Prepares a run.
     fn new(setup: &Setup<'_>) -> Result<Self, PlanError>;
 
-    /// Returns what starts a process, each time that a node boots. That returns an
-    /// `Option<Self::Node>`, which is `None` after calling [`Host::exit`].
+    /// Returns a function that starts a node's process, and is called at every boot. The function
+    /// returns `None` if the process called [`Host::exit`] while booting.
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
-    /// Acts for the clients. A violation ends the run even if the plan does not report it; to go
-    /// on instead, pass it through [`Inspector::reported`].
+    /// Handles an event for the clients. A violation ends the run even if the plan does not report
+    /// it; to go on instead, pass it through [`Inspector::reported`].
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
 
@@ -53,8 +54,9 @@ pub trait System: Sized {
     /// Makes the final checks, at the liveness deadline.
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 
-    /// The guard: what the system claims, given this damage in order of time. It is asked before
-    /// the last item is done, and sees only injected faults, so that a bug cannot excuse itself.
+    /// The fault budget: what the system claims to survive, given this damage in order of time. The
+    /// simulator asks before it does the last item, and skips that fault if the answer is
+    /// [`Survival::Nothing`]. Only injected damage is listed, so a bug cannot use up the budget.
     fn survives(_damage: &[Damage]) -> Survival {
         Survival::Nothing
     }

@@ -1,17 +1,18 @@
-//! How whoever starts a run follows it.
+//! Callbacks through which the code that starts a run can observe it: for tracing, for crash
+//! reports and for the guided search.
 
 use crate::{Answer, OsShim, Survival};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind, TraceEvent, TraceHash, TraceOptions};
 
-/// Follows a run. Nothing that it does changes the run.
+/// Observes a run. Nothing that it does changes the run.
 pub trait Watcher {
     /// What to trace, asked once at the start. By default nothing is.
     fn trace_options(&self) -> Option<TraceOptions> {
         None
     }
 
-    /// Who can answer a system's reaches for the real world, asked once at the start.
+    /// The shim that answers simulated OS calls, asked for once at the start.
     fn os_shim(&self) -> Option<&'static dyn OsShim> {
         None
     }
@@ -19,7 +20,7 @@ pub trait Watcher {
     /// Called before every handler, so that a supervisor knows which one died or spun.
     fn entering(&mut self, _handler: &Handler) {}
 
-    /// Where a traced run finds lines that were logged behind the host's back.
+    /// Where a traced run finds lines that were logged through `log` or `tracing`.
     fn log_source(&self) -> LogSource {
         Vec::new
     }
@@ -54,7 +55,7 @@ pub trait Watcher {
         false
     }
 
-    /// Called between handlers: after each fault and boot, and otherwise now and then.
+    /// Called with each node's state between handlers: after each fault and boot, and periodically.
     fn sampled(&mut self, _nodes: &[Condition], _survival: Survival, _describe: Describe<'_>) {}
 
     /// Called when a node with unsynced changes reaches a point at which a power loss could strike.
@@ -72,8 +73,8 @@ pub trait Watcher {
 pub struct DiskPoint {
     /// When it is. For a call, that is when its handler or job began.
     pub at: Span,
-    /// The call, as [`CrashPoint::before`](reprise_plan::CrashPoint::before) load windows it. `None` at
-    /// the end of a background sync.
+    /// The call, as [`CrashPoint::before`](reprise_plan::CrashPoint::before) load windows it.
+    /// `None` at the end of a background sync.
     pub call: Option<String>,
     /// Whether it is a sync.
     pub is_sync: bool,
@@ -83,7 +84,7 @@ pub struct DiskPoint {
     pub shape: u64,
 }
 
-/// How a node stands, in terms that mean the same for every system.
+/// A node's state, in terms that mean the same for every system.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
     /// A bit for each of the first 32 of [`Spec::roles`](crate::Spec::roles) that it has.
@@ -92,14 +93,15 @@ pub struct Condition {
     pub down: bool,
     /// Its process is paused or suspended.
     pub stopped: bool,
-    /// A partition or a swizzle has singled it out.
+    /// A partition or a swizzle targets it.
     pub cut_off: bool,
-    /// Tells apart, roughly, what the latest power loss that harmed its disk did. Zero if none has.
+    /// A rough classification of what the last power loss did to its unsynced writes. Zero if no
+    /// power loss has harmed its disk.
     pub torn_write_kind: u32,
 }
 
 impl Condition {
-    /// Whether the others must do without it.
+    /// Whether it is down, stopped or cut off.
     pub fn is_away(self) -> bool {
         self.down || self.stopped || self.cut_off
     }

@@ -1,4 +1,5 @@
-//! The sending half of the socket to the driver. Sending never allocates, so the dying can use it.
+//! The sending half of the socket to the driver. Sending never allocates, so it works in a signal
+//! handler and when memory has run out.
 
 use crate::build::sys;
 use reprise_plan::protocol::{REPLY_MARK, Reply};
@@ -42,7 +43,7 @@ fn write_line(writer: &mut Writer, value: &impl serde::Serialize) -> io::Result<
     writer.write_all(b"\n")
 }
 
-/// Exits if the driver is gone, or if this is a death in the middle of a line.
+/// Exits if the driver is gone, or if the process crashed in the middle of sending a line.
 fn with_writer(write: impl FnOnce(&mut Writer) -> io::Result<()>) {
     let written = WRITER.with(|writer| write(writer.try_borrow_mut().ok()?.as_mut()?).ok());
     if written.is_none() {

@@ -1,4 +1,4 @@
-//! Ending the process with an explanation.
+//! Tells the driver why the process cannot go on, and exits.
 
 use crate::build::{channel, output, sys, watchdog};
 use reprise_plan::protocol::{Cause, CrashReport, RAISED_AT, Reply};
@@ -13,7 +13,7 @@ thread_local! {
     static ARMED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Whether this thread is running the system's code, which may not reach for the real world.
+/// Whether this thread is running the system's code, in which OS calls are forbidden.
 pub fn armed() -> bool {
     ARMED.get()
 }

@@ -1,11 +1,11 @@
-//! The main function of a build: one executable that holds the simulator and a system, and runs
+//! The `main` function of a build: one executable that holds the simulator and a system, and runs
 //! plans for the driver.
 //!
-//! A build's package has one binary, which consists of [`main!`](crate::main!), and marks itself with
-//! an empty `[package.metadata.reprise]` table.
+//! A build's package has one binary, which consists of [`main!`](crate::main!), and has an empty
+//! `[package.metadata.reprise]` table by which the driver finds it.
 //!
-//! Runs happen on one thread, where any reach for the real world is trapped. The main thread is
-//! its watchdog. Whatever stops a run early ends the process too, after it has said why.
+//! Runs happen on one thread, on which OS calls are trapped. The main thread is a watchdog for it.
+//! After a panic, a hang or a forbidden call, the process reports the cause and exits.
 
 mod channel;
 mod crash_report;

@@ -1,4 +1,5 @@
-//! Follows a run: notes each handler, sends the trace, and stops a run whose events never end.
+//! The [`Watcher`] for runs that the driver requests. It notes each handler in the flight recorder,
+//! sends the trace, and stops a run that has too many events.
 
 use crate::build::crash_report::{self, die};
 use crate::build::recorder::Recorder;

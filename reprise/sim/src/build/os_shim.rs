@@ -1,4 +1,5 @@
-//! The answers that a system gets in place of the operating system's, if it has asked for them.
+//! Simulated clocks and entropy, for a system that has chosen
+//! [`OsCalls::Simulated`](crate::OsCalls).
 
 use crate::build::sys;
 use crate::{EntropyUsed, OsShim, Rng};
@@ -16,7 +17,7 @@ struct ShimState {
 }
 
 thread_local! {
-    /// Present during a run whose reaches are answered, on that thread alone.
+    /// Present only on the simulation thread, during a run with simulated OS calls.
     static STATE: Cell<Option<ShimState>> = const { Cell::new(None) };
 }
 

@@ -1,4 +1,5 @@
-//! What the system prints. It is counted, and its end is kept to explain a death.
+//! Captures what the system prints. Output counts against a limit, and the last part is kept for a
+//! crash report.
 
 use crate::build::crash_report::die;
 use crate::build::watchdog;
@@ -6,8 +7,8 @@ use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
 
 const TAIL_BYTES: usize = 512;
-/// One handler may print only this fraction of the limit, so that a loop of tiny writes is seen as
-/// a flood on every machine, long before it could be seen as a spin.
+/// One handler may print only this fraction of the limit. An endless loop of small writes then
+/// always fails for its output, instead of failing as a hang on slower machines.
 const HANDLER_SHARE: u64 = 64;
 
 struct Output {

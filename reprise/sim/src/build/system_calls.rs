@@ -1,5 +1,5 @@
-//! The kernel's trap: a seccomp filter that stops every system call that a simulation has no need
-//! of, however it was made.
+//! A seccomp filter that traps every system call that a simulation does not need, including those
+//! that bypass the C library.
 
 use crate::build::crash_report::die;
 use crate::build::sys;
@@ -10,7 +10,8 @@ use seccompiler::{
 };
 use std::os::fd::RawFd;
 
-/// Memory, signal handling, and locks. A lock that is never released is the watchdog's business.
+/// Memory, signal handling and locks. The watchdog detects a wait for a lock that is never
+/// released.
 const HARMLESS: &[i64] = &[
     libc::SYS_brk,
     libc::SYS_mmap,

@@ -41,7 +41,7 @@ pub fn set_watching(watching: bool) {
     WATCHING.store(watching, Relaxed);
 }
 
-/// What has been seen since the last beat.
+/// What the watchdog has measured since the simulation thread last made progress.
 #[derive(Default)]
 struct Silence {
     cpu_micros: u64,

@@ -1,4 +1,4 @@
-//! What a disk holds, for explanations. Looking changes nothing.
+//! Read-only queries of what a disk holds, for explanations.
 
 use super::FileSystem;
 use super::filesystem::Ino;

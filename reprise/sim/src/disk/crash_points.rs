@@ -1,7 +1,8 @@
-//! Names the points in a sequence of disk calls at which a power loss matters, and waits for one.
+//! Crash points: the places in a sequence of disk calls at which a power loss can give a distinct
+//! result. This file names them, and lets a fault wait for one.
 //!
-//! Only syncs and changes of names are points. A power loss between two writes leaves a state that
-//! one before the next sync can leave too, by dropping the later write.
+//! Only syncs and changes of names are crash points. A power loss between two writes adds nothing,
+//! since one just before the next sync can leave the same state by dropping the later write.
 
 use super::power_loss::{HEADER_SECTORS, SECTOR};
 use super::{Drive, FileSystem, SyncPoint};
@@ -23,7 +24,7 @@ impl Drive {
         self.instructions.awaited_call = Some(AwaitedCall { fault, call: call.into(), skip });
     }
 
-    /// Comes before a sync or a change of names. The process may die here. Says whether there is
+    /// Comes before a sync or a change of names. The process may die here. Returns whether there is
     /// anything to report.
     #[inline]
     pub(super) fn reach_call(&mut self, describe: &dyn Fn() -> String) -> bool {

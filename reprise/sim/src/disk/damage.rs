@@ -1,4 +1,4 @@
-//! Harm to synced data.
+//! Damage to synced data: bit rot and misdirected writes.
 
 use super::FileSystem;
 use super::filesystem::Ino;

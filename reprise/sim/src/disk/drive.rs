@@ -1,7 +1,7 @@
-//! A file system with latency and faults, and the point at which its process is cut off from it.
+//! A file system with latency and faults. It also decides at which disk call a process dies.
 //!
-//! A disk handle cannot reach the world, so the world leaves its orders here before a handler
-//! runs, and collects a [`Report`] afterwards.
+//! A file handle has no access to the [`World`](crate::world::World). So the world sets
+//! [`Instructions`] here before a handler runs, and collects a [`Report`] afterwards.
 
 use super::filesystem::Ino;
 use super::inode::InodeKind;
@@ -18,16 +18,18 @@ const MAX_FILE_BYTES: u64 = 16 << 30;
 
 #[derive(Default)]
 pub(crate) struct Drive {
-    /// The truth.
+    /// What is really on the disk.
     pub files: FileSystem,
-    /// Once the process is dead, the copy on which its last handler and its destructors run on.
+    /// A handler cannot be stopped halfway, so once its process is dead, the rest of it and the
+    /// destructors run against this throwaway copy.
     scratch_copy: Option<FileSystem>,
     pub condition: Condition,
     pub instructions: Instructions,
     pub report: Report,
 }
 
-/// The state of the hardware, which outlives a process. Faults are named by their place in the plan.
+/// The state of the hardware, which outlives a process. Faults are named by their place in the
+/// plan.
 #[derive(Default)]
 pub(crate) struct Condition {
     pub luck: u64,
@@ -73,7 +75,7 @@ pub(crate) struct Instructions {
     pub tracing: Option<Annotator>,
     /// The process dies after this many more calls.
     pub calls_left: Option<u32>,
-    /// The process dies after this many more calls of at least this gravity.
+    /// The process dies after this many more calls of at least this impact.
     pub dies_within: Option<(Impact, u32)>,
     /// The process will be killed at this time, so a call that blocks until then never returns.
     pub killed_at: Option<u64>,
@@ -130,7 +132,7 @@ impl Drive {
         self.scratch_copy.is_some()
     }
 
-    /// Cuts the process off, and returns the drive that the next one will find.
+    /// Detaches the dead process, and returns the drive for the next process.
     pub fn hand_over(&mut self) -> Drive {
         self.cut();
         let mut next = Drive::holding(std::mem::take(&mut self.files));

@@ -1,7 +1,7 @@
-//! One file, and which of its changes are still volatile.
+//! One file's contents, and which of its changes are not synced yet.
 //!
-//! Only what reads see is stored, with an undo record for each unsynced change. So a write costs
-//! one copy and a sync none, and the durable state is worked out only when someone asks.
+//! The inode stores the contents that reads see, with an undo record for each unsynced change. So a
+//! write costs one copy and a sync none, and the durable contents are computed only when needed.
 
 use super::image::Image;
 use std::ops::Range;
@@ -161,7 +161,7 @@ impl Inode {
         self.settled += count as u64;
     }
 
-    /// Makes the first `changes` durable. Says whether that did more than grow the file.
+    /// Makes the first `changes` durable. Returns whether that did more than grow the file.
     pub fn sync(&mut self, changes: u64) -> bool {
         let count = self.count_unsynced_among(changes);
         let Some(len) = self.unsynced[..count].first().map(Undo::old_len) else { return false };
@@ -209,7 +209,7 @@ impl Inode {
         }
     }
 
-    /// Replaces bytes in the past, present and future of the file, as damage to the medium does.
+    /// Damages bytes on the medium: in the current contents and in every undo record.
     pub fn corrupt_bytes(&mut self, offset: usize, bytes: &[u8]) {
         for image in std::iter::once(&mut self.cache).chain(&mut self.device) {
             image.overwrite(offset, bytes);

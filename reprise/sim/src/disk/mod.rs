@@ -1,6 +1,10 @@
-//! The simulated disk, from bytes up: an [`image::Image`] holds pages, an [`inode::Inode`] knows
-//! which changes to them are volatile, a [`FileSystem`] names inodes, a [`Drive`] adds time and
-//! faults, and a [`Mount`] is one process's way in.
+//! The simulated disk, in layers from the bottom up:
+//!
+//! - [`image::Image`] holds a file's bytes;
+//! - [`inode::Inode`] tracks which changes to them are not synced yet;
+//! - [`FileSystem`] gives inodes names;
+//! - [`Drive`] adds latency and faults;
+//! - [`Mount`] is one process's handle on a drive.
 
 mod contents;
 mod crash_points;

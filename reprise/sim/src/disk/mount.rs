@@ -1,7 +1,8 @@
 //! One process's handles on its drive.
 //!
-//! The host interface wants handles that could cross threads. A simulation has one thread, so in
-//! place of a lock there is a check of that, and the atomics are only cells for the commonest news.
+//! The `Disk` and `File` traits require handles that can be sent between threads. A simulation has
+//! one thread, so instead of taking a lock the mount checks that it is on that thread. The atomics
+//! here serve only as plain cells for frequently used values.
 
 use super::filesystem::Ino;
 use super::inode::InodeKind;
@@ -100,7 +101,8 @@ impl Mount {
         self.now.store(now, Relaxed);
     }
 
-    /// The hash of the calls made since last time, if any, and whether the drive has more to tell.
+    /// The hash of the calls made since the last time, if any, and whether the drive also has a
+    /// report.
     #[inline]
     pub fn take_digest(&self) -> Option<(u64, bool)> {
         let digest = self.digest.load(Relaxed);

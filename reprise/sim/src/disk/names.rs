@@ -1,4 +1,4 @@
-//! Which file has which name. A file has one name at most.
+//! The table of file names. A file has at most one name.
 
 use super::filesystem::Ino;
 use std::collections::BTreeMap;

@@ -15,12 +15,12 @@ pub(crate) struct PageCache {
 }
 
 impl PageCache {
-    /// Makes room for so many bytes, or with `None` for everything.
+    /// Makes room for this many bytes, or with `None` for everything.
     pub fn resize(&mut self, bytes: Option<u64>) {
         self.slots.resize(bytes.map_or(0, |bytes| (bytes as usize).div_ceil(PAGE)), None);
     }
 
-    /// Brings these bytes of a file in, and says whether they were there already.
+    /// Brings these bytes of a file in, and returns whether they were there already.
     #[inline]
     pub(super) fn touch(&mut self, ino: Ino, bytes: Range<u64>) -> bool {
         if self.slots.is_empty() || bytes.is_empty() {

@@ -1,4 +1,4 @@
-//! What becomes of unsynced changes when the power fails.
+//! What a power loss does to unsynced changes: each is kept, dropped or torn.
 
 use super::FileSystem;
 use super::image::Image;
@@ -11,8 +11,8 @@ use std::rc::Rc;
 pub(super) const SECTOR: usize = 512;
 pub(super) const HEADER_SECTORS: usize = 32;
 
-/// The fates of a run of changes. Tidy outcomes are drawn on purpose, since independent draws
-/// would almost never give them.
+/// Chooses what happens to each of a sequence of changes. Regular outcomes, such as losing all of
+/// them, are chosen on purpose, since independent draws would almost never give them.
 fn fates(count: usize, rng: &mut Rng) -> Vec<Fate> {
     let (style, cut) = (rng.below(10), rng.below(count as u64) as usize);
     let fate = |index: usize| match style {
@@ -37,7 +37,7 @@ pub(crate) struct DiskPromises {
     pub atomic_length: bool,
 }
 
-/// What a plan says about one power loss, and what that power loss then met.
+/// The plan's instructions for one power loss, and a record of the changes that it affected.
 #[derive(Default)]
 pub(crate) struct PowerCut<'a> {
     /// A [`CrashPoint::unsynced`](reprise_plan::CrashPoint).
@@ -132,7 +132,8 @@ impl FileSystem {
                 if let (Change::Write { offset, bytes }, Fate::Torn, Fate::Kept) =
                     (change, drawn, fate)
                 {
-                    // The later changes must meet the luck that they would have met.
+                    // Make the same draws as for a torn write, so that the later changes are not
+                    // affected.
                     tear(&mut device.clone(), *offset, bytes, promises, rng);
                 }
                 harmed += usize::from(fate != Fate::Kept);
@@ -176,7 +177,8 @@ impl FileSystem {
     }
 }
 
-/// Ranks a harmed write. Files keep their headers at the start, so places there are told apart.
+/// Classifies a write that did not survive whole. Writes near the start of a file, where headers
+/// are, get classes of their own.
 fn torn_write_kind_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
     let place = match offset {
         _ if offset >= durable_len => 0,

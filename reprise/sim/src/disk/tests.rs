@@ -1,4 +1,4 @@
-//! The disk's rules, with no world around it.
+//! Tests of the disk alone, without the rest of the simulator.
 
 use super::{Drive, Mount};
 use crate::Rng;

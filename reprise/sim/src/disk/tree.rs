@@ -193,9 +193,9 @@ impl FileSystem {
 
     /// Makes durable the changes of name, among the first `changes`, that a sync of `ino` covers.
     ///
-    /// For a directory, those are the changes to its entries. With `keeps_name`, as on ext4, XFS and
-    /// btrfs, they also include whatever gave `ino` its path. Either way, a change takes with it
-    /// the earlier changes to the same inode or name, without which it would make no sense.
+    /// For a directory, those are the changes to its entries. With `keeps_name`, as on ext4, XFS
+    /// and btrfs, they also include whatever gave `ino` its path. Either way, a change takes with
+    /// it the earlier changes to the same inode or name, without which it would make no sense.
     pub(super) fn sync_entries(&mut self, ino: Ino, changes: u64, keeps_name: bool) {
         if self.unsynced.is_empty() || !(keeps_name || self.is_directory(ino)) {
             return;

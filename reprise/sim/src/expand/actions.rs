@@ -1,4 +1,4 @@
-//! The particulars of each kind of fault.
+//! Draws the target and the parameters of each kind of fault.
 
 use super::Expansion;
 use crate::Rng;
@@ -120,7 +120,8 @@ impl Expansion<'_> {
         (side, Action::Partition { from, one_way, clients: !blocks_inbound && rng.percent(20) })
     }
 
-    /// Singling out one kind of message holds a protocol in one phase while all else goes on.
+    /// Affecting only one kind of message holds a protocol in one phase while everything else goes
+    /// on.
     fn on_messages(
         &self,
         rule: &FaultRule,

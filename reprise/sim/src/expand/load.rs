@@ -1,4 +1,4 @@
-//! A seed's workload, with its heavy moments placed where the faults are.
+//! Draws a seed's workload, and places its bursts where the faults are.
 
 use super::{Expansion, rounded};
 use crate::profile::Range;
@@ -69,7 +69,8 @@ impl Expansion<'_> {
         if kept.is_empty() { whole } else { kept }
     }
 
-    /// An aimed burst begins just before a fault, so that operations are at every stage when it strikes.
+    /// An aimed burst begins just before a fault, so that operations are at every stage when it
+    /// strikes.
     fn bursts(&self, faults: &[Fault]) -> Vec<Burst> {
         let (rules, mut rng) = (&self.rules.bursts, self.rng("bursts", ""));
         let mut marks: Vec<&Fault> = faults.iter().filter(|fault| fault.on.is_none()).collect();

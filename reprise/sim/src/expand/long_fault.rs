@@ -1,13 +1,13 @@
-//! One long fault that a system should be able to live with, while little else goes wrong.
+//! One long fault that a system should be able to tolerate, while little else goes wrong.
 //!
-//! Other faults are short and crowded, so a system that merely waits for each to end would pass.
-//! A long fault gives checks the time to demand that it serves meanwhile.
+//! Other faults are short and close together, so a system that merely waits for each to end would
+//! pass. A long fault gives checks the time to demand that the system serves meanwhile.
 
 use super::actions::slow_disk;
 use super::{Expansion, rounded};
 use reprise_plan::{Action, Fault, FaultKind, NodeId, Plan, Span, Target};
 
-/// The faults that take a minority away, or slow any nodes down, for as long as they last.
+/// The kinds that make a minority unavailable, or slow down any nodes, for as long as they last.
 const KINDS: [FaultKind; 5] = [
     FaultKind::Crash,
     FaultKind::Pause,

@@ -7,7 +7,6 @@ mod actions;
 mod load;
 mod long_fault;
 mod mutate;
-mod rolling_upgrade;
 mod schedule;
 
 pub(crate) use mutate::{Moment, Mutator, is_event, reaction_time};
@@ -57,7 +56,8 @@ impl Expansion<'_> {
         plan
     }
 
-    /// Each topic has its own generator, so that a new setting or site leaves the others' draws alone.
+    /// Each topic has its own generator, so that a new setting or site leaves the others' draws
+    /// alone.
     fn rng(&self, topic: &str, name: &str) -> Rng {
         let key = mix(hash_bytes(topic.as_bytes()), hash_bytes(name.as_bytes()));
         Rng::new(mix(self.seed.0, Purpose::Expansion.of(key)))

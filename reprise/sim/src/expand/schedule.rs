@@ -1,13 +1,13 @@
-//! When faults strike, and whom.
+//! Draws the times and the targets of a seed's faults.
 //!
 //! Deep bugs need several things to go wrong together, which faults spread evenly over ten minutes
-//! almost never do. So most faults come in episodes: each follows the start or the end of an
-//! earlier one, often on the same node, or waits for a probe that the earlier one may set off.
+//! almost never do. So most faults come in *episodes*: each fault follows the start or the end of
+//! an earlier one, often on the same node, or waits for a probe that the earlier one may cause.
 
 use super::{Expansion, rounded};
 use crate::Rng;
 use crate::profile::Range;
-use reprise_plan::{Fault, FaultKind, NodeId, Span, Target, Trigger};
+use reprise_plan::{Action, Fault, FaultKind, NodeId, Span, Target, Trigger};
 
 /// The chances that a fault in an episode is of the last one's kind, strikes an earlier one's
 /// victim, and follows its end instead of its start.
@@ -86,7 +86,7 @@ impl Expansion<'_> {
         };
         match earlier.map(follow) {
             Some(at) if at.as_micros() <= last => at,
-            // The very first start is a state that never comes back.
+            // The cluster's first boot happens only once, so some faults aim at it.
             _ if rng.percent(3) => {
                 rounded(Span::micros(rng.log_uniform(last / 10_000, last / 100)))
             }
@@ -115,5 +115,31 @@ impl Expansion<'_> {
             Some(role) if rng.percent(self.rules.aim.role_percent) => Target::Role(role.clone()),
             _ => Target::Nodes(vec![NodeId(rng.below(self.catalog.nodes.into()) as u8)]),
         }
+    }
+}
+
+/// The share of seeds with upgrades in which the first of them rolls through the cluster.
+const ROLLING_PERCENT: u32 = 60;
+
+impl Expansion<'_> {
+    /// Usually turns the first upgrade into a rolling upgrade of every node. Upgrades of random
+    /// nodes rarely reach all of them, which is when many systems start to use a new format.
+    pub(super) fn roll_first_upgrade(&self, faults: &mut Vec<Fault>) {
+        let mut rng = self.rng("rolling_upgrade", "");
+        let first = faults.iter().position(|fault| fault.action == Action::Upgrade);
+        let Some(first) = first.filter(|_| rng.percent(ROLLING_PERCENT)) else { return };
+        let first = faults.remove(first);
+        let mut nodes: Vec<NodeId> = (0..self.catalog.nodes).map(NodeId).collect();
+        rng.shuffle(&mut nodes);
+        let start = first.at.min(self.rules.duration / 2);
+        let longest_gap = (self.rules.duration - start).as_micros() / nodes.len() as u64;
+        let gap = rounded(Span::micros(rng.between(longest_gap / 4, longest_gap)));
+        faults.extend((0..).zip(nodes).map(|(turn, node)| Fault {
+            at: start + gap * turn,
+            on: None,
+            lasts: first.lasts.min(gap / 2),
+            target: Target::Nodes(vec![node]),
+            ..first.clone()
+        }));
     }
 }

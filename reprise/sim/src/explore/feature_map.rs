@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-/// What a run costs apart from its events, in events.
+/// The fixed cost of a run, expressed as a number of events.
 pub(super) const OVERHEAD: u64 = 1_000;
 /// Beyond this many features of one signal, new ones are ignored. It bounds the memory.
 const ENTRIES_MAX: usize = 20_000;

@@ -11,7 +11,7 @@ const SAMPLES_MAX: usize = 2_048;
 /// since each hash covers the whole run so far.
 const DIGITS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
-/// Stands between a run and its supervisor.
+/// A [`Watcher`] that samples the run's hash, and forwards every call to another watcher.
 pub(super) struct Fingerprinter<'a> {
     supervisor: &'a mut dyn Watcher,
     earlier: &'a [u8],

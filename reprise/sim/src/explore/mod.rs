@@ -25,9 +25,9 @@ use reprise_plan::{
 };
 use strategy::{Candidate, Strategy};
 
-/// One run in so many is given the whole calm at once, in case the harm shows only late in it.
+/// One run in this many is given the whole calm at once, in case the harm shows only late in it.
 const RUNS_PER_WHOLE_CALM: u64 = 32;
-/// The short calm settles where so many runs pass for each that must be made again with the whole
+/// The short calm settles where this many runs pass for each that must be made again with the whole
 /// calm. An idle second costs far less than a retry, so retries are kept rare.
 const PASSES_PER_RETRY: u64 = 48;
 const RUNS_PER_SHARES_REPORT: u64 = 256;

@@ -5,7 +5,7 @@ use crate::validate::validate;
 use reprise_plan::{Action, Catalog, Fault, Plan, PlanError};
 
 /// Removes what the build no longer knows, and what the profile no longer allows: a failure that
-/// needs a forbidden fault or setting would be a false alarm. Says whether anything changed.
+/// needs a forbidden fault or setting would be a false alarm. Returns whether anything changed.
 pub(super) fn repair(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<bool, PlanError> {
     plan.report = rules.report.clone();
     plan.fixed_settings = rules.fixed_settings();

@@ -1,9 +1,9 @@
 //! Divides the CPU among the specialists.
 //!
-//! Each has a base share. Its *yield* is the new features that its plans have lately found for their
-//! cost. A specialist with the mean yield gets its base share, one with none gets half of that, and
-//! none gets more than double. So results move the shares, and starve nobody. The range is narrow
-//! because new features are only a rough guide to bugs.
+//! Each has a base share. Its *yield* is the new features that its plans have lately found for
+//! their cost. A specialist with the mean yield gets its base share, one with none gets half of
+//! that, and none gets more than double. So results move the shares, and starve nobody. The range
+//! is narrow because new features are only a rough guide to bugs.
 
 use super::specialists::SPECIALISTS;
 use crate::profile::GuidedRules;
@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 /// The factor, in percent, by which yield can scale a base share.
 const FACTOR_MIN_PERCENT: u32 = 50;
 const FACTOR_MAX_PERCENT: u32 = 200;
-/// Once a specialist has used so many events, its record is halved, so that old results fade.
+/// Once a specialist has used this many events, its record is halved, so that old results fade.
 const RECENT_EVENTS: u64 = 4_000_000;
-/// A factor is moved a quarter of the way to what the yields say, once in so many runs.
+/// A factor is moved a quarter of the way to what the yields say, once in this many runs.
 const RUNS_PER_UPDATE: u64 = 128;
 
 struct Account {
@@ -57,7 +57,7 @@ impl Shares {
         enabled.min_by_key(|(_, it)| it.weighted_cost).map(|(specialist, _)| specialist)
     }
 
-    /// Charges a specialist so many events.
+    /// Charges a specialist this many events.
     pub fn charge(&mut self, specialist: usize, events: u64) {
         let account = &mut self.accounts[specialist];
         account.weighted_cost += events * 10_000 / account.share().max(1);

@@ -1,7 +1,7 @@
 //! Decides which short plan to run next, and learns from what each run showed.
 //!
-//! Only plans and [`Strategy::shares`] outlive a process. All else that a strategy knows must be
-//! learnt again when a saved plan is adopted and run.
+//! Only plans and [`Strategy::shares`] are saved between processes. A strategy learns everything
+//! else again when it replays the saved plans.
 
 use super::feature_map::{FeatureMap, OVERHEAD};
 use super::features::{Extractor, Hit};
@@ -14,10 +14,11 @@ use crate::{Rng, System, Watcher};
 use reprise_plan::{Catalog, NodeId, Outcome, Plan, PlanError, Seed, Span};
 use std::collections::BTreeMap;
 
-/// So many runs are made before any is mutated, so that what is rare can be told from what is not.
+/// This many runs are made before any is mutated, so that what is rare can be told from what is
+/// not.
 const RUNS_BEFORE_MUTATIONS: u64 = 40;
-/// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns after
-/// this many runs, and ever fewer later.
+/// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
+/// after this many runs, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 200;
 /// Describing nodes is expensive, so only some runs compare counters, and none of the first do.
 const COUNTER_ORDER_PERCENT: u32 = 35;
@@ -99,8 +100,8 @@ impl Strategy {
         Ok((outcome, Observation(extractor.hits)))
     }
 
-    /// Learns from a run that passed. Returns the features that no earlier run had shown. The corpus
-    /// keeps a plan for the sake of these, so each must mean the same in every build.
+    /// Learns from a run that passed. Returns the features that no earlier run had shown. The
+    /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
     pub fn learn(&mut self, candidate: Candidate, seen: Observation, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
         let new = self.features.add(candidate.plan, seen.0, &mut self.rng);
@@ -118,7 +119,8 @@ impl Strategy {
         self.shares.factors()
     }
 
-    /// Starts from an earlier search's [`Strategy::shares`], whose names and values may be anything.
+    /// Starts from an earlier search's [`Strategy::shares`], whose names and values may be
+    /// anything.
     pub fn set_shares(&mut self, shares: &BTreeMap<String, u32>) {
         self.shares.set_factors(shares);
     }

@@ -1,4 +1,5 @@
-//! The commonest invariant of a replicated system: a question has one answer.
+//! A check for the most common invariant of a replicated system: all nodes give the same answer to
+//! a question, such as which entry is at an index.
 
 use crate::Inspector;
 use reprise_host::{NodeId, Span};
@@ -21,7 +22,7 @@ use std::fmt::Debug;
 /// type Leaders = Agreement<u64, NodeId>;
 ///
 /// fn observe(leaders: &mut Leaders, world: &dyn Inspector, seen: Observation) -> Result<(), Violation> {
-///     if let Observation::Announced { node, fact } = seen
+///     if let Observation::Emitted { node, event } = seen
 ///         && let Some(Leads { term }) = event.downcast_ref()
 ///     {
 ///         leaders.claim(world, node, *term, node)?;

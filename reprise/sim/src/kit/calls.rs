@@ -1,4 +1,4 @@
-//! Requests and replies, over connections that may break or fall silent.
+//! Requests and replies for simulated clients, with timeouts, over connections that may break.
 
 use crate::{ClientEvent, Clients};
 use reprise_host::{ConnId, NodeId, Span};
@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 const TIMEOUT: u64 = 1 << 63;
 
 /// The calls that clients have in flight, each on a connection of its own. A `Tag` is whatever the
-/// caller wants back when a call ends. Timers with tokens of 2<sup>63</sup> and over belong to this.
+/// caller wants back when a call ends. Timers with tokens of 2<sup>63</sup> and over belong to
+/// this.
 pub struct Calls<Tag, Reply> {
     timeout: Span,
     parse: fn(&[u8]) -> Option<Reply>,

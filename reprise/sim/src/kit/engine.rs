@@ -25,8 +25,8 @@ pub trait Engine: Sized + 'static {
     /// Opens the engine, creating it or recovering it as needed.
     fn open(disk: Arc<dyn Disk>) -> Result<Self, Self::Error>;
 
-    /// Applies all of a batch or none of it. If `durable`, this batch and all before it must survive
-    /// a power cut once the call returns.
+    /// Applies all of a batch or none of it. If `durable`, this batch and all before it must
+    /// survive a power cut once the call returns.
     fn commit(&mut self, batch: &Batch, durable: bool) -> Result<(), Self::Error>;
 
     /// A key's value.

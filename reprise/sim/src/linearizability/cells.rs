@@ -1,4 +1,4 @@
-//! A model's state, which can be wound back.
+//! A model's state, with an undo log for backtracking.
 
 use crate::linearizability::Key;
 

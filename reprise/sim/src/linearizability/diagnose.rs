@@ -1,4 +1,5 @@
-//! Names the simplest mistake that would explain a dead end. This labels; it proves nothing.
+//! Names the simplest mistake that would explain a violation, such as a stale read or a lost write.
+//! The name is only a label, and plays no part in the proof.
 
 use crate::linearizability::history::Op;
 use crate::linearizability::order::{self, DeadEnd};

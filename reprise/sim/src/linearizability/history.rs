@@ -59,7 +59,7 @@ impl<M: Model> History<M> {
         History { model, ops: Vec::new(), returns: Vec::new(), now: 0 }
     }
 
-    /// Makes room for so many more operations, to save copying them as the history grows.
+    /// Makes room for this many more operations, to save copying them as the history grows.
     pub fn reserve(&mut self, operations: usize) {
         self.ops.reserve(operations);
         self.returns.reserve(operations);

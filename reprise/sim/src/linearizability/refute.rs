@@ -1,8 +1,8 @@
 //! Proofs of violation that need no search, one key at a time.
 //!
-//! An operation that finds a value got it from some write, its *source*. A write's *zone* lasts
-//! until the next write, and zones do not overlap. So three things are impossible: a value with
-//! no source that can still be reigning; two writes that both end the same zone; and two zones
+//! An operation that finds a value got it from some write, its *source*. A write's *zone* is the
+//! time until the next write, and zones do not overlap. So three things are impossible: a value
+//! with no source that can still be current; two writes that both end the same zone; and two zones
 //! each of which has an operation that precedes one of the other's (Gibbons and Korach, 1997).
 //! Where written values are unique this finds nearly every violation, at any concurrency.
 

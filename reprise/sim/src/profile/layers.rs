@@ -1,4 +1,4 @@
-//! Lays profiles over one another, field by field.
+//! Merges the defaults, the system's reference profile and the user's profile, field by field.
 
 use super::Rules;
 use crate::validate::one_of;

@@ -142,7 +142,8 @@ pub(crate) enum Signal {
     Probes,
     /// On one node, one marker or fault came straight after another.
     Sequences,
-    /// A node had a marker while so many others were ahead of it, by a number in its description.
+    /// A marker, combined with how many nodes were ahead of its node by some number in their
+    /// descriptions.
     #[serde(alias = "standings")]
     CounterOrder,
     /// A node with some roles handled a kind of message from a node with some roles.
@@ -150,7 +151,8 @@ pub(crate) enum Signal {
     /// A node reached some disk call with certain changes unsynced.
     #[serde(alias = "disks")]
     CrashPoints,
-    /// A write was acknowledged soon after a marker, when so many nodes had synced since it was sent.
+    /// A write was acknowledged soon after a marker, combined with how many nodes had synced since
+    /// the write was sent.
     Acknowledgements,
     /// A run came within some distance of breaking a rule.
     Margins,

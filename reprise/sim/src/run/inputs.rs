@@ -1,15 +1,17 @@
-//! Handing events to a process, or holding them while it cannot run.
+//! Delivers events to a process, or holds them while it is paused or blocked. Also hands directed
+//! operations to the clients.
 
 use super::Simulation;
-use crate::Observation;
 use crate::digest::hash_bytes;
 use crate::disk::sync_error;
-use crate::world::{Context, Due, Flow, Input, Power, QueuedEvent, Task};
+use crate::world::{Context, Due, Flow, Input, Power, QueuedEvent, Step, Task};
+use crate::{Arrival, ClientEvent, Directed, Observation};
 use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
 
 impl Simulation<'_, '_> {
-    /// Does what a machine does by itself, and passes the rest on to its process.
+    /// Handles the inputs that a machine's kernel deals with, and passes the rest on to its
+    /// process.
     #[inline]
     pub(super) fn deliver_to_machine(
         &mut self,
@@ -226,7 +228,8 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// Runs a job as one event. The time that it spends waiting for the disk delays only its answer.
+    /// Runs a job as one event. The time that it spends waiting for the disk delays only its
+    /// answer.
     pub(super) fn run_job(&mut self, node: NodeId, id: u32) {
         self.world.counts.jobs += 1;
         let machine = self.world.machine(node);
@@ -252,7 +255,8 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// A process that was cut off has run on, so its state never existed.
+    /// The rest of a killed handler still ran, so the process's state is one that never really
+    /// existed.
     #[cold]
     fn describe_state(&mut self, node: NodeId) {
         let cut_off = self.world.machine(node).power != Power::Running && !self.world.stopped;
@@ -266,5 +270,36 @@ impl Simulation<'_, '_> {
             self.states[node.index()] = Some(state.clone());
             self.world.recorder.describe(|event| event.state = Some(state));
         }
+    }
+}
+
+impl Simulation<'_, '_> {
+    #[inline]
+    pub(super) fn watch_roles(&mut self, node: NodeId, has_restarted: bool) {
+        // Neither a fault nor directed load follows a change of role once the calm has begun.
+        let is_needed = self.world.roles.is_needed && self.world.now < self.world.calm_at;
+        if is_needed && self.world.machine(node).power == Power::Running {
+            let held = self.processes.roles(node, self.world.hooks.spec.roles);
+            self.world.note_roles(node, held, has_restarted);
+        }
+    }
+
+    pub(super) fn arrive_directed(&mut self, step: Step, cause: u64) {
+        let Some((directed, mut rng)) = self.world.take_step(step) else { return };
+        if self.world.hooks.spec.operations.is_empty() {
+            return;
+        }
+        let (label, node, key) = match directed {
+            Directed::Write { node, key } => ("directed_write", node, key),
+            Directed::Read { node, key } => ("directed_read", node, key),
+            Directed::ReadAll { node } => ("read_all", node, 0),
+        };
+        let client = rng.below(self.world.plan.workload.clients.into()) as u32;
+        let operation = self.arrivals.any_operation(&mut rng);
+        let content = rng.clone().next_u64() ^ (u64::from(key) << 8 | u64::from(node.0));
+        self.begin(Actor::Client(client), EventKind::Arrival, label, content, Some(cause));
+        self.world.counts.arrivals += 1;
+        let arrival = Arrival { client, operation, rng, directed: Some(directed) };
+        self.drive(ClientEvent::Arrival(arrival));
     }
 }

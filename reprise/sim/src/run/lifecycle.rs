@@ -1,4 +1,4 @@
-//! Processes starting and dying, and damage to their disks.
+//! Starts and kills processes, and damages their disks.
 
 use super::Simulation;
 use crate::disk::{Impact, PowerCut};
@@ -119,7 +119,7 @@ impl Simulation<'_, '_> {
         let restart = self.world.begin_effect(index, self.world.now);
         self.restart_at(node, restart);
 
-        // Checks hear of damage first, so that they never check a ruined disk as an intact one.
+        // Checks are told of damage first, so that they never treat a damaged disk as intact.
         if let Some(kind) = damage {
             self.record_damage(node, kind);
         }
@@ -256,7 +256,7 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// What the system would claim after this damage too.
+    /// What the system would claim to survive if this damage were added.
     fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
         let damage = Damage { node, kind, at: Span::micros(self.world.now) };
         (self.world.hooks.survives)(&[&self.world.damage[..], &[damage]].concat())

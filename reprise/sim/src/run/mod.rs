@@ -1,6 +1,6 @@
-//! The event loop, where the world meets the system.
+//! The event loop, which takes each event from the [`World`] and hands it to a node, the clients or
+//! the checks.
 
-mod directed;
 mod disk_trace;
 mod inputs;
 mod lifecycle;
@@ -226,7 +226,8 @@ impl Simulation<'_, '_> {
         self.world.sample_soon();
     }
 
-    /// Even an unreported violation ends the run here, since the clients may have dropped the event.
+    /// Even an unreported violation ends the run here, since the clients may have dropped the
+    /// event.
     #[inline]
     fn drive(&mut self, event: ClientEvent<'_>) {
         if let Err(violation) = self.checks.drive(&mut self.world, event) {
@@ -234,7 +235,7 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// Says whether the run goes on.
+    /// Returns whether the run goes on.
     #[inline]
     fn observe(&mut self, seen: Observation<'_>) -> bool {
         if let Err(violation) = self.world.reported(self.checks.observe(&self.world, seen)) {

@@ -1,4 +1,5 @@
-//! A [`System`] with its types erased, in two halves, since its checks watch while a node runs.
+//! A [`System`] behind trait objects, so that the event loop is not generic. It is split into the
+//! checks and the processes, because checks observe a node while its handler runs.
 
 use crate::{ClientEvent, Clients, Inspector, Observation, System};
 use reprise_host::{Host, Node, NodeId, Span};
@@ -37,7 +38,7 @@ impl<S: System> Checks for S {
 
 /// The nodes' processes.
 pub(super) trait Processes {
-    /// Says whether a process started.
+    /// Returns whether a process started.
     fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
     fn running(&mut self, node: NodeId) -> &mut dyn Node;
     fn kill(&mut self, node: NodeId);

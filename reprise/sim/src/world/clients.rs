@@ -1,4 +1,4 @@
-//! The world as clients see it.
+//! The implementation of [`Clients`].
 
 use super::connections::Direction;
 use super::tcp::{conn_of, socket_of};

@@ -1,4 +1,5 @@
-//! Connections between clients and nodes: ordered streams, which break but never lose a middle.
+//! Connections between clients and nodes. They are ordered byte streams, which can break but never
+//! skip bytes.
 
 use super::clients::LUCK_SLOTS;
 use super::{Due, Flow, Input, Power, World};
@@ -175,7 +176,7 @@ impl World<'_> {
         accepted
     }
 
-    /// Says whether the process is to be told of `flow`. For a backlog, fills `bytes` first.
+    /// Returns whether the process is to be told of `flow`. For a backlog, fills `bytes` first.
     #[inline]
     pub fn reaches_process(&mut self, conn: u32, flow: Flow, bytes: &mut Vec<u8>) -> Option<Flow> {
         let connection = self.connection(conn);

@@ -1,4 +1,4 @@
-//! Everything that can be scheduled.
+//! The kinds of event that can be scheduled.
 
 use crate::disk::SyncPoint;
 use reprise_host::{NodeId, SocketId, TimerId};
@@ -7,10 +7,11 @@ use reprise_host::{NodeId, SocketId, TimerId};
 #[derive(Clone, Copy)]
 pub(crate) enum Due {
     Luck(u64),
-    /// What a handler sent after it had waited for a pause or the disk leaves at that later time.
+    /// A message that a handler sent after waiting for a pause or the disk. It leaves when that
+    /// wait ends.
     Departure(NodeId, Outgoing),
 
-    /// A rollback remembers the disk that it will bring back.
+    /// A rollback saves a copy of the disk, which it will restore later.
     Remember {
         fault: usize,
     },
@@ -78,7 +79,8 @@ pub(crate) enum Due {
     },
 }
 
-/// What a process handles, and what is held for it while it cannot. `life` counts its deaths.
+/// An event for a process. It is held while the process cannot run. `life` counts the machine's
+/// restarts, and so identifies the process that it is meant for.
 #[derive(Clone, Copy)]
 pub(crate) enum Input {
     Message { from: NodeId, kind: u16, breaks: u32 },
@@ -111,7 +113,8 @@ pub(crate) enum Outgoing {
 }
 
 impl Due {
-    /// The rank among things due at the same moment. Those of one lane keep their order.
+    /// Orders events that are due at the same moment. Events of one lane keep the order in which
+    /// they were scheduled.
     #[inline]
     pub fn lane(&self) -> u32 {
         let (class, party) = match *self {

@@ -1,4 +1,4 @@
-//! Faults striking and lifting.
+//! Starts and ends faults.
 
 use super::targets::{Aim, mentions_role};
 use super::{Due, Input, NodeSet, Power, World};
@@ -12,8 +12,9 @@ use reprise_plan::{Action, Catalog, Effect, Fault, FaultEffect, FaultKind, Span}
 
 pub(crate) struct FaultState<'a> {
     pub fault: &'a Fault,
-    /// The key of its own draws. It leaves out time, target and strength, so that the shrinker can
-    /// change those and keep the rest; and a crash and a power loss land on the same call.
+    /// The key of the fault's random draws. It leaves out time, target and strength, so that the
+    /// shrinker can change those without changing the draws. A crash and a power loss share a key,
+    /// so both strike at the same call.
     key: u64,
     /// The numbers of its trigger's probe, its buggify site and its kind of message.
     pub(super) probe: Option<usize>,
@@ -22,7 +23,7 @@ pub(crate) struct FaultState<'a> {
 
     pub(super) prober: Option<NodeId>,
     pub(super) nodes: NodeSet,
-    /// The other end of the links that it afflicts.
+    /// The nodes at the other end of the links that it affects.
     pub(super) far_side: NodeSet,
     /// Those of `nodes` that it has already dealt with.
     pub(super) done: NodeSet,
@@ -140,12 +141,13 @@ impl World<'_> {
         self.faults[fault].rng_for(self.key(Purpose::Fault, aspect << 8 | u64::from(node.0)))
     }
 
-    /// When a fault that takes hold at `from` lets go.
+    /// When a fault that takes effect at `from` ends.
     pub fn fault_end(&self, fault: usize, from: u64) -> u64 {
         (from + self.faults[fault].fault.lasts.as_micros()).min(self.calm_at).max(from)
     }
 
-    /// A kill or a pause takes hold at `from`, perhaps long after its strike. Gives its true end.
+    /// Records that a kill or a pause takes effect at `from`, which may be long after the fault
+    /// fired. Returns when it ends.
     pub fn begin_effect(&mut self, fault: usize, from: u64) -> u64 {
         let end = self.fault_end(fault, from);
         self.faults[fault].until = self.faults[fault].until.max(end);
@@ -327,7 +329,7 @@ impl World<'_> {
         }
     }
 
-    /// Lets every fault that still waits for its moment lapse. Those with an end have ended.
+    /// Begins the calm: cancels every fault that is still waiting for a probe or a disk call.
     pub fn calm(&mut self) {
         self.sites.disarm();
         for node in self.nodes() {
@@ -342,7 +344,7 @@ impl World<'_> {
     }
 }
 
-/// Whether an action holds from its strike until a [`Due::Lift`].
+/// Whether an action stays in force from when it fires until a [`Due::Lift`].
 fn lasts_a_while(action: &Action) -> bool {
     use FaultKind::*;
     match action.kind() {

@@ -1,4 +1,4 @@
-//! The world as a running handler or job sees it.
+//! The implementation of [`Host`] and [`JobHost`] for a running handler or job.
 
 use super::connections::Direction;
 use super::machine::PendingJob;
@@ -68,7 +68,8 @@ impl<'c, 'a> Context<'c, 'a> {
         }
     }
 
-    /// Brings the world up to date with the process, and says whether that still lives.
+    /// Applies what the process has done since its last host call, and returns whether it is still
+    /// alive.
     #[inline]
     pub(super) fn settle(&mut self, boundary: Boundary) -> bool {
         let machine = &self.world.machines[self.node.index()];
@@ -87,7 +88,7 @@ impl<'c, 'a> Context<'c, 'a> {
         self.world.machines[self.node.index()].power == Power::Running
     }
 
-    /// Begins a host call, before which a fault may fall. Says whether the call has any effect.
+    /// Begins a host call, before which a fault may fall. Returns whether the call has any effect.
     #[inline]
     pub(super) fn step(&mut self) -> bool {
         self.settle(Boundary::Call)
@@ -98,7 +99,8 @@ impl<'c, 'a> Context<'c, 'a> {
         self.world.machines[self.node.index()].local_time
     }
 
-    /// Schedules a send for later if the handler has run ahead of the world, and says so.
+    /// If the handler has waited, and so is ahead of the world's time, schedules the send for that
+    /// later time and returns true.
     #[inline]
     fn postpone(&mut self, outgoing: Outgoing, digest: u64, bytes: &[u8]) -> bool {
         let (at, world) = (self.local_time(), &mut *self.world);

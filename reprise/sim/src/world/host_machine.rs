@@ -6,7 +6,7 @@ use reprise_host::{FileTree, Machine, NodeId, Party, SocketError, SocketId, Sock
 use std::sync::Arc;
 
 impl Context<'_, '_> {
-    /// Hashes and traces a socket call. Says whether the process lives to make it.
+    /// Hashes and traces a socket call. Returns whether the process lives to make it.
     fn socket_call(&mut self, tag: u8, socket: SocketId, verb: &str) -> bool {
         let alive = self.step() && self.world.is_open(socket);
         if alive {

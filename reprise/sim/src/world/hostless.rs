@@ -1,7 +1,8 @@
 //! Probes and buggify sites that are reached with no `Host` at hand, as deep inside a library.
 //!
-//! Such a site cannot reach the world. So a handler begins by leaving here the buggify faults that
-//! are in force, and what it hits is collected at its next host call, or at its end.
+//! Such a site has no access to the world. So before a handler runs, the world copies the buggify
+//! faults that are in force into a thread-local variable. The sites that were hit are collected
+//! from there at the handler's next host call, or at its end.
 
 use super::{Task, World};
 use crate::Rng;
@@ -14,7 +15,8 @@ use std::cell::RefCell;
 
 /// What one handler's sites need, and what they did.
 pub(super) struct Hostless {
-    /// For each buggify fault in force: its site's name's hash, its index, its chance and its generator.
+    /// For each buggify fault in force: its site's name's hash, its index, its chance and its
+    /// generator.
     in_force: Vec<(u64, usize, u32, Rng)>,
     /// Each site that was reached, and the fault that made it fire.
     reached: Vec<(&'static Site, Option<usize>)>,

@@ -1,4 +1,4 @@
-//! The world as checks see it.
+//! The implementation of [`Inspector`].
 
 use super::World;
 use crate::disk::{Drive, Mount};
@@ -97,7 +97,7 @@ impl Inspector for World<'_> {
     }
 
     fn disk_version(&self, node: NodeId) -> u64 {
-        // Each life has a mount of its own.
+        // Each process has a mount of its own, so its count starts from zero.
         let machine = &self.machines[node.index()];
         u64::from(machine.life) << 40 | machine.mount.uses()
     }

@@ -1,9 +1,10 @@
 //! A machine, and when its process is able to run.
 //!
-//! A handler runs in one go, but may wait inside for a pause or a sync. Its clock then runs
-//! *ahead* of the world's, and what it sends leaves at that later time. What it wrote or emitted
-//! cannot be taken back, so the process must not die before the world has caught up. A kill that
-//! the plan foretells cuts the handler short at the wait; any other is put off until the wait ends.
+//! The simulator runs a handler to completion, even if the handler waits for a pause or a sync on
+//! the way. The machine's local time is then *ahead* of the world's, and what the handler sends
+//! leaves at that later time. What it wrote or emitted cannot be undone, so the process must not
+//! die before the world has caught up. A kill at a time known from the plan cuts the handler short
+//! at the wait; any other kill is delayed until the wait ends.
 
 use super::timers::Timer;
 use super::triggers::Countdown;
@@ -22,9 +23,10 @@ use std::sync::Arc;
 pub(crate) enum Power {
     /// The process is alive, though perhaps paused.
     Running,
-    /// It has been cut off in the middle of something, and is about to be killed.
+    /// A fault has killed the process in the middle of a handler or job. The rest of that has no
+    /// effect.
     Dying,
-    /// There is no process, but the machine answers.
+    /// There is no process, but the machine has power, and refuses connections.
     Idle,
     Off,
 }
@@ -72,7 +74,8 @@ pub(crate) struct Machine {
     pub outputs: Vec<(u32, bool, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
     pub io_tasks_started: u32,
-    /// For the present process. Its calls are counted by its mount, and so many were by jobs.
+    /// The present process's disk work. Its mount counts all its disk calls, and `job_calls` is how
+    /// many of those were made by jobs.
     pub disk_work: DiskWork,
     pub job_calls: u32,
 

@@ -1,6 +1,7 @@
-//! Everything in a run except the system itself: machines, network, faults and what is due.
+//! The simulated world: everything in a run except the system itself. That is the machines, the
+//! network, the faults and the queue of future events.
 //!
-//! Nothing here is generic, so an edit to a system does not recompile its world.
+//! Nothing here is generic, so an edit to a system does not recompile this module.
 
 mod clients;
 mod connections;
@@ -60,7 +61,7 @@ pub(crate) struct World<'a> {
     pub recorder: recorder::Recorder<'a>,
     /// The node whose handler or job is running.
     pub running: Option<NodeId>,
-    /// When the watcher is next told how the nodes stand: [`NEVER`], unless it asked.
+    /// When the watcher next gets a sample of the nodes' states, or [`NEVER`] if it wants none.
     pub next_sample: u64,
     margins: std::cell::RefCell<Vec<(&'static str, u64)>>,
     pub roles: roles::RoleWatch,

@@ -1,8 +1,9 @@
-//! The entropy and clock readings that a handler gets if it reaches past its host.
+//! Supplies the entropy and clock readings for simulated OS calls.
 //!
-//! What a handler is offered is hashed, whether or not it looks. Its looking is hashed only if it
-//! draws entropy for something other than a hash map. A table that is built on first use, or a log
-//! line that reads the clock only when traced, must not make two runs differ.
+//! The values offered to a handler are hashed whether or not it uses them. Its use of them is
+//! hashed only if it draws entropy for something other than a hash map. Otherwise a table that is
+//! built on first use, or a log line that reads the clock only when traced, would make two runs
+//! differ.
 
 use super::World;
 use crate::clock::true_wall_time;

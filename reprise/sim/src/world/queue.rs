@@ -1,4 +1,4 @@
-//! What is going to happen, in order.
+//! The queue of future events, in order of time.
 
 use super::due::Due;
 use super::wheel::Wheel;
@@ -10,7 +10,7 @@ const POOLED_BYTES: usize = 16 << 10;
 const LANE_BITS: u32 = 20;
 const LATEST: u64 = u64::MAX >> LANE_BITS;
 
-/// Something due, with its payload.
+/// A scheduled event, with its payload.
 pub(crate) struct QueuedEvent {
     pub due: Due,
     /// The event that sent it.

@@ -18,7 +18,7 @@ pub(crate) struct Recorder<'a> {
     pub events: u64,
     /// The event being handled, if it is traced.
     pub traced: Option<Box<TraceEvent>>,
-    /// Present if the system's reaches for the real world are answered.
+    /// Present if the system's OS calls are simulated.
     pub os_calls: Option<Box<SimulatedOs>>,
 }
 

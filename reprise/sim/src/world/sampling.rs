@@ -1,4 +1,4 @@
-//! Telling a watcher how the nodes stand. Nothing here may feed the hash or the run.
+//! Samples the nodes' states for the guided search. Nothing here may affect the run or its hash.
 
 use super::{NEVER, Power, World};
 use crate::{Condition, Describe};
@@ -44,7 +44,7 @@ impl World<'_> {
             condition.down = machine.power != Power::Running;
             condition.stopped = machine.was_paused;
             condition.torn_write_kind = machine.mount.drive().files.torn_write_kind;
-            // A process that was cut off has run on, so its state never existed.
+            // The rest of a killed handler still ran, so that process's state never really existed.
             condition.roles = if condition.down { 0 } else { roles(node) };
         }
         for state in self.faults.iter().filter(|state| state.active) {

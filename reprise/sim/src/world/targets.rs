@@ -1,4 +1,4 @@
-//! Which nodes a fault strikes.
+//! Resolves a fault's [`Target`] to a set of nodes.
 
 use reprise_host::NodeId;
 use reprise_plan::{Fault, Target};
@@ -11,7 +11,7 @@ impl NodeSet {
         self.0 & 1 << node.0 != 0
     }
 
-    /// Says whether the node is new.
+    /// Returns whether the node is new.
     pub fn insert(&mut self, node: NodeId) -> bool {
         let new = !self.contains(node);
         self.0 |= 1 << node.0;
@@ -38,7 +38,7 @@ impl FromIterator<NodeId> for NodeSet {
     }
 }
 
-/// What the words of a target mean at one moment.
+/// The nodes that `all`, `prober` and each role stand for at one moment.
 pub(super) struct Aim<'a> {
     pub everyone: NodeSet,
     pub prober: Option<NodeId>,

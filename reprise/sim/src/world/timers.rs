@@ -40,9 +40,9 @@ impl World<'_> {
         self.enqueue_timer(node, id);
     }
 
-    /// Real timers fire late. Here one is late when it falls just before one of a scattering of
-    /// moments that luck alone decides, and then fires at that moment. That pulls periodic timers
-    /// into the same phase in two runs that differ only in when the node last started.
+    /// Real timers fire late. The simulator scatters random moments over time, and a timer that is
+    /// due just before one fires at that moment instead. So periodic timers fall into the same
+    /// phase in two runs that differ only in when the node last started, which helps shrinking.
     #[inline]
     fn with_slack(&self, node: NodeId, due: u64, after: u64) -> u64 {
         let within_cell = after.next_power_of_two() - 1;
@@ -61,7 +61,7 @@ impl World<'_> {
         }
     }
 
-    /// Takes a timer's entry from the queue, and says whether the timer is really due.
+    /// Takes a timer's entry from the queue, and returns whether the timer is really due.
     #[inline]
     pub fn timer_came_up(&mut self, node: NodeId, id: TimerId) -> bool {
         let now = self.now;

@@ -1,4 +1,7 @@
-//! Faults that fall between two calls of a running handler or job.
+//! Faults that strike in the middle of a handler or job, between two of its host or disk calls.
+//!
+//! Such a fault starts a [`Countdown`] of calls on its node, and takes effect when that reaches
+//! zero.
 
 use super::faults::kills_in_place;
 use super::targets::mentions_role;
@@ -20,7 +23,7 @@ pub(crate) struct Countdown {
     on_expiry: OnExpiry,
 }
 
-/// What a countdown does to the process that burns it down.
+/// What happens to the process when its countdown reaches zero.
 #[derive(Clone, Copy, PartialEq)]
 enum OnExpiry {
     Kills,
@@ -28,14 +31,14 @@ enum OnExpiry {
     Nothing,
 }
 
-/// Where a process stands when the world catches up with it.
+/// The point in a handler at which the world applies what the process has done so far.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Boundary {
     /// About to make a host call.
     Call,
     /// At the end of a handler or a probe, where a fault may fall but no call is counted.
     End,
-    /// In a call that only informs, where no fault falls.
+    /// In a call such as `log`, at which no fault can strike.
     None,
 }
 
@@ -48,7 +51,7 @@ impl World<'_> {
         }
     }
 
-    /// Lights the countdowns of the faults that waited for this probe.
+    /// Starts the countdowns of the faults that waited for this probe.
     #[cold]
     pub(super) fn trigger(&mut self, probe: usize, node: NodeId, task: Task) {
         for index in std::mem::take(&mut self.sites.probes[probe].waiting) {
@@ -81,7 +84,7 @@ impl World<'_> {
         waits
     }
 
-    /// Says whether a fault was still lying in wait.
+    /// Cancels a fault's countdown, and returns whether it had one.
     pub fn stop_waiting(&mut self, fault: usize, node: NodeId) -> bool {
         self.machine(node).countdowns.retain(|countdown| countdown.fault != fault);
         self.set_drive_deadline(node);
@@ -125,7 +128,8 @@ impl World<'_> {
         machine.mount.drive().instructions.calls_left = calls_left;
     }
 
-    /// Collects what the running process did to its disk, and sets off countdowns that have burnt down.
+    /// Collects what the running process did to its disk, and fires the faults whose countdowns
+    /// have reached zero.
     #[cold]
     pub(super) fn catch_up(&mut self, node: NodeId, task: Task, boundary: Boundary) {
         let machine = self.machine(node);

@@ -45,7 +45,7 @@ struct Player {
 }
 
 impl Player {
-    /// Answers whether the step is done.
+    /// Returns whether the step is done.
     fn try_step(&mut self, clients: &mut dyn Clients) -> bool {
         match &self.steps[self.next] {
             Step::Connect(node) => {

@@ -13,8 +13,8 @@ fn specialists() -> Vec<String> {
     error.problem.split_once("one of: ").unwrap().1.split(", ").map(String::from).collect()
 }
 
-/// At its fifth tick it replaces a file, and syncs the new name before the contents. So only a power
-/// loss between those two syncs can leave the file empty.
+/// At its fifth tick it replaces a file, and syncs the new name before the contents. So only a
+/// power loss between those two syncs can leave the file empty.
 struct SyncsTooEarly {
     me: NodeId,
     ticks: u64,

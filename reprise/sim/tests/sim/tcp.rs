@@ -187,7 +187,8 @@ fn only_probes_for_keepalive_or_for_room_tell_a_silent_end_that_its_peer_lost_po
     assert!(tell::<Counter>(&plan(json!([fault]))).said(0, "closed").is_empty());
 }
 
-/// Every node streams a pattern to the next, faster than that one reads it, and checks what it gets.
+/// Every node streams a pattern to the next, faster than that one reads it, and checks what it
+/// gets.
 #[derive(Default)]
 struct Ring {
     next: u8,

@@ -5,11 +5,11 @@ mod local;
 use super::access::{Denied, Rights, Secrets};
 use super::admission::Eviction;
 use super::lanes::{Batch, Path};
+use super::metrics;
 use super::metrics::Metrics;
 use super::request::{BadRequest, Local, Request, interpret};
 use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
 use super::scans::{self, Cursors};
-use super::scrape;
 use super::stop::Stop;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
@@ -18,7 +18,7 @@ use crate::{Command, ReadMode, Reply, Settings};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 
-/// Before it has logged in, a client may send so many commands, and leave so much unfinished.
+/// Before it has logged in, a client may send this many commands, and leave this much unfinished.
 const ANONYMOUS_COMMANDS_MAX: u64 = 16;
 const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 
@@ -26,7 +26,8 @@ const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
 /// is generous because some clients send a whole pipeline before they read any of it.
 const UNREAD_BYTES_MAX: usize = 16 << 20;
 
-/// So many of the longest values come to half a megabyte, which keeps an entry's replies under one.
+/// This many of the longest values come to half a megabyte, which keeps an entry's replies under
+/// one.
 const LOGGED_READ_KEYS_MAX: usize = 8;
 
 /// A drained buffer that grew beyond this gives its memory back.
@@ -56,12 +57,12 @@ pub(super) struct Connection {
     reading: bool,
     /// Its next commands wait until it has read more of its replies.
     pub(super) has_unread_replies: bool,
-    /// Whether the last that it was told was long.
+    /// Whether its last reply was long.
     pub(super) heard_long_answer: bool,
     transaction: Option<Transaction>,
-    /// The tick since which it has owed a login, or the rest of a request.
+    /// Since when the node has been waiting for its login, or for the rest of a request.
     idle_since: Option<Instant>,
-    /// It is to be sent away, once the batch in flight is answered.
+    /// It will be disconnected once the batch in flight is answered.
     eviction: Option<Eviction>,
     /// Set once the connection should be closed.
     pub(super) finished: bool,
@@ -194,8 +195,8 @@ impl Connection {
                     break;
                 }
             };
-            if self.commands_taken == 0 && scrape::is_http(&words) {
-                let response = scrape::respond(io, rest, context);
+            if self.commands_taken == 0 && metrics::is_http(&words) {
+                let response = metrics::respond(io, rest, context);
                 self.finished = response.map(|response| output.extend(response)).is_some();
                 break;
             }

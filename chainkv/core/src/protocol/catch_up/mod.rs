@@ -1,7 +1,9 @@
-//! Catching up: a node outside the chain copies any log that is ahead of its own. If that log has been
-//! trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` is the other side of both.
+//! Catching up: a node outside the chain copies from any peer whose log is ahead of its own. If
+//! that log has been trimmed, it first copies a snapshot (`snapshot.rs`). `sender.rs` is the
+//! sending side of both.
 //!
-//! The node may be the last intact replica, so it drops only entries that the other log contradicts.
+//! The node may be the last intact replica, so it drops only entries that the other log
+//! contradicts.
 
 mod sender;
 mod snapshot;
@@ -20,9 +22,10 @@ use snapshot::SnapshotReceiver;
 /// Which log a non-member needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The best that it hears of.
+    /// The most advanced log that it has heard of.
     Best,
-    /// One that a chain change is waiting for, from this node, unless it is still choosing or has it.
+    /// The log that a chain change needs this node to have, and the peer that holds it, if a copy
+    /// is needed now.
     Awaited(Option<NodeId>),
 }
 
@@ -75,7 +78,7 @@ impl CatchUp {
     /// Whether this node would need only a moment to join a chain.
     pub(super) fn is_caught_up(&self, store: &Store, health: &Health, now: Instant) -> bool {
         let best = health.peers.heard(now).map(|(_, peer)| peer.last_position).max();
-        // It must still count once it has been invited, the proposer has synced, and it has too.
+        // The node must still count as caught up after the proposer's sync and its own.
         let lasts = CAUGHT_UP_FOR + health.syncs.latency(now) * 4;
         let was_caught_up = self.caught_up_at.is_some_and(|at| now.since(at) < lasts);
         !self.is_copying_snapshot()
@@ -174,8 +177,8 @@ impl CatchUp {
         }
     }
 
-    /// Answers whether that moved the copy on. A mere answer does not: the source may have lost the
-    /// log for which it was chosen.
+    /// Returns whether the copy made progress. An answer alone is not progress, since the source
+    /// may have lost the log for which it was chosen.
     pub(super) fn on_fetched(
         &mut self,
         io: &mut Io<'_>,
@@ -205,7 +208,8 @@ impl CatchUp {
             sometimes!(io.host, "copy.chunk_does_not_fit");
             0
         };
-        // A repeated chunk must not lead to a request, or each repeat starts a stream of its own.
+        // A duplicate chunk must not cause a request, or each duplicate would start its own stream
+        // of requests.
         let is_news = matched > core::mem::replace(&mut source.matched, matched);
         if store.log.last() < last_position {
             self.wants_more |= is_news && !buggify!(io.host, "copy.slowly");
@@ -247,7 +251,7 @@ impl CatchUp {
         self.wake();
     }
 
-    /// Answers whether that moved the copy on.
+    /// Returns whether that moved the copy on.
     pub(super) fn on_snapshot_chunk(
         &mut self,
         io: &mut Io<'_>,
@@ -268,7 +272,8 @@ impl CatchUp {
     }
 }
 
-/// No chain serves while a node is awaited, so it does not wait for its checkpoint if it can help it.
+/// No chain serves while a node is awaited, so it does not wait for its checkpoint if it can help
+/// it.
 fn can_take_more(store: &Store, need: Need) -> bool {
     let has_room = || !store.is_congested() || (need != Need::Best && store.can_hold_unapplied());
     store.log.is_settled() && has_room()

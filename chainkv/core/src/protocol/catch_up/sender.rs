@@ -1,5 +1,5 @@
-//! The other side of catching up: serving the log, or a snapshot, to whoever asks. Each request says
-//! all that its answer depends on, so a peer can change senders at any time.
+//! The other side of catching up: serving the log, or a snapshot, to whoever asks. Each request
+//! says all that its answer depends on, so a peer can change senders at any time.
 
 use crate::chain::NodeSet;
 use crate::io::Io;
@@ -13,8 +13,8 @@ use reprise_host::{NodeId, always, buggify, sometimes};
 pub(in crate::protocol) struct Sender {
     /// The peers for which an IO task is reading.
     reading_for: NodeSet,
-    /// For each peer that is being rebuilt, the index after which it needs the log. This lasts while
-    /// the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
+    /// For each peer that is being rebuilt, the index after which it needs the log. This lasts
+    /// while the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
     pins: [Option<u64>; NODES],
 }
 
@@ -107,7 +107,8 @@ impl Sender {
         !is_busy
     }
 
-    /// The answer is as of the request. To the peer, it has merely been long on its way.
+    /// The answer reflects the state at the time of the request, which to the peer is just a
+    /// delayed message.
     pub(in crate::protocol) fn read(&mut self, io: &mut Io<'_>, peer: NodeId, answer: Message) {
         self.reading_for.remove(peer);
         io.send(peer, answer);

@@ -58,7 +58,7 @@ impl SnapshotReceiver {
         self.wanted(store).map(|cursor| Message::SnapshotFetch { after: cursor.clone() })
     }
 
-    /// Answers whether the chunk was the next.
+    /// Returns whether the chunk was the next.
     pub(super) fn add(
         &mut self,
         io: &mut Io<'_>,
@@ -106,7 +106,7 @@ impl SnapshotReceiver {
         }
     }
 
-    /// Starts to write what has been gathered. Answers whether that made room for more.
+    /// Starts to write what has been gathered. Returns whether that made room for more.
     pub(super) fn write(&mut self, io: &mut Io<'_>, store: &Store) -> bool {
         let Some(file) = self.file.take_if(|_| self.gathered.is_some()) else { return false };
         file.write(io.host, &store.config, self.gathered.take().expect("checked above"));
@@ -127,7 +127,7 @@ impl SnapshotReceiver {
         self.file = Some(file);
     }
 
-    /// Installs the snapshot if it is complete. Answers whether the copy is over.
+    /// Installs the snapshot if it is complete. Returns whether the copy is over.
     pub(super) fn finish(&mut self, io: &mut Io<'_>, store: &mut Store) -> bool {
         let cursor = self.file.as_ref().map(Incoming::cursor).filter(|it| it.is_complete());
         let Some(position) = cursor.map(|cursor| cursor.newest) else { return false };

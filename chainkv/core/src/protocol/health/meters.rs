@@ -50,9 +50,9 @@ impl SyncMeter {
     }
 }
 
-/// Times the rounds of lookups that come before entries are applied, to the nearest tick. Every member
-/// looks up the same keys, so the times can be compared. Syncs alone would miss a disk whose reads
-/// are throttled: it holds up the chain, and so has little to sync.
+/// Times the rounds of lookups that come before entries are applied, to the nearest tick. Every
+/// member looks up the same keys, so the times can be compared. Syncs alone would miss a disk whose
+/// reads are throttled: it holds up the chain, and so has little to sync.
 #[derive(Default)]
 pub(super) struct LookupMeter {
     round: Option<u64>,

@@ -1,9 +1,10 @@
-//! Checks nodes and chains, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`]
-//! comes out. Any verdict is safe. A good one keeps the chain serving.
+//! Failure detection, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`] on
+//! the chain comes out. A wrong verdict costs availability, but never safety.
 //!
-//! A new chain helps only if it can leave the trouble behind. So "slow" is always relative: a node
-//! compares its [`Delays`] with the third best of the five, which even the best chain must put up
-//! with. When all nodes are slow or overloaded, none stands out, and the chain stays as it is.
+//! A new chain helps only if it can leave out the cause. So "slow" is always relative: a node
+//! compares its [`Delays`] with the third best of the five, which even the best chain of three
+//! would have. When all nodes are slow or overloaded, none stands out, and the chain stays as it
+//! is.
 
 mod meters;
 mod peers;
@@ -24,7 +25,7 @@ const TIMES_USUAL: u64 = 4;
 /// file is really two.
 const SYNCS_PER_ANSWER: u64 = 4;
 
-/// What a member makes of its chain.
+/// A member's assessment of its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     Healthy,
@@ -213,7 +214,7 @@ impl Health {
         others.chain([(self.me, self.delays(now))])
     }
 
-    /// This node's own.
+    /// This node's own delays.
     pub(super) fn delays(&self, now: Instant) -> Delays {
         let ms = |span: Span| (span.as_micros() / 1_000).try_into().unwrap_or(u32::MAX);
         Delays {
@@ -239,13 +240,15 @@ impl Health {
         self.score > Span::ZERO || self.slowness_now(now).is_some()
     }
 
-    /// Whether an idle disk should be made to sync, since a judgement depends on how long that takes.
+    /// Whether an idle disk should be made to sync, since a judgement depends on how long that
+    /// takes.
     pub(super) fn wants_sync(&self, now: Instant) -> bool {
         let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
         let floor = Span::millis(self.settings.slow_ms);
         let stands_out = |took| took > floor && took > self.sync_max(now);
         let is_being_assessed = self.score > Span::ZERO && self.slow.is_none();
-        // Waits grow with the latest sync, so a long one must not speak for a disk that has recovered.
+        // Timeouts grow with the latest sync time, so an old slow sync must be replaced by a new
+        // measurement.
         let is_in_doubt = self.score > Span::ZERO
             || self.syncs.latency(now) > TICK
             || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)));

@@ -1,5 +1,5 @@
-//! What heartbeats say about the other nodes. It steers liveness only, but for
-//! [`Peers::tail_has_left`], which rests on what was said and not on when.
+//! What heartbeats say about the other nodes. Only [`Peers::tail_has_left`] matters for safety, and
+//! it depends on what a heartbeat said, not on when it came.
 
 use crate::chain::all_nodes;
 use crate::{Chain, NODES, Status};

@@ -1,4 +1,5 @@
-//! A node's side of someone's chain change: it seals, reports, and confirms.
+//! A node's part in a chain change that another node, or itself, has proposed: it promises to leave
+//! earlier epochs (the *seal*), reports its log, and confirms.
 
 use crate::io::{Io, info};
 use crate::protocol::Protocol;
@@ -6,7 +7,7 @@ use crate::protocol::replication::Membership;
 use crate::{Chain, Epoch, Member, Message, Position};
 use reprise_host::{NodeId, buggify, sometimes};
 
-/// What a node owes the proposer of the epoch that it has promised.
+/// The reply that a node has yet to send to the proposer of the epoch that it has promised.
 pub(super) enum PendingReply {
     /// Its status, once the promise and every pending append are durable.
     Report { proposer: NodeId },
@@ -26,7 +27,8 @@ impl Protocol {
             info!(io.host, "left chain {} of {:?} for {epoch:?}", member.chain, member.chain.epoch);
             self.health.left();
             if self.health.is_suspect(io.host.now()) {
-                // It may not report in time, but the others need wait neither for it nor for its lease.
+                // It may not report in time, but the others need wait neither for it nor for its
+                // lease.
                 self.heartbeat(io);
             }
         }

@@ -1,5 +1,5 @@
-//! Changing the chain. This file decides when to propose a new one, from what `health` finds. Any
-//! answer is safe; a good one keeps the chain serving.
+//! Chain changes. This file decides when to propose a new chain, from what `health` finds. That
+//! decision affects availability, but never safety.
 
 mod acceptor;
 mod proposer;
@@ -21,7 +21,7 @@ use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 /// This node's part in a chain change, its own or another's.
 #[derive(Default)]
 pub(super) struct Reconfiguration {
-    /// What it still owes the proposer of the epoch that it has promised.
+    /// The reply that it has yet to send to the proposer of the epoch that it has promised.
     pending_reply: Option<PendingReply>,
     proposal: Option<Proposal>,
     /// Whether the proposer's timer is running down a backoff.
@@ -65,7 +65,7 @@ impl Reconfiguration {
     }
 }
 
-/// An operator's order to take these processes for a quorum.
+/// An operator's order to treat these processes as a quorum.
 struct Force {
     boots: Vec<BootId>,
     until: Instant,
@@ -203,7 +203,8 @@ impl Protocol {
             None => Reason::NoChain,
         };
         let has_rival = self.health.peers.heard(now).any(|(_, peer)| peer.proposing);
-        // The proposer becomes the head, so a slow node leaves proposing to others if they can do it.
+        // The proposer becomes the head, so a slow node leaves proposing to others if they can do
+        // it.
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
         let is_fit = !yields && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))

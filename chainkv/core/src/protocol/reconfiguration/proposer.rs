@@ -1,7 +1,9 @@
-//! Forming a chain: SEAL, freeze a quorum, fetch its best log, CONFIRM, wait out the lease, START.
+//! Forms a new chain: send SEAL, fix ("freeze") a quorum of those that answer, fetch the quorum's
+//! most advanced log, send CONFIRM, wait until any old lease has expired, and append START.
 //!
-//! Three voters overlap every earlier chain in a process that remembers it, and five nodes include
-//! the intact replica. Either way, the quorum's most advanced log holds all that was committed.
+//! A quorum is three voters, or all five nodes. Three voters include a running process from every
+//! earlier chain, and five nodes include the intact replica. Either way, the quorum's most advanced
+//! log holds everything that was committed.
 
 use super::Reason;
 use super::selection::{Report, keep_tail, member, select_members};
@@ -200,7 +202,8 @@ impl Protocol {
         self.catch_up.wake();
     }
 
-    /// Any log that ranks with the quorum's best will do, since it too holds all that committed.
+    /// Any log that is as advanced as the quorum's best will do, since it too holds all that was
+    /// committed.
     fn pick_chain(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(proposal) = &mut self.reconfiguration.proposal else { return };
         let Phase::Fetching { frozen_at, best, .. } = proposal.phase else { return };

@@ -63,8 +63,8 @@ fn largest_linked(nodes: &[&Report]) -> NodeSet {
     set(best.expect("the empty set is whole")).map(|&(node, _)| node).collect()
 }
 
-/// Gives the tail's place to whichever process was nearest to it in the `last` chain. A newcomer
-/// has cold caches and checkpoints to make up, and reads would come on top of that.
+/// Makes the tail whichever process was nearest to the tail in the `last` chain. A new member has
+/// cold caches and checkpoints to write, so it should not serve reads as well.
 pub(super) fn keep_tail(members: &mut [Member], last: &Chain) {
     let followers = &mut members[1..];
     let place = |old: &Member| followers.iter().position(|member| member == old);

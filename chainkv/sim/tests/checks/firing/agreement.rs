@@ -10,8 +10,8 @@ use serde_json::json;
 #[test]
 fn agreement_catches_replicas_that_reply_differently() {
     #[derive(Default)]
-    struct Differs(u64);
-    impl InjectedBug for Differs {
+    struct RepliesDiffer(u64);
+    impl InjectedBug for RepliesDiffer {
         fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
             self.0 = u64::from(me == NodeId(3));
         }
@@ -23,25 +23,21 @@ fn agreement_catches_replicas_that_reply_differently() {
             Some(event)
         }
     }
-    fires::<Differs>(&quiet(), "agreement", "replies differ");
+    fires::<RepliesDiffer>(&quiet(), "agreement", "replies differ");
 }
 
 #[test]
 fn agreement_catches_a_snapshot_with_a_key_that_no_client_reads() {
-    #[derive(Default)]
-    struct AddsKey;
-    impl InjectedBug for AddsKey {
-        fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::SnapshotChunk {
-                chunk: chainkv_core::Chunk { changes, summary: Some(_), .. },
-                ..
-            } = &mut message
-            {
-                changes.push(("stowaway".into(), Some("1".into())));
-            }
-            Some(message)
+    edits_sent!(AddsKey, |mut message| {
+        if let Message::SnapshotChunk {
+            chunk: chainkv_core::Chunk { changes, summary: Some(_), .. },
+            ..
+        } = &mut message
+        {
+            changes.push(("stowaway".into(), Some("1".into())));
         }
-    }
+        Some(message)
+    });
     let mut plan =
         plan(json!([{ "at": "15s", "lasts": "1s", "target": { "nodes": [4] }, "do": "wipe" }]));
     let small = [("checkpoint_bytes", 2_048), ("segment_bytes", 2_048), ("log_retain_bytes", 0)];

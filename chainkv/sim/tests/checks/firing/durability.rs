@@ -64,8 +64,8 @@ fn durability_catches_a_recovery_that_cuts_off_good_entries() {
 #[test]
 fn durability_catches_by_real_recovery_what_following_the_log_cannot() {
     #[derive(Default)]
-    struct Scribbles;
-    impl InjectedBug for Scribbles {
+    struct CorruptsLog;
+    impl InjectedBug for CorruptsLog {
         fn sync(&mut self, _: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
             if file.size().unwrap() > 2_000 {
                 file.write(20, b"scribble").unwrap();
@@ -73,5 +73,5 @@ fn durability_catches_by_real_recovery_what_following_the_log_cannot() {
             file.clone()
         }
     }
-    fires::<Scribbles>(&quiet(), "durability", "intact disk cannot be recovered");
+    fires::<CorruptsLog>(&quiet(), "durability", "intact disk cannot be recovered");
 }

@@ -1,7 +1,7 @@
 //! Injected bugs that `efficiency` must catch.
 
 use super::{absence, fires, quiet, restarts, unloaded};
-use crate::injected_bug::{InjectedBug, encoded};
+use crate::injected_bug::{Inbox, InjectedBug, encoded};
 use crate::plan;
 use chainkv_core::{Message, Status};
 use reprise::plan::Plan;
@@ -18,14 +18,9 @@ fn idle() -> Plan {
 #[test]
 fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
     #[derive(Default)]
-    struct Dawdles(Vec<(NodeId, Message)>);
-    impl InjectedBug for Dawdles {
-        fn receive(
-            &mut self,
-            _: &mut dyn Host,
-            from: NodeId,
-            message: Message,
-        ) -> Vec<(NodeId, Message)> {
+    struct DelaysAppends(Vec<(NodeId, Message)>);
+    impl InjectedBug for DelaysAppends {
+        fn receive(&mut self, _: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
             match message {
                 Message::Append { .. } => {
                     self.0.push((from, message));
@@ -36,14 +31,14 @@ fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
             }
         }
     }
-    fires::<Dawdles>(&idle(), "efficiency", "every write is slow");
+    fires::<DelaysAppends>(&idle(), "efficiency", "every write is slow");
 }
 
 #[test]
 fn efficiency_catches_a_chain_that_never_settles() {
     // Every few heartbeats, it seems to have restarted.
-    says!(|status, nth| status.boot.0 ^= u64::from(nth % 5 == 0));
-    fires::<Says>(&idle(), "efficiency", "a healthy chain keeps changing");
+    edits_heartbeats!(|status, nth| status.boot.0 ^= u64::from(nth % 5 == 0));
+    fires::<EditsHeartbeats>(&idle(), "efficiency", "a healthy chain keeps changing");
 }
 
 #[test]
@@ -64,11 +59,11 @@ fn efficiency_catches_reads_that_depend_on_retrying() {
 fn efficiency_catches_sound_members_that_are_left_out() {
     /// While node 4 is away, node 2 neither proposes nor reports.
     #[derive(Default)]
-    struct Shy {
+    struct IgnoresChainChanges {
         is_two: bool,
         hears_four: bool,
     }
-    impl InjectedBug for Shy {
+    impl InjectedBug for IgnoresChainChanges {
         fn before_boot(&mut self, me: NodeId, _: &dyn Disk) {
             self.is_two = me == NodeId(2);
         }
@@ -81,16 +76,16 @@ fn efficiency_catches_sound_members_that_are_left_out() {
             (!self.is_two || self.hears_four || !is_change).then_some(message)
         }
     }
-    fires::<Shy>(&restarts(), "efficiency", "sound members are left out");
+    fires::<IgnoresChainChanges>(&restarts(), "efficiency", "sound members are left out");
 }
 
 #[test]
 fn efficiency_catches_a_chain_that_changes_under_load() {
     // Now and then in its first twenty seconds, it seems to have restarted.
-    says!(|status, nth| status.boot.0 ^= u64::from(nth < 40 && nth % 5 == 4));
-    fires::<Says>(&quiet(), "efficiency", "the chain changes with no fault");
+    edits_heartbeats!(|status, nth| status.boot.0 ^= u64::from(nth < 40 && nth % 5 == 4));
+    fires::<EditsHeartbeats>(&quiet(), "efficiency", "the chain changes with no fault");
     let pause = json!([{ "at": "0s", "lasts": "1ms", "target": "all", "do": "pause" }]);
-    fires::<Says>(&plan(pause), "efficiency", "the chain changes for no reason");
+    fires::<EditsHeartbeats>(&plan(pause), "efficiency", "the chain changes for no reason");
 }
 
 #[test]
@@ -108,19 +103,14 @@ fn efficiency_catches_a_storm() {
 #[test]
 fn efficiency_catches_a_handler_that_uses_the_disk() {
     #[derive(Default)]
-    struct Lists;
-    impl InjectedBug for Lists {
-        fn receive(
-            &mut self,
-            host: &mut dyn Host,
-            from: NodeId,
-            message: Message,
-        ) -> Vec<(NodeId, Message)> {
+    struct BlocksOnDisk;
+    impl InjectedBug for BlocksOnDisk {
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
             if let Message::Append { .. } = message {
                 drop(host.disk().list());
             }
             vec![(from, message)]
         }
     }
-    fires::<Lists>(&quiet(), "efficiency", "a handler waits for the disk");
+    fires::<BlocksOnDisk>(&quiet(), "efficiency", "a handler waits for the disk");
 }

@@ -1,7 +1,7 @@
 //! Injected bugs that `lease` must catch.
 
 use super::{fires, quiet};
-use crate::injected_bug::InjectedBug;
+use crate::injected_bug::{Inbox, InjectedBug};
 use crate::plan;
 use chainkv_core::{CheckEvent, Message};
 use reprise::{Host, NodeId};
@@ -12,12 +12,7 @@ fn lease_catches_a_tail_that_ignores_skew() {
     #[derive(Default)]
     struct TrustsClocks;
     impl InjectedBug for TrustsClocks {
-        fn receive(
-            &mut self,
-            host: &mut dyn Host,
-            from: NodeId,
-            mut message: Message,
-        ) -> Vec<(NodeId, Message)> {
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
             if let Message::Renewed { wall, .. } = &mut message {
                 *wall = host.wall_time();
             }
@@ -51,8 +46,8 @@ fn lease_catches_a_lease_that_lasts_too_long() {
 fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
     /// Its clock leaps when a chain of four is confirmed, so it does not wait.
     #[derive(Default)]
-    struct Impatient(u64);
-    impl InjectedBug for Impatient {
+    struct SkipsLeaseWait(u64);
+    impl InjectedBug for SkipsLeaseWait {
         fn send(&mut self, message: Message) -> Option<Message> {
             if matches!(&message, Message::Confirm { chain, .. } if chain.members.len() < 5) {
                 self.0 = 50;
@@ -75,22 +70,17 @@ fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
         lose("heartbeat", all, tail),
         lose("seal", all, tail),
     ]));
-    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
+    fires::<SkipsLeaseWait>(&plan, "lease", "lease outlived its chain");
     plan.workload.only_during = Some(Vec::new());
-    fires::<Impatient>(&plan, "lease", "lease outlived its chain");
+    fires::<SkipsLeaseWait>(&plan, "lease", "lease outlived its chain");
 }
 
 #[test]
 fn lease_catches_a_round_that_one_answer_completes() {
     #[derive(Default)]
-    struct OneForAll;
-    impl InjectedBug for OneForAll {
-        fn receive(
-            &mut self,
-            _: &mut dyn Host,
-            from: NodeId,
-            message: Message,
-        ) -> Vec<(NodeId, Message)> {
+    struct CountsOneAnswerForAll;
+    impl InjectedBug for CountsOneAnswerForAll {
+        fn receive(&mut self, _: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
             match message {
                 Message::Renewed { .. } => {
                     (0..5).map(|node| (NodeId(node), message.clone())).collect()
@@ -99,14 +89,14 @@ fn lease_catches_a_round_that_one_answer_completes() {
             }
         }
     }
-    fires::<OneForAll>(&quiet(), "lease", "lease granted from an incomplete round");
+    fires::<CountsOneAnswerForAll>(&quiet(), "lease", "lease granted from an incomplete round");
 }
 
 #[test]
 fn lease_catches_a_lease_read_that_passes_for_clock_free() {
     #[derive(Default)]
-    struct Pretends;
-    impl InjectedBug for Pretends {
+    struct HidesLeaseReads;
+    impl InjectedBug for HidesLeaseReads {
         fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
             Some(match event {
                 CheckEvent::ReadServed { read, .. } => {
@@ -116,5 +106,5 @@ fn lease_catches_a_lease_read_that_passes_for_clock_free() {
             })
         }
     }
-    fires::<Pretends>(&quiet(), "lease", "clock-free read without a fresh round");
+    fires::<HidesLeaseReads>(&quiet(), "lease", "clock-free read without a fresh round");
 }

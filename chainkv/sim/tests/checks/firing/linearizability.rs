@@ -1,7 +1,7 @@
 //! Injected bugs that `linearizability` must catch.
 
 use super::{fires, quiet};
-use crate::injected_bug::InjectedBug;
+use crate::injected_bug::{Inbox, InjectedBug};
 use chainkv_core::{Message, ReadId};
 use reprise::{Host, NodeId};
 use std::collections::BTreeMap;
@@ -21,12 +21,7 @@ impl InjectedBug for CachesReads {
         Some(message)
     }
 
-    fn receive(
-        &mut self,
-        _: &mut dyn Host,
-        from: NodeId,
-        mut message: Message,
-    ) -> Vec<(NodeId, Message)> {
+    fn receive(&mut self, _: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
         if let Message::ReadDone { read, replies, .. } = &mut message {
             let first = self.answers.entry(self.asked[read].clone()).or_insert(replies.clone());
             if read.number % 10 == 0 {
@@ -45,16 +40,12 @@ fn linearizability_catches_a_cached_read() {
 
 #[test]
 fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
-    #[derive(Default)]
-    struct Denies;
-    impl InjectedBug for Denies {
-        fn reply(&mut self, bytes: &mut Vec<u8>) {
-            if bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
-                *bytes = b"-UNAVAILABLE\r\n".into();
-            }
+    edits_replies!(RefusesAppliedWrites, |bytes| {
+        if bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
+            *bytes = b"-UNAVAILABLE\r\n".into();
         }
-    }
-    fires::<Denies>(&quiet(), "linearizability", "refused write took effect");
+    });
+    fires::<RefusesAppliedWrites>(&quiet(), "linearizability", "refused write took effect");
 }
 
 #[test]

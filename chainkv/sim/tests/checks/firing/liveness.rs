@@ -15,13 +15,9 @@ fn crash_of(role: &str) -> Plan {
 
 #[test]
 fn liveness_catches_a_node_that_never_catches_up() {
-    #[derive(Default)]
-    struct NeverFetches;
-    impl InjectedBug for NeverFetches {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message).filter(|message| !matches!(message, Message::Fetch { .. }))
-        }
-    }
+    edits_sent!(NeverFetches, |message| {
+        Some(message).filter(|message| !matches!(message, Message::Fetch { .. }))
+    });
     let mut plan = crash_of("tail");
     plan.settings.insert("join_lag_entries".into(), 0);
     fires::<NeverFetches>(&plan, "liveness", "a node never rejoins the chain");
@@ -34,45 +30,33 @@ fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not()
     let steady = run::<chainkv_sim::ChainKv>(&plan);
     assert!(steady.simulated > plan.calm_at + plan.calm_for);
 
-    /// Asks for no more than the first few thousand bytes of a snapshot.
-    #[derive(Default)]
-    struct NeverFinishes;
-    impl InjectedBug for NeverFinishes {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            Some(message)
-                .filter(|it| !matches!(it, Message::SnapshotFetch { after } if after.bytes > 5_000))
-        }
-    }
+    // Asks for no more than the first few thousand bytes of a snapshot.
+    edits_sent!(NeverFinishes, |message| {
+        Some(message)
+            .filter(|it| !matches!(it, Message::SnapshotFetch { after } if after.bytes > 5_000))
+    });
     fires::<NeverFinishes>(&plan, "liveness", "a node never rejoins the chain");
 }
 
 #[test]
 fn liveness_catches_a_gateway_that_cannot_write_even_with_no_load() {
-    #[derive(Default)]
-    struct DropsWrites;
-    impl InjectedBug for DropsWrites {
-        fn send(&mut self, message: Message) -> Option<Message> {
-            match message {
-                Message::Submit(Entry::Request { .. }) => None,
-                other => Some(other),
-            }
+    edits_sent!(DropsWrites, |message| {
+        match message {
+            Message::Submit(Entry::Request { .. }) => None,
+            other => Some(other),
         }
-    }
+    });
     fires::<DropsWrites>(&unloaded(), "liveness", "writes fail through some nodes");
 }
 
 #[test]
 fn liveness_catches_a_command_that_is_never_answered() {
-    #[derive(Default)]
-    struct Sulks;
-    impl InjectedBug for Sulks {
-        fn reply(&mut self, bytes: &mut Vec<u8>) {
-            if bytes.starts_with(b"$9\r\n") || bytes.starts_with(b"$-1\r\n") {
-                bytes.clear();
-            }
+    edits_replies!(DropsReadReplies, |bytes| {
+        if bytes.starts_with(b"$9\r\n") || bytes.starts_with(b"$-1\r\n") {
+            bytes.clear();
         }
-    }
-    fires::<Sulks>(&unloaded(), "liveness", "read never answered");
+    });
+    fires::<DropsReadReplies>(&unloaded(), "liveness", "read never answered");
 }
 
 #[test]
@@ -94,8 +78,8 @@ fn availability_catches_a_node_that_waits_for_its_disk_in_a_handler() {
 fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     /// Seals nobody from its third second to its thirtieth.
     #[derive(Default)]
-    struct Loyal(u32);
-    impl InjectedBug for Loyal {
+    struct SendsNoSeals(u32);
+    impl InjectedBug for SendsNoSeals {
         fn send(&mut self, message: Message) -> Option<Message> {
             self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
             let is_mute = (20..240).contains(&self.0) && matches!(message, Message::Seal { .. });
@@ -104,7 +88,7 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     }
     let mut plan = absence("26s");
     plan.calm_at = Span::secs(30);
-    fires::<Loyal>(&plan, "availability", "one failure stops writes for too long");
+    fires::<SendsNoSeals>(&plan, "availability", "one failure stops writes for too long");
     plan.faults[0].target = Target::Nodes(vec![NodeId(3), NodeId(4)]);
-    fires::<Loyal>(&plan, "availability", "writes stop though a quorum is well");
+    fires::<SendsNoSeals>(&plan, "availability", "writes stop though a quorum is well");
 }

@@ -1,7 +1,7 @@
 //! Injected bugs that `membership` must catch.
 
 use super::{fires, quick_restart};
-use crate::injected_bug::{InjectedBug, encoded};
+use crate::injected_bug::{Inbox, InjectedBug, encoded};
 use crate::plan;
 use chainkv_core::Message;
 use reprise::{Disk, Host, NodeId};
@@ -10,14 +10,9 @@ use serde_json::json;
 #[test]
 fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
     #[derive(Default)]
-    struct AnswersAnyProbe;
-    impl InjectedBug for AnswersAnyProbe {
-        fn receive(
-            &mut self,
-            host: &mut dyn Host,
-            from: NodeId,
-            message: Message,
-        ) -> Vec<(NodeId, Message)> {
+    struct AnswersAnyRenewal;
+    impl InjectedBug for AnswersAnyRenewal {
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
             let Message::Renew { epoch, round } = message else { return vec![(from, message)] };
             let wall = host.wall_time();
             host.send(from, &encoded(&Message::Renewed { epoch, round, wall }));
@@ -27,7 +22,7 @@ fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
     let plan = plan(
         json!([{ "at": "10s", "lasts": "10ms", "target": { "role": "middle" }, "do": "crash" }]),
     );
-    fires::<AnswersAnyProbe>(&plan, "membership", "answered");
+    fires::<AnswersAnyRenewal>(&plan, "membership", "answered");
 }
 
 #[test]
@@ -44,15 +39,11 @@ fn membership_catches_a_node_that_ruins_its_own_disk() {
 
 #[test]
 fn membership_catches_a_confirmation_of_an_epoch_that_was_not_promised() {
-    #[derive(Default)]
-    struct Miscounts;
-    impl InjectedBug for Miscounts {
-        fn send(&mut self, mut message: Message) -> Option<Message> {
-            if let Message::Confirmed { epoch } = &mut message {
-                epoch.counter -= 1;
-            }
-            Some(message)
+    edits_sent!(ConfirmsWrongEpoch, |mut message| {
+        if let Message::Confirmed { epoch } = &mut message {
+            epoch.counter -= 1;
         }
-    }
-    fires::<Miscounts>(&super::quiet(), "membership", "confirmed another promise");
+        Some(message)
+    });
+    fires::<ConfirmsWrongEpoch>(&super::quiet(), "membership", "confirmed another promise");
 }

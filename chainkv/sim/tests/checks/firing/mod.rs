@@ -1,11 +1,11 @@
 //! One injected bug for each way in which a check can fire, and one file for each property.
 
 /// An injected bug that edits the status in each heartbeat that is sent, given how many have been.
-macro_rules! says {
+macro_rules! edits_heartbeats {
     ($edit:expr) => {
         #[derive(Default)]
-        struct Says(u32);
-        impl InjectedBug for Says {
+        struct EditsHeartbeats(u32);
+        impl InjectedBug for EditsHeartbeats {
             fn send(&mut self, mut message: Message) -> Option<Message> {
                 if let Message::Heartbeat(status) = &mut message {
                     let edit: fn(&mut Status, u32) = $edit;
@@ -13,6 +13,32 @@ macro_rules! says {
                     self.0 += 1;
                 }
                 Some(message)
+            }
+        }
+    };
+}
+
+/// Defines an injected bug that edits the bytes sent to clients.
+macro_rules! edits_replies {
+    ($name:ident, |$bytes:ident| $edit:expr) => {
+        #[derive(Default)]
+        struct $name;
+        impl InjectedBug for $name {
+            fn reply(&mut self, $bytes: &mut Vec<u8>) {
+                $edit
+            }
+        }
+    };
+}
+
+/// Defines an injected bug that edits or drops the messages sent to peers.
+macro_rules! edits_sent {
+    ($name:ident, |$message:pat_param| $edit:expr) => {
+        #[derive(Default)]
+        struct $name;
+        impl InjectedBug for $name {
+            fn send(&mut self, $message: Message) -> Option<Message> {
+                $edit
             }
         }
     };

@@ -5,14 +5,10 @@ use crate::injected_bug::InjectedBug;
 
 #[test]
 fn money_catches_a_balance_that_is_off() {
-    #[derive(Default)]
-    struct Embezzles;
-    impl InjectedBug for Embezzles {
-        fn reply(&mut self, bytes: &mut Vec<u8>) {
-            if bytes.starts_with(b"*4\r\n$3\r\n") && (b'2'..=b'9').contains(&bytes[8]) {
-                bytes[8] -= 1;
-            }
+    edits_replies!(LowersBalances, |bytes| {
+        if bytes.starts_with(b"*4\r\n$3\r\n") && (b'2'..=b'9').contains(&bytes[8]) {
+            bytes[8] -= 1;
         }
-    }
-    fires::<Embezzles>(&quiet(), "money", "money destroyed");
+    });
+    fires::<LowersBalances>(&quiet(), "money", "money destroyed");
 }

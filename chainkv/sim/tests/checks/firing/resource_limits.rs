@@ -1,4 +1,5 @@
-//! Injected bugs that `resource_limits` must catch. Most are the real store, with other settings than the plan's.
+//! Injected bugs that `resource_limits` must catch. Most are the real store, with other settings
+//! than the plan's.
 
 use super::{fires, quiet, with};
 use crate::injected_bug::InjectedBug;
@@ -58,8 +59,8 @@ fn resource_limits_catches_a_batch_that_overfills_a_log_file() {
 fn resource_limits_catches_a_log_that_outlasts_its_checkpoints() {
     /// Claims checkpoints from before it has them, so the log that they cover stays.
     #[derive(Default)]
-    struct Hoards;
-    impl InjectedBug for Hoards {
+    struct OverstatesCheckpoints;
+    impl InjectedBug for OverstatesCheckpoints {
         fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
             Some(match event {
                 CheckEvent::Checkpointed { index } => {
@@ -73,25 +74,29 @@ fn resource_limits_catches_a_log_that_outlasts_its_checkpoints() {
     let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192)];
     let keeping = [("log_retain_bytes", 0), ("log_pin_bytes", 0)];
     plan.settings.extend(sizes.into_iter().chain(keeping).map(|(name, to)| (name.into(), to)));
-    fires::<Hoards>(&plan, "resource_limits", "checkpointed log is never removed");
+    fires::<OverstatesCheckpoints>(&plan, "resource_limits", "checkpointed log is never removed");
 }
 
 #[test]
 fn resource_limits_catches_log_that_is_pinned_with_no_transfer() {
     #[derive(Default)]
-    struct Pins;
-    impl InjectedBug for Pins {
+    struct KeepsTooMuchLog;
+    impl InjectedBug for KeepsTooMuchLog {
         const SETTINGS: &[(&str, u64)] = &[("log_retain_bytes", 1 << 20)];
     }
     let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
-    fires::<Pins>(&with(quiet(), &sizes), "resource_limits", "checkpointed log is never removed");
+    fires::<KeepsTooMuchLog>(
+        &with(quiet(), &sizes),
+        "resource_limits",
+        "checkpointed log is never removed",
+    );
 }
 
 #[test]
 fn resource_limits_catches_a_stray_log_file() {
     #[derive(Default)]
-    struct Litters(bool);
-    impl InjectedBug for Litters {
+    struct LeavesStrayFile(bool);
+    impl InjectedBug for LeavesStrayFile {
         fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
             if !std::mem::replace(&mut self.0, true) {
                 disk.create("log.000000000000").unwrap();
@@ -100,5 +105,5 @@ fn resource_limits_catches_a_stray_log_file() {
         }
     }
     let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
-    fires::<Litters>(&with(quiet(), &sizes), "resource_limits", "a stray log file");
+    fires::<LeavesStrayFile>(&with(quiet(), &sizes), "resource_limits", "a stray log file");
 }

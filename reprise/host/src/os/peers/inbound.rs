@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 /// Beyond this many connections that have not said hello, the oldest is dropped.
 const UNIDENTIFIED_MAX: usize = 256;
 const ACCEPTS_MAX: u64 = 32;
-/// The least time between two complaints about strangers, who may come back at once.
+/// The least time between two warnings about rejected connections, which may be retried at once.
 const WARNING_GAP: Span = Span::secs(10);
 
 pub struct Inbound {
@@ -128,7 +128,7 @@ impl Inbound {
 }
 
 impl Link {
-    /// Reads once, and answers whether the connection is still open.
+    /// Reads once, and returns whether the connection is still open.
     fn receive(
         &mut self,
         setup: &Setup,

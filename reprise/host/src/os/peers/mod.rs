@@ -7,15 +7,15 @@
 //! A connection that a node opens with `Host::connect` begins with a hello too, which says that a
 //! stream follows. From then on both ends treat it as they do a client's.
 
-mod addresses;
 mod inbound;
 mod outbound;
 
-pub use addresses::Addresses;
 pub use inbound::{Inbound, PeerStream};
 pub use outbound::Outbound;
 
 use crate::NodeId;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The most that may wait for one peer, and so the size of the largest message.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -77,5 +77,34 @@ impl Hello {
             }),
             other => Err(Rejection::Version(other)),
         }
+    }
+}
+
+/// Where each node listens for its peers, by number. Clones share one list, so another thread can
+/// tell a running node that a peer has moved.
+#[derive(Clone, Debug)]
+pub struct Addresses(Arc<Mutex<Vec<Option<SocketAddr>>>>);
+
+impl Addresses {
+    /// Messages for a node whose address is not known yet are lost.
+    pub fn new(addresses: impl IntoIterator<Item = Option<SocketAddr>>) -> Addresses {
+        Addresses(Arc::new(Mutex::new(addresses.into_iter().collect())))
+    }
+
+    /// Returns whether this is a change. It takes effect at the next attempt to connect.
+    pub fn set(&self, node: NodeId, address: SocketAddr) -> bool {
+        self.list()[node.index()].replace(address) != Some(address)
+    }
+
+    pub(crate) fn get(&self, node: NodeId) -> Option<SocketAddr> {
+        self.list()[node.index()]
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.list().len()
+    }
+
+    fn list(&self) -> MutexGuard<'_, Vec<Option<SocketAddr>>> {
+        self.0.lock().expect("nothing panics while it holds the list")
     }
 }

@@ -1,12 +1,12 @@
-//! Puts what the system and its dependencies say through `log` and `tracing` into the trace.
+//! Puts what the system and its dependencies log through `log` and `tracing` into the trace.
 //!
-//! Every level is enabled in every run. A line's arguments may have effects, as `host.now()` has,
-//! so a run that skipped them would not be the run that is traced later. What an untraced run
-//! skips is the formatting.
+//! Every level is enabled in every run. A line's arguments may have side effects, as `host.now()`
+//! has, so a run that skipped them would differ from the traced replay. An untraced run skips only
+//! the formatting.
 
-mod log;
 mod tracing;
 
+use log::{LevelFilter, Log, Metadata, Record};
 use reprise_plan::{Effect, Note};
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
@@ -21,7 +21,10 @@ thread_local! {
 
 /// Becomes the process's logger and subscriber.
 pub fn install() {
-    log::install();
+    // If the system's own `main` has installed a logger, that one stays.
+    if log::set_logger(&Logger).is_ok() {
+        log::set_max_level(LevelFilter::Trace);
+    }
     tracing::install();
 }
 
@@ -50,4 +53,25 @@ fn write(level: &str, target: &str, source: Option<(&str, u32)>, message: impl D
             source.map(|(file, line)| Effect::Note(Note::Source(format!("{file}:{line}"))));
         LINES.with_borrow_mut(|lines| lines.extend([Effect::Log(line)].into_iter().chain(source)));
     }
+}
+
+struct Logger;
+
+impl Log for Logger {
+    fn enabled(&self, _: &Metadata<'_>) -> bool {
+        true
+    }
+
+    fn log(&self, record: &Record<'_>) {
+        if is_traced() {
+            write(
+                record.level().as_str(),
+                record.target(),
+                record.file().zip(record.line()),
+                record.args(),
+            );
+        }
+    }
+
+    fn flush(&self) {}
 }

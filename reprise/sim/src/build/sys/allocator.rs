@@ -1,10 +1,12 @@
-//! The global allocator. It counts live bytes against a limit, and gives each variant of process
-//! its own order of addresses and its own garbage in fresh memory.
+//! The global allocator. It enforces a limit on live bytes. It also exposes code that depends on
+//! addresses or uninitialised memory: the two runs of a seed are made in different *variants* of
+//! the process, each with its own order of addresses and its own garbage in fresh memory.
 //!
-//! Small blocks come from per-thread free lists, one for each size, and are never given back to
-//! the system. The rest come from the C library.
+//! Small blocks come from per-thread free lists, one for each size, and are never given back to the
+//! system. The rest come from the C library.
 //!
-//! In a [`Trial`], the order and the garbage are chosen separately, and allocations are counted.
+//! In a [`Trial`], the driver chooses the order and the garbage separately, to find out which of
+//! them made two runs differ.
 
 use crate::build::crash_report::{die, end_trial};
 use reprise_plan::protocol::{Cause, Trial};
@@ -253,7 +255,7 @@ impl Heap {
 
 // SAFETY: a small block belongs to one free list or one owner at a time, and a layout always maps
 // to the same class. A block freed by another thread joins that thread's list, which is sound
-// because chunks live for ever. Everything else is passed to `System` unchanged.
+// because chunks live forever. Everything else is passed to `System` unchanged.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

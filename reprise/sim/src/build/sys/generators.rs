@@ -1,8 +1,10 @@
-//! The variables in which libraries keep the entropy that they have drawn.
+//! Resets the variables in which libraries keep their random state, such as `rand`'s thread-local
+//! generator and the keys of `HashMap`.
 //!
-//! Left alone, they would carry one run's luck into the next, and one node's to another. So they
-//! are set back to how the thread began, and a library that needs one seeds it again. Only the
-//! symbol table knows where they are, so the driver writes that into the executable after linking.
+//! Left alone, that state would pass from one run to the next, and from one node to another. So the
+//! variables are reset to their initial values, and the library seeds them again from the simulated
+//! entropy. Only the symbol table has their addresses, so the driver writes those into the
+//! executable after linking.
 
 use super::image::executable;
 use libc::c_void;
@@ -31,7 +33,8 @@ thread_local! {
 
 /// Notes where the generators are. Call it on a new thread, before any of the system's code.
 pub fn find_generators() {
-    // SAFETY: the table is readable. The compiler must not assume that it holds what the source says.
+    // SAFETY: the table is readable. The compiler must not assume that it holds what the source
+    // says.
     let table = unsafe { (&raw const TABLE).read_volatile() };
     let image = executable();
     let locate = |Variable { thread_local, offset, size }| {

@@ -60,12 +60,12 @@ pub fn walk_stack(frames: &mut [u64]) -> &[u64] {
     &walk.frames[..walk.count]
 }
 
-/// Notices when a run leaves something behind in a static or thread-local variable.
+/// Detects when a run changes a static or thread-local variable.
 ///
-/// A static counter on a rare path reads zero in both of a seed's runs, so comparing them shows
-/// nothing. The driver can only catch it by running that seed again in the same process, and this
-/// tells it when that is worth the cost. Bytes that have changed before are ignored, and so are
-/// the allocators' free lists, which would come into use one by one.
+/// A static counter on a rare path reads zero in both of a seed's runs, so comparing the runs shows
+/// nothing. The driver can catch it only by running that seed again in the same process, and this
+/// tells it when that is worth the cost. Bytes that have changed before are ignored, and so are the
+/// allocators' free lists.
 pub struct Statics {
     /// Each word's address, its first value, and a mask of its bytes that have never changed. The
     /// linker may put a rarely set flag in the same word as one that every run sets.
@@ -81,7 +81,7 @@ impl Statics {
     /// keep the result on that thread.
     pub fn snapshot() -> Statics {
         let info = executable();
-        // SAFETY: the loader's table of headers has this length, and lives for ever.
+        // SAFETY: the loader's table of headers has this length, and lives forever.
         let headers = unsafe { std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) };
         let span = |start: u64, header: &libc::Elf64_Phdr| start..start + header.p_memsz;
         let loaded = |header: &libc::Elf64_Phdr| span(info.dlpi_addr + header.p_vaddr, header);

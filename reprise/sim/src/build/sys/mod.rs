@@ -1,8 +1,8 @@
-//! All of reprise's `unsafe` code.
+//! All of this crate's `unsafe` code.
 //!
-//! A build has to see what its own code does behind the simulator's back, and to explain its own
-//! death. That takes a global allocator, wrappers around C functions, signal handlers and a look
-//! at raw memory. Each is kept thin here, behind a safe function; policy lives outside.
+//! A build must detect OS calls that bypass the simulator, and report its own crashes. That takes a
+//! global allocator, wrappers around C functions, signal handlers and reads of raw memory. Each is
+//! a thin layer here, behind a safe function; the decisions are made outside this module.
 
 #![allow(unsafe_code)]
 

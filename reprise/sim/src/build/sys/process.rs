@@ -51,7 +51,7 @@ pub fn map_shared(file: &File, words: usize) -> io::Result<&'static [AtomicU64]>
     }
 }
 
-/// Waits up to `millis`, and says whether the socket's other end has closed.
+/// Waits up to `millis`, and returns whether the socket's other end has closed.
 pub fn wait_for_hangup(socket: &File, millis: u64) -> bool {
     // A hang-up is reported without being asked for.
     let mut poll = libc::pollfd { fd: socket.as_raw_fd(), events: 0, revents: 0 };

@@ -1,4 +1,5 @@
-//! Turning signals into explained deaths.
+//! Signal handlers, which turn segfaults, trapped system calls and the watchdog's signals into
+//! crash reports.
 
 use crate::build::crash_report::{armed, die};
 use crate::build::system_calls;
@@ -10,9 +11,9 @@ use std::sync::atomic::{AtomicI32, AtomicUsize};
 
 /// The watchdog's signal for a handler that has used up its CPU time.
 pub const SPINNING: c_int = libc::SIGUSR1;
-/// The watchdog's signal for a handler that uses no CPU time, and may be waiting for ever.
+/// The watchdog's signal for a handler that uses no CPU time, and may be waiting forever.
 pub const BLOCKED: c_int = libc::SIGUSR2;
-/// The watchdog's signal for a process that has grown behind the allocator's back.
+/// The watchdog's signal for a process that uses too much memory outside our allocator.
 pub const MEMORY_EXCEEDED: c_int = libc::SIGXFSZ;
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
@@ -29,7 +30,7 @@ pub fn catch_signals(stack_bytes: usize) {
     let spare = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
     let stack =
         libc::stack_t { ss_sp: spare.as_mut_ptr().cast(), ss_flags: 0, ss_size: spare.len() };
-    // SAFETY: the spare stack lives for ever.
+    // SAFETY: the spare stack lives forever.
     assert_eq!(unsafe { libc::sigaltstack(&stack, null_mut()) }, 0);
     catch(&[SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SPINNING, BLOCKED, MEMORY_EXCEEDED]);
     catch_system_calls();
@@ -84,7 +85,8 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
     let register = |name: c_int| context.uc_mcontext.gregs[name as usize];
     // SAFETY: a code of zero or less means that a process sent the signal, and `si_pid` is set.
     if info.si_code <= 0 && unsafe { info.si_pid() } != PROCESS_ID.load(Relaxed) {
-        // Somebody else's doing must not be blamed on the run. The driver will try it again.
+        // Another process sent this signal, so it is not the run's fault. The driver will retry the
+        // run.
         super::exit_now();
     }
     match signal {

@@ -1,4 +1,4 @@
-//! The small choices of a short plan: how long, whom, and what.
+//! Helpers that draw the parts of a short plan: durations, targets and actions.
 
 use super::{Moment, Mutator, is_event};
 use crate::expand::rounded;
@@ -56,7 +56,8 @@ impl<'a> Mutator<'a> {
         self.plan.faults.last_mut().expect("it was just added").crash_point = Some(point);
     }
 
-    /// Has most of the timed faults that began before `at`, and held after `since`, end at `end`.
+    /// Takes the timed faults that began before `at` and were still in force after `since`, and
+    /// makes most of them end at `end`.
     pub fn hand_over(&mut self, since: Span, at: Span, end: Span) {
         for fault in self.plan.faults.iter_mut().filter(|it| is_event(it) && it.on.is_none()) {
             if fault.at < at && since < fault.at + fault.lasts && self.rng.percent(72) {
@@ -66,7 +67,8 @@ impl<'a> Mutator<'a> {
         }
     }
 
-    /// Perhaps adds a brief burst or a longer window of load that covers `at`, `odds` times as readily as usual.
+    /// Perhaps adds a brief burst or a longer window of load that covers `at`, `odds` times as
+    /// readily as usual.
     pub fn add_load(&mut self, at: Span, odds: u32) {
         let (bursts, load_windows) = (&self.swarm.rules.bursts, &self.swarm.rules.load_windows);
         if bursts.count.high > 0 && self.rng.percent(12 * odds) {
@@ -165,7 +167,8 @@ impl<'a> Mutator<'a> {
         })
     }
 
-    /// A disk is best rolled back to just before something happened.
+    /// Usually makes a rollback go back to the time of an earlier fault, so that the node forgets
+    /// what followed it.
     pub fn aim_rollback(&mut self, action: &mut Action, at: Span) {
         let earlier = |fault: &&Fault| Span::ZERO < fault.at && fault.at < at;
         let earlier: Vec<_> = self.plan.faults.iter().filter(earlier).collect();
@@ -197,7 +200,8 @@ impl<'a> Mutator<'a> {
         Some((self.lasts(kind), target, action))
     }
 
-    /// Rare kinds come nearer the common ones than in a seed, and each plan has its favourites.
+    /// How likely a kind is. The square root gives rare kinds more weight than a seed does, and a
+    /// random factor makes each plan favour some kinds.
     fn weight(&self, kind: FaultKind, rule: &FaultRule) -> u64 {
         let seeds = u64::from(rule.percent.max(1));
         let usual = seeds * 100_000_000_000 / rule.every.high.as_micros().max(1);

@@ -88,7 +88,7 @@ impl<'a> Mutator<'a> {
 
     /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
-        // The very first start is a state that never comes back.
+        // The cluster's first boot happens only once, so some plans aim at it.
         let (low, high) = if self.rng.percent(4) { (0, 40) } else { (40, 120) };
         let moment = Moment::plain(self.reaction_times(low, high), self.any_node());
         let count = self.rng.log_uniform(4, FRESH_FAULTS_MAX.into());
@@ -145,7 +145,8 @@ impl<'a> Mutator<'a> {
         });
     }
 
-    /// With this chance an interval for directed load, in hundredths of the reaction time; else zero.
+    /// With this chance an interval for directed load, in hundredths of the reaction time; else
+    /// zero.
     pub fn perhaps_interval(&mut self, percent: u32, low: u64, high: u64) -> Span {
         match self.rng.percent(percent) {
             true => self.reaction_times(low, high).max(MIN_DIRECTED_INTERVAL),

@@ -1,13 +1,15 @@
-//! Changes to an existing plan. Luck is local, so a child runs as its parent did up to the first
-//! change, and much as it did afterwards. That is what makes replay as good as a snapshot.
+//! Mutations of an existing plan. Random choices are keyed by time and party (see `luck.rs`), so
+//! the mutated plan runs exactly like its parent up to the first change, and much like it
+//! afterwards. That is why the search can replay plans, and needs no snapshots of the system's
+//! state.
 
 use super::{Moment, Mutator, QUORUM_SHIFTS_IN_BRANCH_PERCENT, is_event};
 use crate::expand::Expansion;
 use reprise_plan::{Fault, LuckChange, Plan, Seed, Span, Target, Trigger, Workload};
 
 impl Mutator<'_> {
-    /// The smallest of changes, a little before the moment. A state that took many faults to set up
-    /// seldom survives another one, and may lack only a race that goes the other way.
+    /// One small change, shortly before the moment. A state that took many faults to set up seldom
+    /// survives another fault, and may need only a race to go the other way.
     pub fn small_mutation(mut self, moment: &Moment) -> Plan {
         self.drop_after(moment.at + self.reaction_time() / 2);
         let at = moment.at.saturating_sub(self.reaction_times(1, 150));
@@ -47,7 +49,8 @@ impl Mutator<'_> {
             self.thin_out();
         }
 
-        // A rare moment is often the end of a chain of causes, and a bug needs one more among them.
+        // A rare moment often ends a chain of causes, and a bug may need one more fault within that
+        // chain.
         let start = match self.rng.percent(35) {
             true => Moment {
                 at: moment.at.saturating_sub(self.reaction_times(1, 100)),
@@ -104,7 +107,8 @@ impl Mutator<'_> {
         self.plan.workload.bursts.retain(|burst| burst.at <= at);
     }
 
-    /// Drops some faults. A child that gets there with less takes its parent's place, so plans stay lean.
+    /// Drops some faults. A mutation that reaches the same feature more cheaply replaces its
+    /// parent, which keeps plans small.
     pub fn thin_out(&mut self) {
         let count = self.plan.faults.len() as u64;
         for left in (1..=count).rev().take(self.rng.log_uniform(1, count / 2 + 1) as usize) {

@@ -42,8 +42,9 @@ impl Mutator<'_> {
         }
     }
 
-    /// Rounds, in each of which other nodes are away. Between two, everything changes at once and
-    /// some of the rest restart, so that a quorum is left to those who know least.
+    /// A rolling outage: in each round, a different set of nodes is unavailable. Between rounds
+    /// some of the others restart, so that the next quorum is made of the nodes with the oldest
+    /// state.
     pub fn add_rolling_outage(&mut self, moment: &Moment, rounds: u64) -> Span {
         let mut next = moment.at + self.reaction_times(0, 25);
         let mut at = next;
@@ -139,7 +140,8 @@ impl Mutator<'_> {
         )
     }
 
-    /// A node that is killed may as well be back at once. Any other must be away for long enough to be missed.
+    /// A node that is killed may as well be back at once. Any other must be away for long enough to
+    /// be missed.
     pub fn time_away(&mut self, action: &Action) -> Span {
         match action {
             Action::Crash | Action::PowerLoss => self.reaction_times(0, 50),

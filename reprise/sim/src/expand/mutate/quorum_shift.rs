@@ -1,8 +1,10 @@
-//! The pattern that tests whether quorums overlap. A minority is cut off in the middle of something,
-//! and the rest move on. Then some of those forget it, and cross over before anybody can remind them.
+//! A quorum shift, which tests that quorums overlap. A minority is partitioned off, and the
+//! majority goes on without it. Then some nodes of the majority lose what they learnt, by a restart
+//! or a rollback, and move to the minority's side before any peer can bring them up to date.
 //!
-//! Each cut begins at the instant when the last one ends, since one heartbeat in between would tell
-//! the minority what it missed. For the same reason, a node that is frozen is cut off as well.
+//! Each partition begins at the instant when the last one ends, since one heartbeat in between
+//! would tell the minority what it missed. For the same reason, a paused node is partitioned off as
+//! well.
 
 use super::{Moment, Mutator};
 use reprise_plan::{Action, FaultKind, NodeId, Span, Target};
@@ -23,7 +25,7 @@ impl Mutator<'_> {
         self.swarm.catalog.nodes >= 3 && self.kinds.contains(&FaultKind::Partition)
     }
 
-    /// Returns when the last crossing is.
+    /// Returns the time at which nodes last change sides.
     pub fn add_quorum_shift(&mut self, moment: &Moment) -> Span {
         let mut nodes: Vec<_> = (0..self.swarm.catalog.nodes).map(NodeId).collect();
         self.rng.shuffle(&mut nodes);

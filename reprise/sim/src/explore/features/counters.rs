@@ -20,7 +20,7 @@ struct Counter {
     fell: bool,
 }
 
-/// How a node stands among the others by one counter.
+/// A node's place among the others, by one counter.
 #[derive(Debug, PartialEq)]
 pub(super) struct Rank {
     name: u64,

@@ -12,7 +12,7 @@ use crate::{Answer, Condition, Describe, DiskPoint, Handler, OsShim, Survival, W
 use reprise_plan::{Actor, Catalog, EventKind, NodeId, Plan, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// The senders of so many events are remembered. It bounds the memory.
+/// The senders of this many events are remembered. It bounds the memory.
 const EVENTS_MAX: u64 = 1 << 17;
 /// A sync or a rename for which the caller waits usually ends a large piece of work, such as a
 /// checkpoint, that is only one event.
@@ -38,8 +38,9 @@ pub(in crate::explore) struct Extractor<'a> {
     /// A marker counts again after this long without it, and a message is stale after one or two.
     idle_gap: Span,
 
-    /// Rare states from which nothing can be learnt would otherwise get all the attention. So
-    /// nothing counts until a client has heard from a node, or once the system may stop serving.
+    /// Features count only after a client has heard from a node, and only while the system must
+    /// still serve. Otherwise the search would spend its time on rare states in which nothing can
+    /// be checked.
     is_serving: bool,
     may_stop: bool,
     present: Moment,
@@ -144,7 +145,7 @@ impl<'a> Extractor<'a> {
         self.hit(Signal::Sequences, mix(before, what));
     }
 
-    /// Says whether the marker counts, which it does if its node has not had it lately.
+    /// Returns whether the marker counts, which it does if its node has not had it lately.
     fn mark(&mut self, marker: u64) -> bool {
         let (now, idle_gap) = (self.present.at, self.idle_gap);
         let (counts_from, count) = self.node().markers.entry(marker).or_default();
@@ -152,7 +153,7 @@ impl<'a> Extractor<'a> {
             return false;
         }
         *count += 1;
-        // A node that has been somewhere before is in another position from one that has not.
+        // The first and the second occurrence of a marker on a node are different features.
         if let count @ ..=2 = *count {
             self.hit(Signal::Probes, mix(marker, count.into()));
         }
@@ -183,7 +184,8 @@ impl<'a> Extractor<'a> {
         }
     }
 
-    /// The same code is another matter on a node that is behind the others, or ahead of them.
+    /// Combines a marker with the node's order by each counter, since the same code behaves
+    /// differently on a node that is behind or ahead.
     fn compare_nodes(&mut self, conditions: &[Condition], describe: Describe<'_>) {
         let (markers, present) = (std::mem::take(&mut self.undescribed), self.present);
         if markers.is_empty() {
@@ -303,7 +305,8 @@ impl Watcher for Extractor<'_> {
             return;
         }
         (self.present.at, self.present.node) = (point.at, node);
-        // Recovery is other code, and a disk that a power loss has harmed is another disk.
+        // A disk call is a different feature during recovery, and on a disk that a power loss has
+        // harmed.
         let is_booting = self.node().booted == self.events;
         let feature = mix(
             point.shape,

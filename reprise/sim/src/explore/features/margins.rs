@@ -32,7 +32,7 @@ impl Margins {
         self.0[node.index()].local_read = None;
     }
 
-    /// Says whether the node answered without hearing from another.
+    /// Returns whether the node answered without hearing from another.
     pub fn answered_read(&mut self, read: Answer) -> bool {
         let times = &mut self.0[read.node.index()];
         let is_local = times.message < read.sent_at;

@@ -9,14 +9,15 @@ use crate::explore::features::Detail;
 use crate::profile::Signal;
 use reprise_plan::{FaultKind, Action, CrashPoint, Fate, Plan, Span, Target};
 
-/// Up to so many unsynced changes, every subset is tried.
+/// Up to this many unsynced changes, every subset is tried.
 const SMALL: usize = 3;
 /// Healthy replicas would hide one node's loss. So in this share of plans every node dies, each
 /// when it reaches the point.
 const EVERY_NODE_PERCENT: u32 = 35;
 
-/// The same calls are another matter in a rare state, which the points alone do not tell apart. So
-/// this share of plans cuts the power at one of the calls that follow a rare feature.
+/// The same disk calls may fail differently in a rare state, which crash points alone do not
+/// distinguish. So this share of plans cuts the power at one of the calls that follow a rare
+/// feature.
 const AFTER_RARE_FEATURE_PERCENT: u32 = 40;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
@@ -60,7 +61,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     Some(mutator.close(back.at))
 }
 
-/// What to try at a point with so many unsynced changes.
+/// The outcomes to try at a crash point, given how many changes are unsynced there.
 fn outcomes(unsynced: usize) -> Vec<Vec<Fate>> {
     use Fate::{Dropped, Kept, Torn};
     let one = |place, fate, others| {

@@ -46,8 +46,8 @@ fn leave_changes_in_cache(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<
     Some(lasts + then)
 }
 
-/// Cuts the power of every node or of a majority, and drops all that they had not synced. A minority
-/// may stay away afterwards or lose its disks, so that the rest must recover without it.
+/// Cuts the power of every node or of a majority, and drops all that they had not synced. A
+/// minority may stay away afterwards or lose its disks, so that the rest must recover without it.
 fn cut_power(mutator: &mut Mutator<'_>, moment: &Moment) -> Option<Span> {
     let action = mutator.plain(&[FaultKind::PowerLoss])?;
     let (away, rest) = minority_without(mutator, moment.node);

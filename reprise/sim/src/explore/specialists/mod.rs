@@ -49,7 +49,7 @@ pub(super) struct Context<'a> {
 
 /// The signals whose rare features are worth going back to.
 const RARE_SIGNALS: [Signal; 3] = [Signal::Probes, Signal::Sequences, Signal::CounterOrder];
-/// The rarest of so many features is taken.
+/// The rarest of this many features is taken.
 const DRAWS: usize = 16;
 
 impl<'a> Context<'a> {
@@ -58,7 +58,8 @@ impl<'a> Context<'a> {
         Mutator::new(self.rules, self.catalog, Seed(self.rng.next_u64()), None)
     }
 
-    /// Begins a plan as a copy of the one that shows a feature, with reads after writes from then on.
+    /// Begins a plan as a copy of the one that shows a feature, with reads after writes from then
+    /// on.
     pub fn mutate(&mut self, entry: &Entry) -> Mutator<'a> {
         let mut mutator = self.mutate_plan(&entry.plan);
         mutator.read_after_write_from(entry.moment.at);

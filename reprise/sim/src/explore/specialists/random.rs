@@ -1,4 +1,4 @@
-//! New plans that owe nothing to earlier runs. They give the other specialists their material.
+//! New random plans, independent of earlier runs. The other specialists mutate what these find.
 
 use super::Context;
 use reprise_plan::Plan;

@@ -1,4 +1,4 @@
-//! Goes back to a moment that few runs have reached, and goes on from it differently. This is the
+//! Replays a plan up to a feature that few runs have reached, and mutates it there. This is the
 //! general-purpose specialist: it assumes nothing about the bug.
 
 use super::Context;

@@ -1,6 +1,7 @@
 //! Takes away each node that gains a role, the moment it does, several times in a row. A series of
 //! leaders that each did only part of their work leaves logs that disagree in the most intricate
-//! ways, as in figure 8 of the Raft paper. Faults at fixed times almost never hit every such moment.
+//! ways, as in figure 8 of the Raft paper. Faults at fixed times almost never hit every such
+//! moment.
 
 use super::Context;
 use crate::expand::{Moment, Mutator};

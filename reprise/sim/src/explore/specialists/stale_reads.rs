@@ -6,7 +6,8 @@ use crate::expand::{Moment, Mutator};
 use reprise_plan::{FaultKind, Chance, NodeId, Pick, Plan, Span, Target, Trigger};
 
 /// The share of plans in which the reader is cut off as a failover begins for some other reason.
-/// Its lease is then as fresh as it can be, where one that causes the failover has had time to expire.
+/// Its lease is then as fresh as it can be, where one that causes the failover has had time to
+/// expire.
 const DURING_FAILOVER_PERCENT: u32 = 50;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
@@ -30,7 +31,8 @@ fn cut_off_during_failover(
     if mutator.rng.percent(60) {
         mutator.add_a_few_faults(moment);
     }
-    // Another node may be the reader by then, so the fault aims at the role that the reader alone has.
+    // Another node may be the reader by then, so the fault aims at the role that the reader alone
+    // has.
     let holders =
         |bit: usize| moment.conditions.iter().filter(|it| it.roles >> bit & 1 == 1).count();
     let is_readers =
@@ -73,7 +75,8 @@ fn cut_off_at_once(mut mutator: Mutator<'_>, reader: NodeId, moment: &Moment) ->
     Some(mutator.close(moment.at + lasts / 2))
 }
 
-/// Adds a fault that lets the reader overrate how fresh it is, or that hurries the others.
+/// Adds a fault that makes the reader believe that its lease lasts longer, or makes the other nodes
+/// fail over sooner.
 fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Span) {
     let (at, only_reader) = (moment.at, Target::Nodes(vec![reader]));
     let before = at.saturating_sub(mutator.reaction_times(0, 25));

@@ -1,4 +1,4 @@
-//! The history, with what it takes to tell of a contradiction in it.
+//! Records the clients' history, checks it for linearizability, and describes any contradiction.
 
 use super::model::Registers;
 use super::order::likely_order;
@@ -50,7 +50,8 @@ impl HistoryChecker {
         }
         let found = match check(&self.history, DEFAULT_BUDGET) {
             Verdict::Linearizable => return Ok(()),
-            // The hinted order fails only if all do, so the search has merely not said why.
+            // With unique values, the hinted order fails only if every order does, so an undecided
+            // search is a violation too.
             Verdict::Violated(found) | Verdict::Undecided(found) => found,
         };
         let answer = |id: &OpId| self.notes[id.0 as usize].answer;

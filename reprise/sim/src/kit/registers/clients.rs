@@ -1,4 +1,4 @@
-//! The clients.
+//! The clients of a store of registers.
 
 use super::checker::HistoryChecker;
 use super::{LIVENESS, Op, Reply, Request, Value};
@@ -18,8 +18,8 @@ const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
-/// The clients of a store of registers, and their checks. A [`System`](crate::kit::System) passes its
-/// calls on to the methods of the same names.
+/// The clients of a store of registers, and their checks. A [`System`](crate::kit::System) passes
+/// its calls on to the methods of the same names.
 pub struct RegisterClients {
     nodes: u8,
     keys: u32,
@@ -27,7 +27,7 @@ pub struct RegisterClients {
     encode: fn(&Request) -> Vec<u8>,
     calls: Calls<Attempt, Reply>,
     checker: HistoryChecker,
-    /// Whom each client asks first, once it has an opinion.
+    /// The node that each client tries first, once one has answered or redirected it.
     contacts: BTreeMap<u32, NodeId>,
     /// What each key was last seen to hold, so that swaps often succeed.
     seen: Vec<Value>,
@@ -68,7 +68,7 @@ impl Attempt {
 }
 
 impl RegisterClients {
-    /// Clients for so many nodes, which speak in the frames of [`encode`].
+    /// Clients for this many nodes, which speak in the frames of [`encode`].
     pub fn new(setup: &Setup<'_>, nodes: u8) -> RegisterClients {
         let keys = setup.workload.keys;
         RegisterClients {
@@ -141,7 +141,8 @@ impl RegisterClients {
         stats.insert("ops_unanswered".into(), self.unanswered);
     }
 
-    /// A request or a reply in words, unless the clients are [`speaking`](Self::speaking) otherwise.
+    /// A request or a reply in words, unless the clients are [`speaking`](Self::speaking)
+    /// otherwise.
     pub fn describe_stream(bytes: &[u8]) -> String {
         let request = decode::<Request>(bytes).filter(|request| encode(request) == bytes);
         match (request, decode(bytes)) {

@@ -1,9 +1,10 @@
 //! Clients and checks for a store that maps keys to registers.
 //!
 //! [`RegisterClients`] sends each [`Request`] to the node that last answered, and follows a
-//! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once faults
-//! stop it reads every key and writes one, and at the end it checks the whole history. It also
-//! carries out [`Directed`](crate::kit::Directed) operations, whose reads reach followers and deposed leaders.
+//! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once
+//! faults stop it reads every key and writes one, and at the end it checks the whole history. It
+//! also carries out [`Directed`](crate::kit::Directed) operations, whose reads reach followers and
+//! deposed leaders.
 
 mod checker;
 mod clients;
@@ -16,7 +17,8 @@ pub use model::{Op, Value};
 use reprise_host::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// For [`Spec::operations`](crate::kit::Spec::operations). A store without `swap` takes the first two.
+/// For [`Spec::operations`](crate::kit::Spec::operations). A store without `swap` takes the first
+/// two.
 pub const OPERATIONS: &[&str] = &["read", "write", "swap"];
 
 /// For [`Spec::properties`](crate::kit::Spec::properties).

@@ -1,8 +1,9 @@
 //! Finds the order in which operations took effect, if there is one, with no search.
 //!
-//! No value is written twice, so each reply names the write that it saw. A write, the operations
-//! that saw it, the swap that replaced it, those that saw that, and so on, form a *zone*, into which
-//! nothing else can come. Only the zones are left to be sorted (Gibbons and Korach, 1997).
+//! No value is written twice, so each reply identifies the write that it saw. A write, the
+//! operations that saw it, the swap that replaced it, those that saw the swap, and so on, form a
+//! *zone*, which no other operation can interrupt. Only the zones are left to be sorted (Gibbons
+//! and Korach, 1997).
 
 use super::model::Registers;
 use super::{Op, Value};
