@@ -104,3 +104,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Auditing every promise](auditing-every-promise.md), the tester's above all
 - [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
 - [Explanations that follow the data](following-the-data.md)
+- [One acceptance suite, and all of it in CI](one-acceptance-suite.md)

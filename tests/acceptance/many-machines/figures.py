@@ -7,7 +7,6 @@ import re
 import statistics
 
 import diary
-import plot
 from check import hunts, users_folder
 
 # The last workers to join are given this long to fetch the build.
@@ -151,7 +150,3 @@ def figures(args):
     flood(run)
     for phase in ["clean", "rollout", "flood"]:
         load(run, phase, run.marks[phase], run.marks[f"{phase}-over"])
-    if args.name:
-        timeline = {name: rates(run.series(count), run.marks["clean"], run.marks["flood-over"], 4)
-                    for name, count in [("checked", CHECKED), ("failed", FAILED)]}
-        plot.draw(args.name, speeds, timeline, run.marks)

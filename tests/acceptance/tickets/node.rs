@@ -74,9 +74,9 @@ impl Drop for Counter {
 
 fn load(host: &mut dyn Host, name: &str) -> u64 {
     let mut bytes = [0; 8];
-    match host.disk().open(name) {
-        Err(DiskError::NotFound) => {}
-        file => file.and_then(|file| file.read(0, &mut bytes)).expect("it was synced"),
+    match host.disk().open(name).and_then(|file| file.read(0, &mut bytes)) {
+        Ok(()) | Err(DiskError::NotFound) => {}
+        Err(error) => host.exit(format_args!("cannot load: {error}")),
     }
     u64::from_le_bytes(bytes)
 }

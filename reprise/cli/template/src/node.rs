@@ -21,7 +21,10 @@ pub struct Server {
 impl Server {
     /// Starts a process, at first and after each crash. Only the disk is as it was.
     pub fn boot(_: NodeId, host: &mut dyn Host) -> Server {
-        let highest = disk::load(&*host.disk()).expect("the disk can be read");
+        let highest = disk::load(&*host.disk()).unwrap_or_else(|error| {
+            host.exit(format_args!("cannot load: {error}"));
+            0
+        });
         // A probe: a hunt reports it if it never fires, and aims faults at it.
         sometimes!(host, highest > 0, "boot.recovered");
         Server {

@@ -158,11 +158,9 @@ fn the_tester_knows_nothing_of_the_store_and_this_suite_links_neither() {
                 assert!(!name.starts_with("reprise") || !ours["name"].text().contains("chainkv"));
             }
         }
+        let is_no_std = |line: &str| line.starts_with("#![") && line.contains("no_std");
         for folder in ["reprise/host", "chainkv/core"] {
-            assert!(
-                read(format!("{ROOT}/{folder}/src/lib.rs")).contains("\n#![no_std]"),
-                "{folder}"
-            );
+            assert!(read(format!("{ROOT}/{folder}/src/lib.rs")).lines().any(is_no_std), "{folder}");
         }
         t.start_reprise("-C \"$ROOT\"", "zoo --apply-only").answer(0);
     });

@@ -14,8 +14,8 @@ pub const RECOVERY: u64 = 240;
 /// environment that finds them.
 fn install(t: &Case) -> String {
     let path = once("database", |path| {
-        t.run(format!("cp -r \"$ROOT/deploy/database\" {path}"));
-        t.run(format!("cp -r \"$ROOT/target/patroni\" {path}/patroni"));
+        t.run(format!("cp -rT \"$ROOT/deploy/database\" {path}"));
+        t.run(format!("cp -rT \"$ROOT/target/patroni\" {path}/patroni"));
         t.run(format!("chmod -R a+rX {path}"));
     });
     format!(

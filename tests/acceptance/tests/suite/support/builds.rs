@@ -60,10 +60,11 @@ fn shared() -> String {
     format!("{}/reprise-acceptance-{checkout:x}", std::env::temp_dir().display())
 }
 
-/// An earlier run's builds may be of other source.
+/// An earlier run's builds may be of other source. What Cargo has compiled stays.
 pub fn forget_builds() {
-    as_root().args(["rm", "-rf", &shared()]).status().unwrap();
     fs::create_dir_all(shared()).unwrap();
+    let all_but_compiled = "-name target -prune -o ! -type d -exec rm {} +".split(' ');
+    assert!(as_root().args(["find", &shared()]).args(all_but_compiled).status().unwrap().success());
 }
 
 /// Has the first test that asks `make` the path. The others wait for it.

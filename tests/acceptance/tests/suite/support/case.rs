@@ -39,7 +39,7 @@ pub fn isolated(test: impl FnOnce(&Case)) {
     command.args([format!("ACCEPTANCE_CASE={}", directory.display()), format!("ROOT={ROOT}")]);
     // Hunts take every core that they can get. The store's and the database's nodes must not wait for them.
     let niceness =
-        if name.starts_with("store") || name.contains("postgres") { "-n0" } else { "-n10" };
+        if name.starts_with("store") || name.contains("postgres") { "-n0" } else { "-n5" };
     command.args(["CARGO_NET_OFFLINE=true", "nice", niceness, "setpriv", "--pdeathsig=KILL"]);
     command.args(["unshare", "--pid", "--net", "--fork", "--kill-child", "--mount-proc"]);
     // The shell stays, to reap orphans.
@@ -147,7 +147,8 @@ impl Answer for Process {
     #[track_caller]
     fn answer(&self, status: i32) -> Value {
         let (got, answer) = self.outcome();
-        assert_eq!(got, status, "the exit status, with {:.1500}", answer.to_string());
+        let brief = with(&answer, &json!({"coverage": 0, "stats": 0})).to_string();
+        assert_eq!(got, status, "the exit status, with {brief:.2000}");
         answer
     }
 
