@@ -28,10 +28,20 @@ In each case the product had changed on purpose, and its documents said so.
 | Old check | What changed | New check |
 |---|---|---|
 | With all disks slow, a write takes five syncs. | The members' syncs now overlap. It took 0.9 s with syncs of 450 ms. | The write succeeds, and waits for the sync of each member: each in turn is made the slowest. |
+| In simulation, such a write takes five to ten syncs. | The same: syncs of 100 ms cost 104 ms. | It takes one sync or two. |
 | One disk with syncs of 600 ms stays in the chain, and a node with 200 ms rejoins. | A node far slower than the others is now dropped until it recovers. | It is dropped at 600 ms, stays out at 3 s, and rejoins under load once it has recovered. |
 | A disk that slows by steps is dropped at 2.3 s. | The same | It is dropped by 600 ms, from steps that begin at 5 ms. |
 | Any build has the same ID in any directory. | Only an optimised build does. | The tests ask for `--optimised`. |
 | `verify` prints `conclusive`. | It prints `verdict`. | That field |
+
+## What the first run found
+
+The system that `reprise init` writes panicked in 215 of 1,000 seeds. Its profile had gained read errors, and it still
+expected every read to succeed. It now exits and is restarted, as it does when a write fails. The tutorial's system and the
+suite's own had the same line.
+
+That also showed a limit of the check for leaked static state. A seed's second run follows another seed in the same process.
+If that other seed crashes, the process is replaced, and a hunt of a single seed can then miss a cached value.
 
 ## Checks that were dropped
 

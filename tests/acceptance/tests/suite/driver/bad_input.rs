@@ -34,7 +34,7 @@ fn a_command_that_cannot_do_its_job_exits_with_2() {
         with_a_build.split(", ").for_each(|it| assert_refused(t, &format!("{it} {clean}"), ""));
         let without = "nonsense, hunt, build, seeds hunt-99, report hunt-99, hunt --resume, \
             hunt --build=abcdef, hunt --build=./text, hunt --build=/bin/true, \
-            hunt --build=/bin/cat, hunt --build=./folder, hunt --system=text, zoo, \
+            hunt --build=/bin/cat, hunt --build=./folder, hunt --system=missing, zoo, \
             init /proc/nowhere, farm up --listen=nonsense, farm work, \
             farm serve --database=/proc/nowhere";
         without.split(", ").for_each(|words| assert_refused(t, words, ""));

@@ -136,12 +136,9 @@ fn three_seeds_in_ten_have_slow_disks_and_clients_feel_them() {
             plan["faults"] = if millis == 0 { json!([]) } else { json!([fault]) };
             let stats =
                 &t.reprise(0, format!("replay {} {clean}", t.file("plan.json", &plan)))["stats"];
-            // A write waits for at least one sync, and at most for two on each of five members.
+            // The members' syncs overlap, so a write waits for one sync or two.
             let waited = stats["longest_wait_ms"].count();
-            assert!(
-                (5 * millis..=10 * millis + 300).contains(&waited),
-                "{millis} ms cost {waited}"
-            );
+            assert!((millis..=2 * millis + 300).contains(&waited), "{millis} ms cost {waited}");
             assert_eq!(stats["chain_changes"], 0);
         }
     });
