@@ -7,6 +7,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 
 ## The simulator
 
+- [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
 - [Keeping luck local](luck-locality.md), so that deleting one fault leaves the rest of a run alone
 - [Where a seed puts its faults](fault-episodes.md)
 - [Pausing a handler that cannot be paused](pauses-inside-handlers.md)

@@ -19,7 +19,10 @@ pub fn run(input: &[u8]) {
         } else if is_unauthenticated && !knows(PASSWORD) {
             let before_quitting = output.strip_suffix(b"+OK\r\n").filter(|_| rig.is_closed(conn));
             let mut lines = before_quitting.unwrap_or(&output).split_inclusive(|&it| it == b'\n');
-            assert!(lines.all(|line| line[0] == b'-'), "a stranger was told {shown}");
+            assert!(
+                lines.all(|line| line[0] == b'-'),
+                "an unauthenticated client was told {shown}"
+            );
         } else {
             let mut rest = &output[..];
             while !rest.is_empty() {

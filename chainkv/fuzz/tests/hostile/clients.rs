@@ -13,7 +13,7 @@ fn set(key: &str, bytes: usize) -> String {
 }
 
 #[test]
-fn a_stranger_gets_few_guesses_and_little_room() {
+fn an_unauthenticated_client_gets_few_guesses_and_little_room() {
     let mut rig = usual();
     let (guesser, hoarder) = (rig.connect(), rig.connect());
     let replies = rig.ask(guesser, &format!("{}AUTH {PASSWORD}\n", "AUTH guess\n".repeat(100)));
@@ -40,7 +40,7 @@ fn the_slow_are_sent_away_and_the_idle_are_not() {
 }
 
 #[test]
-fn strangers_give_way_to_clients_and_clients_to_nobody() {
+fn only_unauthenticated_connections_are_closed_to_make_room() {
     let mut rig = Rig::serving(Settings { connections_max: 2, ..Settings::default() });
     let [first, unauthenticated, second] = [rig.log_in(), rig.connect(), rig.log_in()];
     let third = rig.connect();

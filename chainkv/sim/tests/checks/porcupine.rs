@@ -15,7 +15,7 @@ use serde_json::json;
 use std::collections::BTreeMap;
 
 #[test]
-fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
+fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_buggy_one() {
     let mut violations = 0;
     for luck in 0..100 {
         let role = ["head", "middle", "tail"][luck as usize % 3];
@@ -29,7 +29,7 @@ fn porcupine_agrees_on_histories_of_the_real_store_and_of_a_sabotaged_one() {
         let verdict = run::<WithBug<ComparedWithPorcupine<CachesReads>>>(&plan).violation;
         violations += u32::from(verdict.is_some());
     }
-    assert!(violations >= 20, "only {violations} of the sabotaged histories were bad");
+    assert!(violations >= 20, "only {violations} of the buggy histories were bad");
 }
 
 #[derive(Default)]

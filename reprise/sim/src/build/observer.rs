@@ -2,7 +2,7 @@
 //! sends the trace, and stops a run that has too many events.
 
 use crate::build::crash_report::{self, die};
-use crate::build::recorder::Recorder;
+use crate::build::recorder::FlightRecorder;
 use crate::build::{channel, logging, watchdog};
 use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
 use reprise_plan::protocol::{Cause, Limits, Tracing};
@@ -20,7 +20,7 @@ const EVENTS_PER_SECOND: u64 = 5_000;
 const EVENTS_PER_OPERATION: u64 = 100;
 
 pub struct Observer<'a> {
-    recorder: &'a mut Recorder,
+    recorder: &'a mut FlightRecorder,
     tracing: Tracing,
     events_max: u64,
     /// The event before which to stop: `events_max`, unless this is a trial.
@@ -35,7 +35,7 @@ impl<'a> Observer<'a> {
         plan: &Plan,
         tracing: Tracing,
         limits: Limits,
-        recorder: &'a mut Recorder,
+        recorder: &'a mut FlightRecorder,
     ) -> Observer<'a> {
         let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
         let stop_at = events_max;

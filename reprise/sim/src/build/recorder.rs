@@ -15,21 +15,21 @@ const RECENT_NAMES: usize = 256;
 
 type Name = (EventKind, &'static str);
 
-pub struct Recorder {
+pub struct FlightRecorder {
     words: &'static [AtomicU64],
     names: Vec<Name>,
     /// Indexes into `names`, found by the label's address, so that most events compare no text.
     recent: [Option<(Name, usize)>; RECENT_NAMES],
 }
 
-impl Recorder {
-    pub fn new(file: &File) -> io::Result<Recorder> {
+impl FlightRecorder {
+    pub fn new(file: &File) -> io::Result<FlightRecorder> {
         let words = sys::map_shared(file, layout::WORDS)?;
-        Ok(Recorder::over(words))
+        Ok(FlightRecorder::over(words))
     }
 
-    fn over(words: &'static [AtomicU64]) -> Recorder {
-        Recorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] }
+    fn over(words: &'static [AtomicU64]) -> FlightRecorder {
+        FlightRecorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] }
     }
 
     pub fn begin_run(&mut self) {

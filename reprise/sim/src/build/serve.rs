@@ -1,7 +1,7 @@
 //! Answering the driver's requests.
 
 use crate::build::observer::Observer;
-use crate::build::recorder::Recorder;
+use crate::build::recorder::FlightRecorder;
 use crate::build::sys::{self, Statics};
 use crate::build::{Status, channel, crash_report, output, system_calls, watchdog};
 use crate::renamed::Renamed;
@@ -23,7 +23,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     let variant: u8 = variant.parse().map_err(|_| "the variant must be a number")?;
     let (socket, recorder) = sys::take_standard_streams()?;
     let socket: &'static File = Box::leak(Box::new(socket));
-    let recorder = Recorder::new(&recorder)?;
+    let recorder = FlightRecorder::new(&recorder)?;
     sys::silence_standard_streams()?;
     sys::keep_freed_memory();
     sys::prefer_huge_pages();
@@ -60,7 +60,7 @@ fn deeper_in_the_stack(frames: u8, work: &mut dyn FnMut()) {
 }
 
 struct Server {
-    recorder: Recorder,
+    recorder: FlightRecorder,
     statics: Statics,
     /// The latest profile, with its text unless it is the reference.
     profile: Option<(Option<String>, Profile)>,

@@ -28,7 +28,8 @@ impl Drive {
     /// anything to report.
     #[inline]
     pub(super) fn reach_call(&mut self, describe: &dyn Fn() -> String) -> bool {
-        let is_wanted = self.condition.reports_points || self.instructions.awaited_call.is_some();
+        let is_wanted =
+            self.device_faults.reports_points || self.instructions.awaited_call.is_some();
         is_wanted && !self.is_cut() && self.reach_named_call(without_numbers(&describe()))
     }
 
@@ -46,12 +47,12 @@ impl Drive {
                 }
             }
         }
-        if self.condition.reports_points {
+        if self.device_faults.reports_points {
             let point = self.files.point(&call);
             let is_sync = call.starts_with("sync");
             self.report.points.push(DiskPoint { call: Some(call), is_sync, ..point });
         }
-        self.condition.reports_points
+        self.device_faults.reports_points
     }
 
     /// The point just before a background sync ends.

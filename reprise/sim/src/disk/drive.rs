@@ -23,15 +23,15 @@ pub(crate) struct Drive {
     /// A handler cannot be stopped halfway, so once its process is dead, the rest of it and the
     /// destructors run against this throwaway copy.
     scratch_copy: Option<FileSystem>,
-    pub condition: Condition,
+    pub device_faults: DeviceFaults,
     pub instructions: Instructions,
     pub report: Report,
 }
 
-/// The state of the hardware, which outlives a process. Faults are named by their place in the
+/// The faults in force on the device, which outlive a process. A fault is named by its index in the
 /// plan.
 #[derive(Default)]
-pub(crate) struct Condition {
+pub(crate) struct DeviceFaults {
     pub luck: u64,
     pub latency: Latency,
     pub draws: Draws,
@@ -136,7 +136,7 @@ impl Drive {
     pub fn hand_over(&mut self) -> Drive {
         self.cut();
         let mut next = Drive::holding(std::mem::take(&mut self.files));
-        next.condition = std::mem::take(&mut self.condition);
+        next.device_faults = std::mem::take(&mut self.device_faults);
         next.files.close_all();
         next
     }
@@ -172,26 +172,27 @@ impl Drive {
 
     /// The stall that is in force, and when it ends.
     pub fn stall(&self, now: u64) -> Option<(usize, u64)> {
-        self.condition.stall.filter(|&(_, until)| now < until)
+        self.device_faults.stall.filter(|&(_, until)| now < until)
     }
 
     pub fn slow_down(&mut self, fault: usize, until: u64, by: u64) {
-        self.condition.slowdowns.push(Slowdown { fault, until, by });
+        self.device_faults.slowdowns.push(Slowdown { fault, until, by });
     }
 
     /// How much longer than usual a sync takes that begins now, and which fault is to blame. The
     /// worst slowdown alone counts, and holds nothing up beyond its own end.
     #[inline]
     pub fn sync_slowdown(&self, now: u64) -> Option<(u64, usize)> {
-        let in_force = self.condition.slowdowns.iter().filter(|it| now < it.until);
+        let in_force = self.device_faults.slowdowns.iter().filter(|it| now < it.until);
         in_force.map(|it| (it.by.min(it.until - now), it.fault)).max()
     }
 
-    /// On some disks a stall holds up even a change that only goes to the cache, as when a file
-    /// system is frozen or its journal is full. Returns the time afterwards.
+    /// On some disks a stall blocks even a change that only goes to the cache, as when a file
+    /// system is frozen or its journal is full. Waits for such a stall to end, and returns the time
+    /// afterwards.
     #[inline]
     pub(super) fn wait_out_stall(&mut self, now: u64) -> u64 {
-        let is_held_up = self.condition.stalls_block_writes && self.stall(now).is_some();
+        let is_held_up = self.device_faults.stalls_block_writes && self.stall(now).is_some();
         if is_held_up && !self.is_cut() { self.wait(now, 0, "a write stalled") } else { now }
     }
 
@@ -200,7 +201,7 @@ impl Drive {
         if self.is_cut() {
             return now;
         }
-        let Condition { luck, latency, draws, .. } = &mut self.condition;
+        let DeviceFaults { luck, latency, draws, .. } = &mut self.device_faults;
         let mut takes = latency.draw(draws.next(*luck, now));
         if let Some((longer, fault)) = self.sync_slowdown(now) {
             takes += longer;
@@ -212,10 +213,10 @@ impl Drive {
     /// Waits for any of these bytes that are not in memory, and returns the time afterwards.
     #[inline]
     pub(super) fn fetch(&mut self, ino: Ino, bytes: Range<u64>, now: u64) -> u64 {
-        if self.is_cut() || self.condition.page_cache.touch(ino, bytes) {
+        if self.is_cut() || self.device_faults.page_cache.touch(ino, bytes) {
             return now;
         }
-        let Condition { luck, read_latency, read_draws, .. } = &mut self.condition;
+        let DeviceFaults { luck, read_latency, read_draws, .. } = &mut self.device_faults;
         let takes = read_latency.draw(read_draws.next(mix(*luck, 1), now));
         self.wait(now, takes, "a read stalled")
     }
@@ -239,9 +240,9 @@ impl Drive {
 
     /// Ends a sync, and lets go of the handle that it held.
     pub fn finish_sync(&mut self, point: SyncPoint) -> Result<(), DiskError> {
-        let failure = if self.is_cut() { None } else { self.condition.failing_sync.take() };
+        let failure = if self.is_cut() { None } else { self.device_faults.failing_sync.take() };
         self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
-        let keeps_name = self.condition.sync_keeps_name;
+        let keeps_name = self.device_faults.sync_keeps_name;
         let files = self.view();
         if files.kind(point.ino) == InodeKind::Directory {
             if failure.is_none() {
@@ -264,28 +265,30 @@ impl Drive {
     #[inline]
     pub(super) fn fail_once(
         &mut self,
-        waiting: impl FnOnce(&mut Condition) -> &mut Option<usize>,
+        waiting: impl FnOnce(&mut DeviceFaults) -> &mut Option<usize>,
         what: &'static str,
     ) -> Result<(), DiskError> {
         let is_alive = !self.is_cut();
-        let Some(fault) = waiting(&mut self.condition).take_if(|_| is_alive) else { return Ok(()) };
+        let Some(fault) = waiting(&mut self.device_faults).take_if(|_| is_alive) else {
+            return Ok(());
+        };
         self.report.effects.push((fault, what));
         Err(sync_error())
     }
 
-    /// Leaves no room but what the system frees from now on.
+    /// Makes the disk full: files can grow only into space that the system frees from now on.
     pub fn fill(&mut self, fault: usize, until: u64) {
-        let until = self.condition.full.map_or(until, |full| full.until.max(until));
-        self.condition.full = Some(Full { fault, until, capacity: self.files.bytes_used() });
+        let until = self.device_faults.full.map_or(until, |full| full.until.max(until));
+        self.device_faults.full = Some(Full { fault, until, capacity: self.files.bytes_used() });
     }
 
     /// Refuses if the disk cannot take `growth` more bytes.
     pub(super) fn make_room(&mut self, growth: u64, now: u64) -> Result<(), DiskError> {
         let overflows = |capacity| growth > 0 && self.files.bytes_used() as u64 + growth > capacity;
-        if self.condition.capacity.is_some_and(overflows) && !self.is_cut() {
+        if self.device_faults.capacity.is_some_and(overflows) && !self.is_cut() {
             return Err(DiskError::Full);
         }
-        match self.condition.full {
+        match self.device_faults.full {
             Some(full) if growth > 0 && now < full.until && !self.is_cut() => {
                 if growth <= full.capacity.saturating_sub(self.files.bytes_used()) as u64 {
                     return Ok(());
@@ -330,14 +333,14 @@ impl Drive {
             return room;
         }
         if !self.is_cut()
-            && let Some(fault) = self.condition.misdirecting.take()
+            && let Some(fault) = self.device_faults.misdirecting.take()
         {
             let old = self.files.inode(ino).cache().to_vec(offset..offset + bytes.len());
             self.report.stray_write =
                 Some((fault, StrayWrite { ino, offset, old, new: bytes.into() }));
         }
         if !self.is_cut() {
-            self.condition.page_cache.touch(ino, offset as u64..(offset + bytes.len()) as u64);
+            self.device_faults.page_cache.touch(ino, offset as u64..(offset + bytes.len()) as u64);
         }
         self.view().inode(ino).write(offset, bytes);
         Ok(())
@@ -345,7 +348,7 @@ impl Drive {
 
     pub(super) fn drop_cache(&mut self, ino: Ino) {
         if !self.is_cut() {
-            self.condition.page_cache.forget_file(ino);
+            self.device_faults.page_cache.forget_file(ino);
         }
         self.view().inode(ino).drop_cache();
     }

@@ -73,7 +73,7 @@ impl FileSystem {
         self.free_if_orphan(ino);
     }
 
-    /// What a process's death does: the cache stays as it is.
+    /// Closes every handle, as when a process dies. The page cache is unchanged.
     pub fn close_all(&mut self) {
         self.inodes.iter_mut().flatten().for_each(|inode| inode.handles = 0);
         self.free_orphans();
@@ -143,7 +143,7 @@ impl FileSystem {
         copy
     }
 
-    /// Swaps the medium for another.
+    /// Replaces the whole contents, for a wipe or a rollback.
     pub fn replace_with(&mut self, other: FileSystem) {
         *self = FileSystem { generation: self.generation + 1, ..other };
     }

@@ -124,7 +124,7 @@ impl Mount {
         SyncPoint { ino: ino as Ino, changes }
     }
 
-    /// Makes calls for which nobody waits, so that a stall does not hold them up.
+    /// Runs `calls` as background IO, whose disk calls are not blocked by a stall.
     #[inline]
     pub fn unstalled<T>(&self, calls: impl FnOnce() -> T) -> T {
         self.unstalled.store(true, Relaxed);

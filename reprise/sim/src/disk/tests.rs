@@ -92,7 +92,7 @@ fn writes_are_reordered_and_torn_within_a_sector_but_touch_nothing_else() {
 fn after_a_failed_sync_the_cache_shows_bytes_that_only_rewriting_can_save() {
     let (mount, file) = disk_with(b"oldold");
     file.write(0, b"newnew").unwrap();
-    mount.drive().condition.failing_sync = Some(0);
+    mount.drive().device_faults.failing_sync = Some(0);
     assert!(file.sync().is_err());
     file.write(0, b"NEW").unwrap();
     file.sync().unwrap();

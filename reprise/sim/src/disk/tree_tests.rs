@@ -8,7 +8,7 @@ use std::sync::Arc;
 fn disk(sync_keeps_name: bool) -> (Arc<Mount>, Arc<dyn FileTree>) {
     let entries = ["/a", "/b"].map(|path| InitialEntry { path: path.into(), contents: None });
     let mount = Mount::new(Drive::holding(FileSystem::with_tree(&entries)));
-    mount.drive().condition.sync_keeps_name = sync_keeps_name;
+    mount.drive().device_faults.sync_keeps_name = sync_keeps_name;
     (mount.clone(), mount.tree())
 }
 

@@ -56,8 +56,8 @@ impl Expansion<'_> {
         plan
     }
 
-    /// Each topic has its own generator, so that a new setting or site leaves the others' draws
-    /// alone.
+    /// Each topic has its own generator, so that adding a setting or a site does not change the
+    /// other draws.
     fn rng(&self, topic: &str, name: &str) -> Rng {
         let key = mix(hash_bytes(topic.as_bytes()), hash_bytes(name.as_bytes()));
         Rng::new(mix(self.seed.0, Purpose::Expansion.of(key)))
@@ -76,7 +76,7 @@ impl Expansion<'_> {
             let rule = self.rules.settings.get(&setting.name)?;
             let mut rng = self.rng("setting", &setting.name);
             let varied = rng.percent(rule.percent.unwrap_or(100));
-            // Limits are where off-by-one errors live.
+            // Off-by-one errors show at the limits, so those are drawn more often.
             let value =
                 if rng.percent(8) { rule.range.low } else { rule.range.often_high(8, &mut rng) };
             (varied && value != setting.default).then(|| (setting.name.clone(), value))

@@ -52,8 +52,9 @@ impl FeatureMap {
             if let Some(&place) = self.places.get(&id) {
                 let entry = &mut entries[place];
                 entry.runs += 1;
-                // A quicker plan always wins. A slower one sometimes does, or the first settings
-                // and workload to get there would be the only ones ever tried.
+                // A cheaper plan always replaces the known one. A more expensive one sometimes
+                // does, or the first settings and workload to reach a feature would be the only
+                // ones ever tried.
                 let known = entry.events;
                 if events < known || rng.below(2 * events * events) < known * known {
                     *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };

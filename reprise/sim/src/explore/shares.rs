@@ -20,7 +20,8 @@ const RUNS_PER_UPDATE: u64 = 128;
 struct Account {
     base: u32,
     factor_percent: u32,
-    /// All its cost, each part divided by its share at the time. The lowest goes next.
+    /// Its total cost, with each run's cost divided by its share at the time. The lowest total runs
+    /// next.
     weighted_cost: u64,
     recent_cost: u64,
     recent_reward: u64,

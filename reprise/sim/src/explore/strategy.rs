@@ -33,7 +33,7 @@ pub(super) struct Candidate {
 }
 
 /// What a run showed, apart from its outcome.
-pub(super) struct Observation(Vec<Hit>);
+pub(super) struct RunFeatures(Vec<Hit>);
 
 pub(super) struct Strategy {
     rules: Rules,
@@ -89,7 +89,7 @@ impl Strategy {
         &mut self,
         candidate: &Candidate,
         watcher: &mut dyn Watcher,
-    ) -> Result<(Outcome, Observation), PlanError> {
+    ) -> Result<(Outcome, RunFeatures), PlanError> {
         let mut signals = self.rules.guided.signals.clone();
         signals.retain(|&it| it != Signal::Removed);
         signals.retain(|&it| it != Signal::CounterOrder || candidate.compares_counters);
@@ -97,12 +97,12 @@ impl Strategy {
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
         candidate.specialist.into_iter().for_each(|it| self.shares.charge(it, extractor.cost()));
-        Ok((outcome, Observation(extractor.hits)))
+        Ok((outcome, RunFeatures(extractor.hits)))
     }
 
     /// Learns from a run that passed. Returns the features that no earlier run had shown. The
     /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
-    pub fn learn(&mut self, candidate: Candidate, seen: Observation, _: &Outcome) -> Vec<u64> {
+    pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
         let new = self.features.add(candidate.plan, seen.0, &mut self.rng);
         if let Some(specialist) = candidate.specialist {

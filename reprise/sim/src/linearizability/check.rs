@@ -1,4 +1,4 @@
-//! The decision, from the cheapest method to the most expensive.
+//! Checks a history, trying the cheapest method first.
 
 use crate::linearizability::diagnose::{blame_refusal, diagnose};
 use crate::linearizability::order::{self, DeadEnd, took_effect};
@@ -63,7 +63,7 @@ fn decide<M: Model>(
     let violated = |found| Some(Verdict::Violated(blame_refusal(history, part, found)));
     let explain = |dead_end| violated(diagnose(history, part, dead_end));
     if let Some(proof) = refute(history, part) {
-        // A value from nowhere is better explained by the order that led up to it.
+        // A value that no write produced is better explained by the order that led up to it.
         let unexplained = proof.symptom == Symptom::ImpossibleOutput;
         if unexplained && proof.culprit == hinted.culprit {
             return explain(hinted);

@@ -1,7 +1,7 @@
-//! The exhaustive search of Wing and Gong, with Lowe's memo of the places already visited.
+//! The exhaustive search of Wing and Gong, with Lowe's cache of the configurations already visited.
 //!
-//! Two rules keep it narrow. A read that fits is taken at once, since waiting cannot help it. And
-//! a place is skipped if the same state was reached with fewer optional operations used up.
+//! Two rules keep it narrow. A read that fits is taken at once, since waiting cannot help it. And a
+//! configuration is skipped if the same state was reached using fewer optional operations.
 
 use crate::linearizability::history::{NEVER, Tick};
 use crate::linearizability::order::DeadEnd;

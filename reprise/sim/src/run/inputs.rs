@@ -86,7 +86,7 @@ impl Simulation<'_, '_> {
             self.world.queue.push(until, queued.due, queued.cause);
             return;
         }
-        if drive.condition.reports_points {
+        if drive.device_faults.reports_points {
             let point = drive.point_before_end_of(point, Span::micros(now));
             self.world.recorder.watcher.reached(node, point);
         }

@@ -161,7 +161,7 @@ impl Simulation<'_, '_> {
             (&mut self.world.faults[index], &mut self.world.machines[node.index()]);
         machine.power = Power::Off;
         machine.stray_write = None;
-        machine.mount.drive().condition.page_cache.forget_all();
+        machine.mount.drive().device_faults.page_cache.forget_all();
         let files = &mut machine.mount.drive().files;
         match state.fault.action {
             Action::Wipe => {

@@ -2,12 +2,12 @@
 //! the checks.
 
 mod disk_trace;
+mod erased;
 mod inputs;
 mod lifecycle;
 mod sockets;
-mod subject;
 
-pub(crate) use subject::Checks;
+pub(crate) use erased::Checks;
 
 use crate::arrivals::Arrivals;
 use crate::clock::true_wall_time;
@@ -17,11 +17,11 @@ use crate::renamed::Renamed;
 use crate::validate::validate;
 use crate::world::{Due, Flow, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World};
 use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
+use erased::{ProcessTable, Processes};
 use reprise_host::{ConnId, NodeId, Span};
 use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use subject::{ProcessTable, Processes};
 
 /// Runs a plan to its end or its first violation. The outcome depends on nothing else.
 ///

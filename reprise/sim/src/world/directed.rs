@@ -1,4 +1,5 @@
-//! Chooses the operations of a plan's [`ReadAfterWrite`] load.
+//! Chooses the operations of a plan's [`ReadAfterWrite`] load, which are called *directed* because
+//! the simulator picks their node, key and time.
 //!
 //! A stale read needs a write on one side of a fault and a read of the same key on the other, often
 //! within a millisecond. Load that arrives at random seldom has both, so this load follows events.

@@ -241,7 +241,7 @@ impl World<'_> {
             Action::DiskStall => {
                 let mut drive = mount.drive();
                 if drive.stall(until).is_none() {
-                    drive.condition.stall = Some((index, until));
+                    drive.device_faults.stall = Some((index, until));
                 }
             }
             Action::DiskSlow { by } => mount.drive().slow_down(index, until, by.as_micros()),
@@ -250,10 +250,10 @@ impl World<'_> {
                 *stall = Some(stall.filter(|it| it.1 > until).unwrap_or((index, until)));
             }
             Action::DiskFull => mount.drive().fill(index, until),
-            Action::SyncFailure => mount.drive().condition.failing_sync = Some(index),
-            Action::ReadError => mount.drive().condition.failing_read = Some(index),
-            Action::WriteError => mount.drive().condition.failing_write = Some(index),
-            Action::MisdirectedWrite => mount.drive().condition.misdirecting = Some(index),
+            Action::SyncFailure => mount.drive().device_faults.failing_sync = Some(index),
+            Action::ReadError => mount.drive().device_faults.failing_read = Some(index),
+            Action::WriteError => mount.drive().device_faults.failing_write = Some(index),
+            Action::MisdirectedWrite => mount.drive().device_faults.misdirecting = Some(index),
             Action::BitRot => self.schedule(self.now, Due::Damage { fault: index, node }),
             Action::ClockOffset { .. } | Action::ClockDrift { .. } | Action::ClockBreak { .. } => {
                 self.adjust_clocks(node);
@@ -338,8 +338,8 @@ impl World<'_> {
             let mut drive = machine.mount.drive();
             drive.instructions.calls_left = None;
             drive.instructions.awaited_call = None;
-            (drive.condition.failing_sync, drive.condition.misdirecting) = (None, None);
-            (drive.condition.failing_read, drive.condition.failing_write) = (None, None);
+            (drive.device_faults.failing_sync, drive.device_faults.misdirecting) = (None, None);
+            (drive.device_faults.failing_read, drive.device_faults.failing_write) = (None, None);
         }
     }
 }

@@ -205,7 +205,7 @@ impl<'a> World<'a> {
         world.schedule_writes_before_faults();
         for node in world.machine_ids() {
             world.machine(node).mount.inspect().files = world.initial_disk(node);
-            world.machines[node.index()].mount.drive().condition.reports_points =
+            world.machines[node.index()].mount.drive().device_faults.reports_points =
                 world.is_sampled() && node.0 < world.node_count;
             world.schedule(world.now, Due::Boot(node));
         }
@@ -246,7 +246,7 @@ impl<'a> World<'a> {
             let SimSettings {
                 sync, read, page_cache_bytes, stalls_block_writes, disk_bytes, ..
             } = self.sim_settings;
-            let condition = &mut self.machine(node).mount.drive().condition;
+            let condition = &mut self.machine(node).mount.drive().device_faults;
             (condition.luck, condition.latency, condition.read_latency) = (luck, sync, read);
             condition.capacity = disk_bytes;
             condition.stalls_block_writes = stalls_block_writes;

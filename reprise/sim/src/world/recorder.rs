@@ -1,6 +1,6 @@
 //! Numbers events, hashes all that happens, and writes the trace when one is wanted.
 //!
-//! Nothing here that depends on tracing may feed the hash or the run.
+//! Tracing must not change the hash or the run.
 
 use super::SimulatedOs;
 use crate::annotate::{Annotator, Followed};

@@ -24,7 +24,8 @@ impl World<'_> {
     pub fn adjust_clocks(&mut self, node: NodeId) {
         let now = self.now;
         let machine = self.machine(node);
-        // A handler that ran ahead has already read the clocks as they were.
+        // A handler that has waited is ahead of the world's time, and has already read the old
+        // clocks.
         let earliest = machine.local_time.max(machine.time_sync.steady_until);
         if earliest > now {
             return self.schedule(earliest, Due::AdjustClocks(node));

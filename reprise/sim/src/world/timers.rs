@@ -8,8 +8,8 @@ use reprise_host::{NodeId, TimerId};
 const LONGEST: u64 = 1 << 42;
 const MAX_SLACK: u64 = 50_000;
 
-/// Putting a timer off is common and costs nothing: its entry in the queue stays, and is moved
-/// when it comes up.
+/// A pending timer. Postponing one is common, so it is made cheap: its entry stays in the queue,
+/// and is rescheduled when it comes up.
 #[derive(Clone, Copy)]
 pub(crate) struct Timer {
     /// By the monotonic clock.

@@ -1,4 +1,5 @@
-//! What only the real host meets: strangers, rivals, and others that do not read.
+//! What only the real host meets: unknown peers, a second process on the same directory,
+//! and peers or clients that do not read.
 
 use crate::real::{CLUSTER, Cluster};
 use crate::{framing, tls};
@@ -6,7 +7,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 
 pub const TESTS: &[(&str, fn())] = &[
     ("a_directory_in_use_is_refused", a_directory_in_use_is_refused),
-    ("strangers_at_the_peer_port_are_turned_away", strangers_at_the_peer_port_are_turned_away),
+    ("unknown_peers_are_rejected", unknown_peers_are_rejected),
     ("a_peer_must_show_its_own_certificate", a_peer_must_show_its_own_certificate),
     ("a_peer_that_does_not_read_costs_bounded_memory", a_peer_that_does_not_read),
     ("a_client_that_does_not_read_is_cut_off", a_client_that_does_not_read_is_cut_off),
@@ -44,7 +45,7 @@ pub fn greeting(version: u16, cluster: u64, nodes: [u8; 2], length: u32) -> Vec<
     [&b"reprise\0"[..], &version, &cluster, &nodes, &length.to_le_bytes()].concat()
 }
 
-fn strangers_at_the_peer_port_are_turned_away() {
+fn unknown_peers_are_rejected() {
     let cluster = Cluster::start();
     let mut watcher = Client::listening_to(&cluster, 0);
     let _silent: Vec<_> = (0..300).map(|_| cluster.connect(0, true)).collect();

@@ -117,7 +117,7 @@ fn a_wiped_node_returns_empty_and_a_rolled_back_one_with_its_old_disk() {
 }
 
 #[test]
-fn the_guard_withholds_damage_that_the_system_does_not_claim_to_survive() {
+fn the_fault_budget_withholds_damage_that_the_system_does_not_claim_to_survive() {
     let story = tell::<Ticker>(&plan(json!([
         { "at": "1s", "target": "all", "do": "wipe" },
         { "at": "2s", "target": { "nodes": [2] }, "do": "bit_rot" },

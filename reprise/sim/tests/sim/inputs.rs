@@ -93,6 +93,37 @@ fn a_bad_profile_names_the_field() {
 }
 
 #[test]
+fn a_profile_with_old_names_means_the_same_as_one_with_the_new() {
+    let expanded = |text| expand::<Toy>(&Profile::parse::<Toy>(text).unwrap(), Seed(1));
+    let old =
+        "spells.percent = 0\nsiege.percent = 100\naim.roles = ['primary']\nsettings.breadth = 9";
+    let new = "load_windows.percent = 0\nlong_fault.percent = 100\naim.roles = ['leader']\nsettings.width = 9";
+    assert_eq!(expanded(old), expanded(new));
+    assert_ne!(expanded(old), expanded(""));
+}
+
+#[test]
+fn a_plan_with_old_names_runs_like_one_with_the_new() {
+    let outcome = |role, kind, setting: &str| {
+        let loss = json!({ "loss": { "per_million": 500_000, "kind": kind, "to": { "all_but": { "role": role } } } });
+        let mut plan = plan(json!([{ "at": "1s", "lasts": "1s", "target": "all", "do": loss }]));
+        plan.settings.insert(setting.into(), 9);
+        run::<Toy>(&plan, &mut ()).unwrap()
+    };
+    let old = outcome("primary", "uneven", "breadth");
+    assert!(old.faults[0].count > 0);
+    assert_eq!(old, outcome("leader", "odd", "width"));
+}
+
+#[test]
+fn every_kind_of_fault_has_defaults() {
+    for kind in FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify) {
+        let profile = Profile::parse::<Toy>(&format!("faults.{kind}.percent = 1"));
+        assert!(profile.is_ok(), "add `{kind}` under [faults] in src/profile/defaults.toml");
+    }
+}
+
+#[test]
 fn a_short_profile_changes_only_what_it_mentions() {
     let text = "only_faults = [\"pause\"]\nfaults.pause.every = \"2s\"\nworkload.mix = { set = 1 }";
     let plan = expand::<Toy>(&Profile::parse::<Toy>(text).unwrap(), Seed(1));

@@ -47,6 +47,9 @@ pub struct Lab<T>(PhantomData<T>);
 impl<T: Toy> System for Lab<T> {
     type Node = T;
 
+    const RENAMED: &'static [(&'static str, &'static str)] =
+        &[("primary", "leader"), ("uneven", "odd"), ("breadth", "width")];
+
     fn spec() -> Spec {
         Spec {
             name: "lab",

@@ -160,7 +160,8 @@ impl CatchUp {
     ) -> Option<NodeId> {
         let last = store.log.last();
         let present = self.source.as_ref().map(|source| source.node);
-        // A copy that ended at the last heartbeat's rank would never catch up under load.
+        // A copy that stopped at the position in the last heartbeat would never catch up under
+        // load.
         let has_more = self.source.as_ref().is_some_and(|source| source.last_position > Some(last));
         let peers = health.peers.reachable(now);
         let ahead = peers

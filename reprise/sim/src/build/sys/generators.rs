@@ -31,7 +31,7 @@ thread_local! {
     static GENERATORS: Cell<Option<&'static [Generator]>> = const { Cell::new(None) };
 }
 
-/// Notes where the generators are. Call it on a new thread, before any of the system's code.
+/// Finds the generators' variables. Call it on a new thread, before any of the system's code runs.
 pub fn find_generators() {
     // SAFETY: the table is readable. The compiler must not assume that it holds what the source
     // says.

@@ -102,7 +102,8 @@ impl<'a> Mutator<'a> {
         self.close(moment.at)
     }
 
-    /// Ends the faults a little after the last has begun, and not before `earliest`.
+    /// Sets the start of the calm to a little after the last fault has begun, and not before
+    /// `earliest`.
     pub fn close(mut self, earliest: Span) -> Plan {
         self.plan.faults.sort_by_key(|fault| fault.at);
         let latest = self.plan.faults.last().map_or(earliest, |fault| fault.at.max(earliest));
@@ -202,7 +203,8 @@ impl<'a> Expansion<'a> {
         }
     }
 
-    /// Background load alone. So few operations meet only if they have few keys.
+    /// Background load with no bursts. It uses few keys, or its few operations would never
+    /// conflict.
     fn light_workload(&self) -> Workload {
         let workload = self.workload(&[]);
         let fewer = Range { high: workload.keys, ..self.rules.workload.keys };

@@ -140,8 +140,8 @@ impl Mutator<'_> {
         )
     }
 
-    /// A node that is killed may as well be back at once. Any other must be away for long enough to
-    /// be missed.
+    /// How long a node is away. A killed node may restart at once, but any other fault must last
+    /// long enough for its peers to notice.
     pub fn time_away(&mut self, action: &Action) -> Span {
         match action {
             Action::Crash | Action::PowerLoss => self.reaction_times(0, 50),
@@ -157,7 +157,8 @@ impl Mutator<'_> {
             if !together {
                 on = None;
                 if number == 0 && moment.probe.is_some() && self.rng.percent(40) {
-                    // A probe of the calm will now be hit at another time, so it is awaited early.
+                    // A probe that was hit in the parent's calm will now be hit at another time, so
+                    // the trigger is armed early.
                     (at, on) = (at.min(self.plan.calm_at), self.trigger(moment.probe));
                 } else if number == 0 && self.rng.percent(15) {
                     at = at.saturating_sub(self.reaction_times(0, 25));

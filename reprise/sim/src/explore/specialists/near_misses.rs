@@ -30,7 +30,7 @@ fn change_a_little(mutator: &mut Mutator<'_>, moment: &Moment) {
             mutator.plan.luck_changes.push(LuckChange { at: earlier, luck });
         }
         5 => {
-            // A margin that polling measures is no finer than the polling.
+            // A margin that is measured by polling cannot be smaller than the polling interval.
             let every = mutator.perhaps_interval(100, 0, 3).max(mutator.reaction_time() / 400);
             mutator.plan.workload.read_after_write.iter_mut().for_each(|it| it.poll_every = every);
         }

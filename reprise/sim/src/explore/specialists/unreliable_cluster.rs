@@ -1,6 +1,6 @@
-//! Keeps the network or the disks bad for a whole run, with ordinary faults on top. When a third of
-//! all messages are lost or late, every step of a protocol is often left half done. When syncs are
-//! as slow as elections, nodes often act on state that is not durable yet.
+//! Keeps the network or the disks unreliable for a whole run, with ordinary faults on top. When a
+//! third of all messages are lost or late, every step of a protocol is often left half done. When
+//! syncs are as slow as elections, nodes often act on state that is not durable yet.
 
 use super::Context;
 use crate::expand::Mutator;
