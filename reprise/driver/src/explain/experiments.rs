@@ -58,7 +58,7 @@ impl Experiments {
 
         let mut nearest = None;
         for (index, change, plan) in with_a_change_kept(case.plan, summary).take(runs / 2) {
-            let result = replayer.run(&plan)?;
+            let Some(result) = unless_refused::<R, _>(replayer.run(&plan))? else { break };
             let is_same = |it: &Failure| it.property == failure.property;
             found.needed.insert(index, !result.as_ref().is_some_and(is_same));
             nearest = nearest.or(result.is_none().then_some((change, plan)));
@@ -77,9 +77,18 @@ impl Experiments {
             found.passing = Some(PassingRun { change, summary: passing });
         }
         if failure.kind == FailureKind::Violation {
-            found.afterwards = logged_afterwards(case.plan, failure, summary, replayer)?;
+            let lines = logged_afterwards(case.plan, failure, summary, replayer);
+            found.afterwards = unless_refused::<R, _>(lines)?.unwrap_or_default();
         }
         Ok(found)
+    }
+}
+
+/// An experiment that an old build cannot make is left out of the report.
+fn unless_refused<R: Replayer, T>(result: Result<T, R::Error>) -> Result<Option<T>, R::Error> {
+    match result {
+        Err(error) if R::is_refusal(&error) => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -22,6 +22,11 @@ pub trait Replayer {
     /// Runs a plan, and says how it failed.
     fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, Self::Error>;
 
+    /// Whether the build refused the plan, as an old build does with a field that it does not know.
+    fn is_refusal(_error: &Self::Error) -> bool {
+        false
+    }
+
     /// The system's own calls among the addresses of a stack, innermost first.
     fn callers(&self, _addresses: &[u64]) -> Vec<Frame> {
         Vec::new()
@@ -83,6 +88,10 @@ impl Replayer for BuildReplayer<'_> {
         let run = self.runner.run(&Input::Plan(plan))?;
         self.cpu += run.cpu;
         Ok(run.failure)
+    }
+
+    fn is_refusal(error: &RunError) -> bool {
+        matches!(error, RunError::Invalid(_))
     }
 
     fn callers(&self, addresses: &[u64]) -> Vec<Frame> {

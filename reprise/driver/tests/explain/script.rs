@@ -124,6 +124,11 @@ impl Script {
     }
 
     pub fn explain(&self) -> Explanation {
+        let Ok(explanation) = self.explain_with(&mut &*self);
+        explanation
+    }
+
+    pub fn explain_with<R: Replayer>(&self, replayer: &mut R) -> Result<Explanation, R::Error> {
         let case = Case {
             catalog: &self.catalog,
             plan: &self.plan,
@@ -133,8 +138,7 @@ impl Script {
             origin: "seed 1",
             replay: "reprise replay 1",
         };
-        let Ok(explanation) = explain(&case, &Options::default(), &mut &*self);
-        explanation
+        explain(&case, &Options::default(), replayer)
     }
 
     /// The report as it is printed to a pipe.

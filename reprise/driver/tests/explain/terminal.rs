@@ -2,8 +2,9 @@
 
 use crate::script::{Script, hostile, lost_write, node, stale_read};
 use expect_test::expect_file;
-use reprise_driver::explain::{Length, list_event};
+use reprise_driver::explain::{Length, Replayer, list_event};
 use reprise_plan::{Actor, EventKind, Failure, FailureKind, HandlerInfo, Span, Violation};
+use reprise_plan::{Plan, TraceEvent, TraceOptions};
 use serde_json::json;
 
 #[test]
@@ -113,4 +114,42 @@ fn events_are_listed_with_their_effects() {
     let listing: String = takeover.map(list_event).collect();
     let listing = anstream::adapter::strip_str(&listing).to_string();
     expect_file!["snapshots/listing.txt"].assert_eq(&listing);
+}
+
+/// A build from before plans could ignore a symptom, or keep an unsynced change.
+struct OldBuild<'a>(&'a Script);
+
+impl OldBuild<'_> {
+    fn parse(plan: &Plan) -> Result<(), &'static str> {
+        let keeps = plan.faults.iter().any(|fault| !fault.keeps.is_empty());
+        if keeps || !plan.report.ignore.is_empty() { Err("unknown field") } else { Ok(()) }
+    }
+}
+
+impl Replayer for OldBuild<'_> {
+    type Error = &'static str;
+
+    fn trace(
+        &mut self,
+        plan: &Plan,
+        options: &TraceOptions,
+        each: &mut dyn FnMut(TraceEvent),
+    ) -> Result<(), &'static str> {
+        OldBuild::parse(plan).map(|()| self.0.trace(plan, options, each).unwrap())
+    }
+
+    fn run(&mut self, plan: &Plan) -> Result<Option<Failure>, &'static str> {
+        OldBuild::parse(plan).map(|()| self.0.run(plan).unwrap())
+    }
+
+    fn is_refusal(_: &&'static str) -> bool {
+        true
+    }
+}
+
+#[test]
+fn an_old_build_is_explained_without_the_experiments_that_it_refuses() {
+    let script = lost_write();
+    let explanation = script.explain_with(&mut OldBuild(&script)).unwrap();
+    assert!(explanation.text(120, Length::Full).contains("VIOLATION"));
 }
