@@ -7,7 +7,7 @@ use crate::protocol::TICK;
 use crate::{Command, Message, ReadMode, Settings, codec};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
-use reprise_host::{ConnId, Instant};
+use reprise_host::{ConnId, Instant, Span};
 
 /// How commands are served: through the log, or by the tail in one of the read modes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +88,7 @@ pub(super) struct InFlight {
     pub(super) message: Message,
     pub(super) sources: Vec<Source>,
     pub(super) deadline: Instant,
+    pub(super) first_sent_at: Instant,
     pub(super) sent_at: Instant,
 }
 
@@ -112,6 +113,8 @@ pub(super) struct Lanes {
     /// By lane, up to the last that is busy. Most are idle, and so are never looked through.
     pub(super) in_flight: Vec<Option<InFlight>>,
     count: usize,
+    /// How long the last request took to be answered. Each timeout doubles it.
+    last_took: Span,
 }
 
 impl Lanes {
@@ -122,6 +125,7 @@ impl Lanes {
             is_turn_of_long_reads: false,
             in_flight: Vec::new(),
             count: count as usize,
+            last_took: Span::ZERO,
         }
     }
 
@@ -153,6 +157,17 @@ impl Lanes {
         }
     }
 
+    /// Moves batches that have too little time left behind the first that has enough, or else behind
+    /// the newest. Served strictly in order, a long queue would send every batch too late.
+    pub(super) fn pass_over_late(&mut self, now: Instant, settings: &Settings) {
+        // A margin of all the spare time would leave the lane to the client that was just answered.
+        let spare = Span::millis(settings.request_timeout_ms).saturating_sub(self.last_took);
+        let due = now + self.last_took + self.last_took.min(spare) / 2;
+        let in_time = self.queue.iter().position(|batch| batch.deadline >= due);
+        let newest = || (0..self.queue.len()).max_by_key(|&place| self.queue[place].deadline);
+        self.queue.rotate_left(in_time.or_else(newest).unwrap_or(0));
+    }
+
     /// Takes as many queued batches as fit in one request, or with `alone` just one. Gives their
     /// commands, their sources and the latest of their deadlines, which is within a tick of each.
     pub(super) fn gather(
@@ -177,11 +192,19 @@ impl Lanes {
     }
 
     /// Frees the lane of the first request that `is_it` picks.
-    pub(super) fn take_in_flight(&mut self, is_it: impl Fn(&InFlight) -> bool) -> Option<InFlight> {
+    pub(super) fn take_in_flight(
+        &mut self,
+        now: Instant,
+        is_it: impl Fn(&InFlight) -> bool,
+    ) -> Option<InFlight> {
         let lane = self.in_flight.iter().position(|lane| lane.as_ref().is_some_and(&is_it))?;
-        let in_flight = self.in_flight[lane].take();
+        let in_flight = self.in_flight[lane].take()?;
+        self.last_took = match in_flight.deadline > now {
+            true => now.since(in_flight.first_sent_at),
+            false => (self.last_took * 2).clamp(TICK, Span::secs(60)),
+        };
         let busy = self.in_flight.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         self.in_flight.truncate(busy);
-        in_flight
+        Some(in_flight)
     }
 }

@@ -33,7 +33,7 @@ use connection::{Connection, Context};
 use lanes::{InFlight, Lanes, Path, Source};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
-use reprise_host::{ConnId, Span, buggify, emit, sometimes};
+use reprise_host::{ConnId, Instant, Span, buggify, emit, sometimes};
 use resp::Writer;
 use scans::Cursors;
 use stop::Stop;
@@ -203,7 +203,8 @@ impl Gateway {
     }
 
     fn launch(&mut self, io: &mut Io<'_>, route: Route, path: Path, lane: usize) {
-        let lanes = &mut self.paths[path.index()];
+        let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
+        lanes.pass_over_late(now, &self.settings);
         let alone = lanes.queue.len() > 1 && buggify!(io.host, "gateway.short_request");
         let (mut commands, sources, deadline) = lanes.gather(&self.settings, alone);
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
@@ -238,7 +239,10 @@ impl Gateway {
         if buggify!(io.host, "gateway.send_twice") {
             send(io, route, &message);
         }
-        lanes.occupy(lane, InFlight { message, sources, deadline, sent_at: io.host.now() });
+        lanes.occupy(
+            lane,
+            InFlight { message, sources, deadline, first_sent_at: now, sent_at: now },
+        );
     }
 
     fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {
@@ -267,7 +271,7 @@ impl Gateway {
             let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);
             let impatient = is_busy && buggify!(io.host, "gateway.time_out_early");
             let is_late = |in_flight: &InFlight| impatient || in_flight.deadline <= now;
-            while let Some(in_flight) = self.paths[path.index()].take_in_flight(is_late) {
+            while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, is_late) {
                 sometimes!(io.host, path == Path::Write, "gateway.write_timed_out");
                 let failure =
                     if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
@@ -302,7 +306,9 @@ impl Gateway {
         replies: Option<Vec<u8>>,
     ) {
         let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
-        let Some(mut in_flight) = self.paths[Path::Write.index()].take_in_flight(is_it) else {
+        let Some(mut in_flight) =
+            self.paths[Path::Write.index()].take_in_flight(io.host.now(), is_it)
+        else {
             sometimes!(io.host, "gateway.stray_reply");
             return;
         };
@@ -333,7 +339,7 @@ impl Gateway {
         (index, leased): (u64, bool),
         mut replies: &[u8],
     ) {
-        let Some((path, mut in_flight)) = self.land_read(read) else { return };
+        let Some((path, mut in_flight)) = self.land_read(io.host.now(), read) else { return };
         self.throttle.answered(replies.len());
         if self.count_on(io, path, &in_flight, replies) {
             return;
@@ -357,7 +363,7 @@ impl Gateway {
         read: ReadId,
         why: Refusal,
     ) {
-        if let Some((_, in_flight)) = self.land_read(read) {
+        if let Some((_, in_flight)) = self.land_read(io.host.now(), read) {
             sometimes!(io.host, "read.refused");
             self.fail(
                 io,
@@ -369,11 +375,11 @@ impl Gateway {
         }
     }
 
-    fn land_read(&mut self, id: ReadId) -> Option<(Path, InFlight)> {
+    fn land_read(&mut self, now: Instant, id: ReadId) -> Option<(Path, InFlight)> {
         let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Read { read, .. } if read == id);
         Path::ALL
             .into_iter()
-            .find_map(|path| Some((path, self.paths[path.index()].take_in_flight(is_it)?)))
+            .find_map(|path| Some((path, self.paths[path.index()].take_in_flight(now, is_it)?)))
     }
 
     /// Distributes a request's replies to the connections whose commands it carried.

@@ -93,8 +93,10 @@ pub(super) struct WaitingReads {
     next_round: Vec<Read>,
     /// Those that wait for their turn at the disk.
     cold: VecDeque<ColdRead>,
-    /// Those that asked for the lease alone before the chain's first round had ended.
-    for_first_lease: Vec<Read>,
+    /// Those that came before the chain's first round had ended, and could not be served yet.
+    for_first_round: Vec<(Read, ReadMode)>,
+    /// Ticks since the chain's START was applied.
+    ticks: u64,
 }
 
 impl WaitingReads {
@@ -103,6 +105,15 @@ impl WaitingReads {
         if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {
             self.next_round.push(read);
         }
+    }
+
+    /// Answers false if there is no room, or for a retry once the round is overdue.
+    fn add_for_first_round(&mut self, read: Read, mode: ReadMode) -> bool {
+        let waiting = &mut self.for_first_round;
+        let is_retry = waiting.iter().any(|it| it.0.id == read.id);
+        let fits = !is_retry && waiting.len() < WAITING_MAX;
+        waiting.extend(fits.then_some((read, mode)));
+        fits || (is_retry && self.ticks < 2)
     }
 }
 
@@ -201,7 +212,10 @@ impl Protocol {
         mode: ReadMode,
     ) -> Result<(), StorageError> {
         if self.serving_tail().is_none() {
-            sometimes!(io.host, "read.sent_to_wrong_node");
+            // Gateways learn of a chain once its START commits, which is before the tail applies it.
+            let tail = self.membership.as_mut().filter(|member| member.downstream.is_none());
+            let is_kept = tail.is_some_and(|tail| tail.reads.add_for_first_round(read, mode));
+            sometimes!(io.host, !is_kept, "read.sent_to_wrong_node");
             return Ok(());
         }
         if self.reads.long_bytes >= LONG_BYTES_MAX {
@@ -213,18 +227,11 @@ impl Protocol {
             match self.try_lease_read(io, &read)? {
                 Ok(()) => return Ok(()),
                 Err(why) if mode == ReadMode::Lease => {
-                    // A chain change alone should fail no read, so one is refused only on its
-                    // retry.
-                    let waiting =
-                        &mut self.serving_tail().expect("checked above").reads.for_first_lease;
-                    let has_room = waiting.len() < WAITING_MAX;
-                    if why == Refusal::NotYet
-                        && has_room
-                        && waiting.iter().all(|it| it.id != read.id)
-                    {
-                        waiting.push(read);
-                    } else {
-                        io.send(read.from, Message::ReadRefused { read: read.id, why });
+                    // A chain change alone should fail no read, so only a late retry is refused.
+                    let (from, id) = (read.from, read.id);
+                    let waiting = &mut self.serving_tail().expect("checked above").reads;
+                    if why != Refusal::NotYet || !waiting.add_for_first_round(read, mode) {
+                        io.send(from, Message::ReadRefused { read: id, why });
                     }
                     return Ok(());
                 }
@@ -293,6 +300,7 @@ impl Protocol {
 
     pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {
         self.reads.long_bytes = 0;
+        self.serving_tail().into_iter().for_each(|tail| tail.reads.ticks += 1);
         if let Some(tail) = &mut self.membership {
             // Reads that their gateways have given up would only delay the others.
             let ticks_max =
@@ -358,12 +366,12 @@ impl Protocol {
             Some(_) => {}
         }
         let more_are_waiting = !tail.reads.next_round.is_empty();
-        let for_first_lease = mem::take(&mut tail.reads.for_first_lease);
+        let for_first_round = mem::take(&mut tail.reads.for_first_round);
         for read in mem::take(&mut tail.reads.this_round) {
             self.resume_read(io, read, Then::Answer(epoch))?;
         }
-        for read in for_first_lease {
-            self.resume_read(io, read, Then::Begin(ReadMode::Lease))?;
+        for (read, mode) in for_first_round {
+            self.resume_read(io, read, Then::Begin(mode))?;
         }
         if more_are_waiting {
             self.renew(io);

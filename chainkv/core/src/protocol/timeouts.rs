@@ -16,6 +16,10 @@ pub(super) const SHORT_SILENCE: Span = Span::secs(1);
 /// a few unlucky syncs, and leaves time to drop the node within five seconds.
 pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);
 
+/// A checkpoint step may hold up writes for sixteen times the usual, up to this. That leaves time to
+/// drop the node before they have stopped for four seconds.
+pub(super) const STEP_ALLOWANCE: Span = Span::secs(3);
+
 /// How long a node that was slow must be fast again before it may join a chain.
 pub(super) const PROBATION: Span = Span::secs(2);
 

@@ -51,7 +51,8 @@ pub fn fits_timeouts(setup: &Setup<'_>, settings: &Settings) -> bool {
     let sync = micros("sync_tail_us").max(micros("sync_latency_us") * 10);
     network * 2 + Span::millis(600) <= Span::millis(settings.silence_ms)
         && (network + sync) * 2 + Span::millis(250) <= Span::millis(settings.stall_ms)
-        && micros("job_latency_us") * 8 <= Span::millis(settings.stall_ms)
+        // A node whose job holds up all writes for longer than this may be dropped.
+        && micros("job_latency_us") * 8 <= Span::millis(settings.stall_ms.max(2_000))
 }
 
 /// The faults that could have held something up at some time from `since` on.

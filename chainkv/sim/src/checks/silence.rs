@@ -11,8 +11,6 @@ use reprise::{FiredFault, Inspector, NodeId, Span};
 
 /// Timers may be a little late.
 const SLACK: Span = Span::millis(250);
-/// The second makes a request read the disk in its handler, as one for very long values does.
-const EXCUSING_SITES: [&str; 2] = ["heartbeat.skip", "read.short_lookup"];
 
 pub struct Silence {
     /// Any longer, and its peers take the node for dead.
@@ -41,8 +39,11 @@ impl Silence {
                 && fired.nodes.contains(&node)
                 && fired.until + self.gap_max >= since
         };
+        // A lookup that was cut short holds up a handler only when it ends, perhaps a heartbeat later.
+        let earlier = since.saturating_sub(self.gap_max);
         if world.fired_faults().iter().any(stopped_it)
-            || EXCUSING_SITES.iter().any(|site| has_fired(world, site, since))
+            || has_fired(world, "heartbeat.skip", since)
+            || has_fired(world, "read.short_lookup", earlier)
         {
             return Ok(());
         }

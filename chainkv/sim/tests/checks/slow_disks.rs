@@ -51,8 +51,7 @@ fn is_dropped_once(story: &Story, degraded_seconds_max: u64) {
     for Outcome { stats, .. } in play(story) {
         assert_eq!(stats["chain_changes"], 2, "{stats:?}");
         assert!(stats["degraded_seconds"] <= degraded_seconds_max, "{stats:?}");
-        // A node that boots on a slow disk keeps its own clients waiting for longer.
-        assert!(stats["crashes"] > 0 || stats["longest_wait_ms"] < 4_000, "{stats:?}");
+        assert!(stats["longest_wait_ms"] < 4_000, "{stats:?}");
     }
 }
 

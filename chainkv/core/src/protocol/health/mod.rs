@@ -13,7 +13,7 @@ mod tests;
 
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, TICK};
+use super::timeouts::{PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK};
 use crate::chain::MAJORITY;
 use crate::{Chain, Delays, NODES, Settings, Slowness};
 use meters::{CheckpointMeter, LookupMeter, SyncMeter};
@@ -150,7 +150,9 @@ impl Health {
             return;
         }
         let stall = Span::millis(self.settings.stall_ms);
-        let step_max = stall.max(self.usual(now, |it| it.checkpoint_ms) * TIMES_USUAL);
+        // This is judged on a single step, and those vary widely, so it gets more than other delays.
+        let usual = self.usual(now, |it| it.checkpoint_ms) * TIMES_USUAL;
+        let step_max = stall.max(usual).max(STEP_ALLOWANCE.min(usual * TIMES_USUAL));
         let (cause, score) = match self.slow {
             None if self.checkpoints.holding_up_for() >= step_max => {
                 (Some(Slowness::Checkpoint), stall.max(SLOW_FOR_MIN))

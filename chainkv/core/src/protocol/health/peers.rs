@@ -19,7 +19,12 @@ impl Peers {
     }
 
     pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
-        if node == self.me {
+        // A heartbeat that a newer one has overtaken may tell of trouble that is long past.
+        let is_overtaken = self.latest(node).is_some_and(|(known, at)| {
+            let later_by = status.clocks[node.index()].wrapping_sub(known.clocks[node.index()]);
+            known.boot == status.boot && now.since(at) < self.silence && later_by.cast_signed() < 0
+        });
+        if node == self.me || is_overtaken {
             return;
         }
         // A peer that was new to us may be echoing an earlier process on this machine.
