@@ -37,7 +37,8 @@ an old build can still replay its findings.
 walks the profile's faults in sorted order; sorting by declaration would have changed every seed.
 
 Three places that handled a new kind silently (validating it, applying it to a node, and whether it lasts) are now
-exhaustive matches. The compiler cannot check `defaults.toml`, so a test does, and says which line to add.
+exhaustive matches. Adding a dummy kind gave one error for the list, and then five in four files, each a place that
+needs a decision. The compiler cannot check `defaults.toml`, so a test does, and says which line to add.
 
 ## What went wrong
 

@@ -1,9 +1,10 @@
 //! The kinds of fault: an [`Action`] without its parameters.
 //!
 //! To add a kind, add a variant to [`Action`] and a line to the list below. The compiler then
-//! points at each `match` that must handle it: drawing its parameters from a seed, validating it,
-//! applying it to a node, weakening it in the shrinker and describing it in explanations. Last,
-//! give it a line under `[faults]` in the simulator's `profile/defaults.toml`; a test checks that.
+//! points at each `match` that must handle it: drawing it from a seed, validating it, applying it
+//! to a node and describing it in explanations. Last, give it a line under `[faults]` in the
+//! simulator's `profile/defaults.toml`; a test checks that. The shrinker tries a crash or a
+//! partition in place of a new kind, unless its `plainer_actions` says otherwise.
 
 use crate::{Action, serde_as_text};
 use std::cmp::Ordering;
