@@ -73,8 +73,7 @@ impl Reader {
         let first = finding.find(&self.printed).map(|it| it.as_str().into());
         self.finding = self.finding.take().or(first);
         if command.starts_with("cargo test") && status != 0 {
-            let mut lines = self.printed.lines().map(str::trim_start);
-            let replay = lines.find(|line| line.starts_with("reprise replay "));
+            let replay = self.printed.lines().find_map(|line| line.strip_prefix("Replay "));
             let replay = replay.with_context(|| format!("no replay command in:\n{}", self.printed));
             self.shell(replay?, &std::env::temp_dir(), 1)?;
         }

@@ -39,8 +39,11 @@ fn the_readmes_example_finds_and_shrinks_its_bug() {
         let readme = read(format!("{ROOT}/README.md"));
         let example = regex::Regex::new(r"reprise (hunt [^#`\n]*--patch [^#`\n]*)").unwrap();
         let words = format!("{} -j2", &example.captures(&readme).expect("an example")[1]);
+        let patch = words.split(' ').find(|word| word.ends_with(".patch")).unwrap();
+        let patch = read(format!("{ROOT}/{patch}"));
         let found = &t.start_reprise("-C \"$ROOT\"", words).answer(1)["findings"][0];
-        assert_eq!(found["property"], "durability");
+        let breaks = patch.lines().find_map(|line| line.strip_prefix("Breaks: ")).unwrap();
+        assert!(breaks.split(", ").any(|it| found["property"] == it), "not its bug: {found}");
         assert!(found["faults_after"].count() <= 5, "it was not shrunk: {found}");
     });
 }

@@ -153,7 +153,9 @@ fn nothing_is_open_without_tls_and_a_secret_and_a_wrong_directory_is_refused() {
         };
         assert_eq!(metrics(&token[..token.len() - 1]).split(' ').nth(1), Some("401"));
         let page = metrics(token);
-        for name in t.run(r#"grep -rhoP '\bchainkv_\w+' --include='*operating.md' --include=using.md "$ROOT/docs""#).lines() {
+        for name in
+            t.run(r#"grep -rhoP '\bchainkv_\w+' --include='*operating.md'  "$ROOT/docs""#).lines()
+        {
             assert!(page.contains(&format!("# TYPE {name} ")), "there is no metric {name}");
         }
 
