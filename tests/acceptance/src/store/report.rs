@@ -28,7 +28,7 @@ impl Report {
             failures = forgery::unnoticed(record);
             failures.extend(forgery::unnoticed_on_tape(&tape));
         }
-        failures.extend(history.mishaps.iter().map(|mishap| format!("processes: {mishap}")));
+        failures.extend(history.unexplained.iter().map(|mishap| format!("processes: {mishap}")));
 
         let heading = ["fault", "nodes", "writes", "reads", "in doubt", "write gap", "read gap"];
         let mut summary = vec![String::new(), row(heading.map(String::from))];

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 pub const NODES: usize = 5;
 
 /// How long the cluster may take over anything. It needs seconds; the rest is for busy machines.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_GAP: Duration = Duration::from_millis(50);
 
 /// Below the ports that the kernel hands out.
@@ -39,7 +39,7 @@ pub struct History {
     pub snapshots: usize,
     pub set_aside: usize,
     /// Deaths and damage for which no fault accounts.
-    pub mishaps: Vec<String>,
+    pub unexplained: Vec<String>,
 }
 
 impl Cluster {
@@ -87,7 +87,7 @@ impl Cluster {
     pub fn wait_for(&mut self, what: &str, mut done: impl FnMut(&Self) -> bool) -> Result<()> {
         let began = Instant::now();
         while !done(self) {
-            ensure!(began.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain for {what}");
+            ensure!(began.elapsed() < TIMEOUT, "waited {TIMEOUT:?} in vain for {what}");
             self.idle(POLL_GAP)?;
         }
         Ok(())
@@ -152,21 +152,21 @@ impl Cluster {
     /// Only the `fragile` node has reason to find damage, and to ask for a restart.
     pub fn stop(mut self, fragile: usize) -> Result<History> {
         const SET_ASIDE: &str = "setting the data aside";
-        let mut mishaps = Vec::new();
+        let mut unexplained = Vec::new();
         for (number, node) in self.nodes.iter_mut().enumerate() {
             node.kill()?;
             let mut exits = node.exits.iter();
             if let Some(exit) = exits.find(|exit| number != fragile || exit.code() != Some(1)) {
-                mishaps.push(format!("node {number} ended by itself, with {exit}"));
+                unexplained.push(format!("node {number} ended by itself, with {exit}"));
             }
             if number != fragile && node.log()?.contains(SET_ASIDE) {
-                mishaps.push(format!("node {number} gave up a disk that had no damage"));
+                unexplained.push(format!("node {number} gave up a disk that had no damage"));
             }
         }
         let logs = self.logs()?;
         let [chains, checkpoints, snapshots, set_aside] =
             ["starting chain", "checkpointed up to", "installed a snapshot", SET_ASIDE]
                 .map(|phrase| logs.matches(phrase).count());
-        Ok(History { chains, checkpoints, snapshots, set_aside, mishaps })
+        Ok(History { chains, checkpoints, snapshots, set_aside, unexplained })
     }
 }

@@ -12,7 +12,7 @@ pub struct Client {
     pub address: SocketAddr,
     pub clock: Clock,
     /// How long it waits for a reply before it gives up on the connection.
-    pub patience: Duration,
+    pub timeout: Duration,
     pub connection: Option<Connection>,
 }
 
@@ -20,7 +20,7 @@ impl Client {
     /// Whether it has a connection, or could make one.
     pub fn connect(&mut self) -> bool {
         if self.connection.is_none() {
-            self.connection = Connection::open(self.address, self.patience).ok();
+            self.connection = Connection::open(self.address, self.timeout).ok();
         }
         self.connection.is_some()
     }

@@ -4,7 +4,7 @@ mod cells;
 mod client;
 
 use crate::store::checks::{ACCOUNTS, OPENING_BALANCE};
-use crate::store::cluster::{Cluster, NODES, PATIENCE};
+use crate::store::cluster::{Cluster, NODES, TIMEOUT};
 use crate::store::record::{Clock, Family, Mode, Operation};
 use anyhow::{Result, ensure};
 use cells::Cells;
@@ -20,9 +20,9 @@ use std::time::{Duration, Instant};
 
 const CLIENTS: usize = 6 * NODES;
 /// Longer than a node may take, so that writers hear what it has to say.
-const WRITER_PATIENCE: Duration = Duration::from_secs(12);
+const WRITER_TIMEOUT: Duration = Duration::from_secs(12);
 /// Short, so that a paused tail wakes to reads that were sent after it had been replaced.
-const READER_PATIENCE: Duration = Duration::from_millis(700);
+const READER_TIMEOUT: Duration = Duration::from_millis(700);
 const RECONNECT_GAP: Duration = Duration::from_millis(50);
 /// The lengths of pipelines, which have a mean of two.
 const DEPTHS: [usize; 6] = [1, 1, 1, 1, 2, 6];
@@ -42,10 +42,10 @@ impl Load {
     pub fn start(addresses: Vec<SocketAddr>, clock: Clock, seed: u64, rate: u32) -> Result<Load> {
         // If a try that seemed to fail takes effect later, the total is still the same.
         let balances: String = accounts().map(|key| format!(" {key} {OPENING_BALANCE}")).collect();
-        let mut banker = client(CLIENTS, &addresses, clock, WRITER_PATIENCE);
+        let mut banker = client(CLIENTS, &addresses, clock, WRITER_TIMEOUT);
         let began = Instant::now();
         while attempt(&mut banker, &format!("MSET{balances}")).is_none() {
-            ensure!(began.elapsed() < PATIENCE, "the new cluster takes no writes");
+            ensure!(began.elapsed() < TIMEOUT, "the new cluster takes no writes");
             thread::sleep(RECONNECT_GAP);
         }
 
@@ -54,8 +54,8 @@ impl Load {
         let (mut rng, gap) = (Rng::with_seed(seed), Duration::from_secs(2 * CLIENTS as u64) / rate);
         let spawn = |number: usize| {
             let reads_only = Mode::ALL.get(number / NODES).copied();
-            let patience = if reads_only.is_some() { READER_PATIENCE } else { WRITER_PATIENCE };
-            let client = client(number, &addresses, clock, patience);
+            let timeout = if reads_only.is_some() { READER_TIMEOUT } else { WRITER_TIMEOUT };
+            let client = client(number, &addresses, clock, timeout);
             let (shared, rng) = (shared.clone(), rng.fork());
             let worker = Worker { client, shared, rng, reads_only, tally: 0, receipts: 0 };
             thread::spawn(move || worker.run(gap))
@@ -165,7 +165,7 @@ pub fn read_back(cluster: &mut Cluster, clock: Clock, record: &mut Vec<Operation
     }
     reads.extend(receipts.chunks(100).map(|keys| format!("MGET {}", keys.join(" "))));
     let addresses = cluster.addresses();
-    let reader = |node| client(CLIENTS + node, &addresses, clock, WRITER_PATIENCE);
+    let reader = |node| client(CLIENTS + node, &addresses, clock, WRITER_TIMEOUT);
     let mut readers: Vec<Client> = (0..NODES).map(reader).collect();
     for (nth, read) in reads.iter().enumerate() {
         cluster.wait_for("a last read", |_| {
@@ -175,9 +175,9 @@ pub fn read_back(cluster: &mut Cluster, clock: Clock, record: &mut Vec<Operation
     Ok(())
 }
 
-fn client(number: usize, addresses: &[SocketAddr], clock: Clock, patience: Duration) -> Client {
+fn client(number: usize, addresses: &[SocketAddr], clock: Clock, timeout: Duration) -> Client {
     let node = number % NODES;
-    Client { number, node, address: addresses[node], clock, patience, connection: None }
+    Client { number, node, address: addresses[node], clock, timeout, connection: None }
 }
 
 /// One try at a command that is harmless to repeat.

@@ -57,14 +57,14 @@ struct RequestOp {
 pub struct Etcd {
     runtime: Runtime,
     calls: SendRequest<Bytes>,
-    patience: Duration,
+    limit: Duration,
 }
 
 impl Etcd {
-    pub fn open(address: SocketAddr, patience: Duration) -> io::Result<Etcd> {
+    pub fn open(address: SocketAddr, limit: Duration) -> io::Result<Etcd> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let calls = runtime.block_on(async {
-            let stream = timeout(patience, tokio::net::TcpStream::connect(address)).await??;
+            let stream = timeout(limit, tokio::net::TcpStream::connect(address)).await??;
             stream.set_nodelay(true)?;
             let mut http = h2::client::Builder::new();
             let handshake = http.initial_connection_window_size(WINDOW_BYTES).handshake(stream);
@@ -72,7 +72,7 @@ impl Etcd {
             tokio::spawn(connection);
             io::Result::Ok(calls)
         })?;
-        Ok(Etcd { runtime, calls, patience })
+        Ok(Etcd { runtime, calls, limit })
     }
 }
 
@@ -114,7 +114,7 @@ impl Session for Etcd {
                     call(self.calls.clone(), method, Request { key: key_name(it.key), value });
                 replies.spawn(async move { (nth, reply.await) });
             }
-            while let Some(joined) = timeout(self.patience, replies.join_next()).await? {
+            while let Some(joined) = timeout(self.limit, replies.join_next()).await? {
                 let (nth, reply) = joined?;
                 let (access, reply) = (&mut batch[nth], reply.map_err(io::Error::other)?);
                 if access.is_write {
@@ -135,7 +135,7 @@ impl Session for Etcd {
             for keys in keys.chunks(TRANSACTION_MAX) {
                 let request = TxnRequest { success: keys.iter().map(put).collect() };
                 let reply = call(self.calls.clone(), "Txn", request);
-                timeout(self.patience, reply).await?.map_err(io::Error::other)?;
+                timeout(self.limit, reply).await?.map_err(io::Error::other)?;
             }
             Ok(())
         })

@@ -57,7 +57,7 @@ pub struct Running {
 struct Client {
     nodes: Nodes,
     node: usize,
-    patience: Duration,
+    timeout: Duration,
     session: Option<Box<dyn Session>>,
 }
 
@@ -66,9 +66,9 @@ impl Pool {
         self.nodes.addresses.len() * usize::from(self.connections)
     }
 
-    fn client(&self, number: usize, patience: Duration) -> Client {
+    fn client(&self, number: usize, timeout: Duration) -> Client {
         let node = number % self.nodes.addresses.len();
-        Client { nodes: self.nodes.clone(), node, patience, session: None }
+        Client { nodes: self.nodes.clone(), node, timeout, session: None }
     }
 
     /// Fails, with the reason, unless some node lets a client in.
@@ -217,7 +217,7 @@ impl Client {
     }
 
     fn with(&mut self, work: impl FnOnce(&mut dyn Session) -> io::Result<()>) -> io::Result<()> {
-        let open = || self.nodes.open(self.node, self.patience);
+        let open = || self.nodes.open(self.node, self.timeout);
         let mut session = self.session.take().map_or_else(open, Ok)?;
         work(&mut *session)?;
         self.session = Some(session);
