@@ -26,8 +26,10 @@ const EVIDENCE_LINES: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature {
     /// What went wrong.
+    #[serde(alias = "class")]
     pub failure_type: FailureType,
     /// Its circumstances.
+    #[serde(alias = "marks")]
     pub features: FailureFeatures,
 }
 

@@ -163,7 +163,8 @@ impl<'a> Farm<'a> {
         {
             let failures =
                 report["pieces"].list().iter().flat_map(|it| it["batch"]["failures"].list());
-            let unrepeatable = failures.filter(|it| it[1]["class"]["kind"] == "nondeterminism");
+            let unrepeatable =
+                failures.filter(|it| it[1]["failure_type"]["kind"] == "nondeterminism");
             seeds.extend(unrepeatable.map(|it| it[0].text().parse::<u64>().unwrap()));
         }
         seeds
