@@ -11,6 +11,8 @@ pub enum Report {
         stream: Stream,
         /// The line, without its line break.
         text: String,
+        /// False if the process ended before it printed the line break.
+        is_whole: bool,
     },
     /// The line that it has just printed begins the message of a Rust panic. It may live on.
     Panicked {

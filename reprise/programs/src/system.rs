@@ -154,7 +154,16 @@ impl Programs {
                 Ok(())
             }
             Observation::Emitted { node, event } => match event.downcast_ref() {
-                Some(Report::Line { stream, text }) => self.read_line(world, node, *stream, text),
+                // One thread may end the process while another is half way through a line. What is
+                // left of that line could read as another key or value.
+                Some(Report::Line { text, is_whole: false, .. })
+                    if text.starts_with(history::PREFIX) =>
+                {
+                    Ok(())
+                }
+                Some(Report::Line { stream, text, .. }) => {
+                    self.read_line(world, node, *stream, text)
+                }
                 Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
                     self.pending.borrow_mut().finished.insert(node);
                     self.history.finished(node);

@@ -64,6 +64,11 @@ fn a_sound_program_passes_blind_and_guided_hunts() {
 }
 
 #[test]
+fn a_line_that_an_exit_cuts_short_is_left_out_of_the_history() {
+    run(&workdir_with("env.BUG = \"unfinished_line\""), 0, "replay 1");
+}
+
+#[test]
 fn a_guided_hunt_follows_the_nodes_and_leaves_a_client_program_alone() {
     // This client prints its own history, so it needs a key of its own.
     let workdir = workdir_with(

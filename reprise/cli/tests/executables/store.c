@@ -49,6 +49,10 @@ int main(int count, char **arguments) {
         fprintf(stderr, "usage: store CONFIGURATION\n");
         return 2;
     }
+    if (has_bug("unfinished_line") && open("started", O_CREAT | O_EXCL, 0600) >= 0) {
+        printf("history: 1");
+        return 0;
+    }
     for (recover();; usleep(100000)) {
         unsigned long bits;
         char value[18];

@@ -13,7 +13,7 @@ impl Running<'_> {
             let line = &mut self.io.lines[stream as usize];
             line.extend(piece);
             if line.pop_if(|last| *last == b'\n').is_some() || line.len() > LINE_BYTES_MAX {
-                self.end_line(stream);
+                self.end_line(stream, true);
             }
         }
     }
@@ -22,12 +22,12 @@ impl Running<'_> {
     pub fn flush_output(&mut self) {
         for stream in [Stream::Stdout, Stream::Stderr, Stream::Sdk] {
             if !self.io.lines[stream as usize].is_empty() {
-                self.end_line(stream);
+                self.end_line(stream, false);
             }
         }
     }
 
-    fn end_line(&mut self, stream: Stream) {
+    fn end_line(&mut self, stream: Stream, is_whole: bool) {
         let line = &mut self.kernel.io.lines[stream as usize];
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
@@ -35,7 +35,7 @@ impl Running<'_> {
             self.machine().printed(&text);
         }
         let is_panic = stream == Stream::Stderr && text.contains(" panicked at ");
-        self.host.emit(&Report::Line { stream, text });
+        self.host.emit(&Report::Line { stream, text, is_whole });
         if is_panic && self.threads.get(self.current).is_some() {
             self.host
                 .emit(&Report::Panicked { stack: self.kernel.detailed_stack(self.kernel.current) });
