@@ -106,3 +106,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Incremental builds, and no more profile-guided optimisation](incremental-builds.md)
 - [Explanations that follow the data](following-the-data.md)
 - [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
+- [Hunting published storage engines](published-engines.md)
