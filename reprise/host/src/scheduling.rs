@@ -2,6 +2,7 @@
 
 use crate::{Instant, Span, WallTime};
 use alloc::string::String;
+use alloc::vec::Vec;
 
 /// The part of a [`Machine`](crate::Machine) that a thread scheduler uses. None of these calls is a
 /// point at which a process can be killed or paused, and none appears in a trace by itself.
@@ -30,6 +31,13 @@ pub trait Scheduling {
     /// Adds a line to the trace.
     fn trace(&mut self, line: String);
 
+    /// How many effects the trace of this event has so far.
+    fn traced_effects(&self) -> usize;
+
+    /// Says which lines of the program, innermost first, made the sends and disk calls that were
+    /// traced after the first `earlier` effects.
+    fn trace_callers(&mut self, earlier: usize, callers: &dyn Fn() -> Vec<String>);
+
     /// Passes a line that the program printed to the trace and to the guided search.
     fn printed(&mut self, line: &str);
 
@@ -44,6 +52,8 @@ pub trait Scheduling {
 pub struct Interest {
     /// The event is being traced.
     pub trace: bool,
+    /// The trace is to say where the event's sends and disk calls were made.
+    pub callers: bool,
     /// A guided search collects features from the run.
     pub features: bool,
 }

@@ -25,4 +25,4 @@ mod sys;
 pub use image::Image;
 pub use loader::{Dependencies, LoadError, dependencies};
 pub use process::{Command, Process};
-pub use report::{Frame, Report, Stack, Stream};
+pub use report::{Frame, Report, Stack, Stream, is_rust_panic};

@@ -2,7 +2,7 @@
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A file's contents, by their place in the bundle's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Description {
     pub damaged_disks: usize,
     pub finish_upgrades: bool,
     pub warm_up: reprise_host::Span,
+    /// The programs' own settings, which each plan may give other values.
+    pub settings: Vec<reprise::Setting>,
     /// The reference profile, as TOML.
     pub profile: String,
     /// The SDK assertions that the trial run declared as probes, each with its file and line.
@@ -36,6 +38,8 @@ pub struct Machine {
     pub directory: String,
     /// What its disk holds at first, by absolute path. A directory has no contents.
     pub files: BTreeMap<String, Option<BlobId>>,
+    /// Those of the files in which each run fills in the settings.
+    pub text_files: BTreeSet<String>,
 }
 
 /// The `[redis]` table.

@@ -31,6 +31,7 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         let entries = machine.files.iter().map(|(path, id)| InitialEntry {
             path: path.clone(),
             contents: id.map(|id| bundle.blob(id)),
+            has_settings: machine.text_files.contains(path),
         });
         entries.collect()
     };

@@ -45,9 +45,13 @@ fn main() {
             exit(2)
         }
     };
-    if let Err(error) = result {
-        // Standard error carries the progress of the file's `build` command.
-        println!("{error}");
-        exit(2);
-    }
+    exit(exit_status(result))
+}
+
+/// Prints the error, if there is one.
+fn exit_status(result: Result<(), pack::PackError>) -> i32 {
+    let Err(error) = result else { return 0 };
+    // Standard error carries the progress of the file's `build` command.
+    println!("{error}");
+    2
 }

@@ -4,7 +4,7 @@ use crate::loaded::loaded;
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId};
 use reprise_linux::{Command, Process};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// What the checks leave for the nodes to act on, since only a node has a host.
@@ -23,16 +23,26 @@ pub struct ProgramNode {
 }
 
 impl ProgramNode {
-    pub fn boot(node: NodeId, host: &mut dyn Host, pending: Rc<RefCell<Pending>>) -> ProgramNode {
+    pub fn boot(
+        node: NodeId,
+        host: &mut dyn Host,
+        settings: &BTreeMap<String, u64>,
+        pending: Rc<RefCell<Pending>>,
+    ) -> ProgramNode {
         if pending.borrow().finished.contains(&node) {
             return ProgramNode { process: None, pending };
         }
         let machine = &loaded().description.machines[node.index()];
         let version = host.machine().expect("the simulator offers machines").version();
+        let fill = |text: &String| reprise::fill_in_settings(text, settings);
         let command = Command {
             program: machine.programs[usize::from(version)].clone(),
-            arguments: machine.arguments.clone(),
-            environment: machine.environment.clone(),
+            arguments: machine.arguments.iter().map(fill).collect(),
+            environment: machine
+                .environment
+                .iter()
+                .map(|(name, it)| (name.clone(), fill(it)))
+                .collect(),
             directory: machine.directory.clone(),
             hostname: node.to_string(),
         };

@@ -37,15 +37,16 @@ impl System for Programs {
         let description = &loaded().description;
         let setting =
             |name: &str, default, min, max| Setting { name: name.into(), default, min, max };
+        let usual_settings = [
+            setting(SYNC_KEEPS_NAME, 1, 0, 1),
+            setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
+        ];
         Spec {
             name: &description.name,
             nodes: description.nodes,
             operations: redis::operations(description.redis.as_ref()),
             properties: &[LINEARIZABILITY, history::LIVENESS],
-            settings: vec![
-                setting(SYNC_KEEPS_NAME, 1, 0, 1),
-                setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
-            ],
+            settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
             ..Spec::default()
         }
@@ -83,8 +84,8 @@ impl System for Programs {
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<ProgramNode> + 'static {
-        let pending = self.pending.clone();
-        move |node, host| Some(ProgramNode::boot(node, host, pending.clone()))
+        let (pending, settings) = (self.pending.clone(), self.settings.clone());
+        move |node, host| Some(ProgramNode::boot(node, host, &settings, pending.clone()))
     }
 
     fn drive(

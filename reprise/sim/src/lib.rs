@@ -47,7 +47,7 @@ mod validate;
 mod world;
 
 pub use api::*;
-pub use build::{Allocator, main};
+pub use build::{Allocator, main, run_supervised};
 pub use catalog::catalog;
 pub use expand::expand;
 pub use explore::{Attempt, PreparedRun, Search};

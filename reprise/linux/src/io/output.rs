@@ -34,7 +34,7 @@ impl Running<'_> {
         if stream != Stream::Sdk {
             self.machine().printed(&text);
         }
-        let is_panic = stream == Stream::Stderr && text.contains(" panicked at ");
+        let is_panic = stream != Stream::Sdk && crate::is_rust_panic(&text);
         self.host.emit(&Report::Line { stream, text, is_whole });
         if is_panic && self.threads.get(self.current).is_some() {
             self.host

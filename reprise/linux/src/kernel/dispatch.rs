@@ -34,12 +34,16 @@ impl Running<'_> {
                 if self.thread().call.is_none() {
                     self.observe_call(call);
                 }
+                let traced = self.effects_before_call();
                 let answer = self.dispatch(call, arguments);
                 // A call that found nothing to do has taken no time, and most calls are such.
                 if !matches!(answer, Err(Stop::Wait(_) | Stop::Error(EAGAIN)))
                     && call != Sysno::epoll_wait
                 {
                     self.read_clocks();
+                }
+                if let Some(earlier) = traced {
+                    self.trace_callers(earlier);
                 }
                 answer
             }

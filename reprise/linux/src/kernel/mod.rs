@@ -26,11 +26,14 @@ pub(crate) use time::{Clock, NEVER, Timer, timespec};
 
 use crate::errno::{Errno, Result};
 use crate::io::{Descriptor, Io, ObjectId, SharedMapping};
+use crate::loader::Lines;
 use crate::memory::{AddressSpace, Arena};
 use crate::slab::Slab;
 use crate::sys::switch::Registers;
 use crate::{Image, Report, Stack};
 use reprise_host::{Host, Machine, NodeId};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
@@ -65,6 +68,8 @@ pub(crate) struct Kernel {
     refused: Option<(Report, u64)>,
     /// A hash of the present event's system calls.
     digest: u64,
+    /// The debug information that has been read, by the address of its file's bytes.
+    debug_info: RefCell<BTreeMap<*const u8, Option<Lines>>>,
     arena: Rc<Arena>,
 }
 
@@ -212,6 +217,7 @@ impl Kernel {
             is_terminated: false,
             refused: None,
             digest: 0,
+            debug_info: RefCell::default(),
             arena: Arena::acquire(),
         }
     }

@@ -1,12 +1,27 @@
 //! What traces and the guided search learn from system calls.
 
-use super::Running;
+use super::{Running, machine};
 use syscalls::x86_64::Sysno;
 
 /// A call site is so many frames, which reaches past a standard library's wrappers.
 const SITE_FRAMES: usize = 10;
 
 impl Running<'_> {
+    /// How many effects have been traced, if the trace is to say where the next call was made.
+    #[inline]
+    pub(super) fn effects_before_call(&mut self) -> Option<usize> {
+        self.scheduler.interest.callers.then(|| self.machine().traced_effects())
+    }
+
+    #[cold]
+    pub(super) fn trace_callers(&mut self, earlier: usize) {
+        let kernel = &*self.kernel;
+        // The call may have ended the thread.
+        if kernel.threads.get(kernel.current).is_some() {
+            machine(self.host).trace_callers(earlier, &|| kernel.callers(kernel.current));
+        }
+    }
+
     /// Called before the first try of a system call.
     #[inline]
     pub(super) fn observe_call(&mut self, call: Sysno) {

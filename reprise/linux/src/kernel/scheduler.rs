@@ -202,8 +202,11 @@ impl Running<'_> {
     fn strike(&mut self) -> bool {
         let (kernel, machine) = (&*self.kernel, machine(self.host));
         let describe = || {
-            let stack = kernel.stack(kernel.current);
-            format!("thread {} in {}", stack.thread, stack.culprit())
+            let thread = kernel.thread_name(kernel.current);
+            match kernel.callers(kernel.current).first() {
+                Some(place) => format!("thread {thread} at {place}"),
+                None => format!("thread {thread} in {}", kernel.stack(kernel.current).culprit()),
+            }
         };
         let stall = machine.preempt(!kernel.scheduler.runnable.is_empty(), &describe);
         self.kernel.scheduler.until_fault = machine.points_until_preemption();

@@ -4,9 +4,9 @@ use super::{Kernel, ThreadId, Wait};
 use crate::Stack;
 use crate::loader::{Frame, Lines};
 use crate::memory::Module;
-use std::collections::BTreeMap;
 
 const FRAMES_MAX: usize = 48;
+const CALLERS_MAX: usize = 3;
 /// How the names of standard libraries' files start, and those of their functions.
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libc.musl", "libpthread", "libstdc++", "libgcc", "ld-"];
@@ -41,14 +41,21 @@ impl Kernel {
         self.describe_stack(id, |_, _| Vec::new())
     }
 
-    /// The same with source lines and inlined functions, which is too slow for all but failures.
+    /// The same with source lines and inlined functions, which is too slow for an untraced run.
     pub fn detailed_stack(&self, id: ThreadId) -> Stack {
-        let mut lines = BTreeMap::new();
+        let mut lines = self.debug_info.borrow_mut();
         self.describe_stack(id, |module, address| {
-            let lines =
-                lines.entry(module.base).or_insert_with(|| Lines::read(module.executable.original));
+            let file = module.executable.original;
+            let lines = lines.entry(file.as_ptr()).or_insert_with(|| Lines::read(file));
             lines.as_ref().map(|lines| lines.functions_at(address)).unwrap_or_default()
         })
+    }
+
+    /// The innermost lines of the program's own on a thread's stack, as `FILE:LINE in FUNCTION`.
+    pub fn callers(&self, id: ThreadId) -> Vec<String> {
+        let frames = self.detailed_stack(id).frames.into_iter().filter(|frame| !frame.is_library);
+        let places = frames.filter_map(|it| Some(format!("{} in {}", it.source?, it.function)));
+        places.take(CALLERS_MAX).collect()
     }
 
     fn describe_stack(

@@ -6,7 +6,7 @@ use object::{CompressionFormat, Object, ObjectSection};
 
 type Reader = EndianSlice<'static, LittleEndian>;
 
-/// Reading this takes up to tenths of a second, so it is done only for a failure.
+/// Reading this takes up to tenths of a second, so it is done only for a failure or a trace.
 pub(crate) struct Lines(addr2line::Context<Reader>);
 
 impl Lines {
@@ -24,11 +24,26 @@ impl Lines {
     pub fn functions_at(&self, address: u64) -> Vec<(Option<String>, Option<String>)> {
         let (mut found, mut frames) =
             (Vec::new(), self.0.find_frames(address).skip_all_loads().ok());
+        let unit = self.0.find_dwarf_and_unit(address).skip_all_loads();
+        let directory = unit.and_then(|unit| unit.comp_dir?.to_string().ok()).unwrap_or_default();
         while let Some(frame) = frames.as_mut().and_then(|frames| frames.next().ok().flatten()) {
             let name = frame.function.and_then(|it| Some(demangle(&it.raw_name().ok()?)));
-            let place = frame.location.and_then(|it| Some(format!("{}:{}", it.file?, it.line?)));
+            let place = (frame.location)
+                .and_then(|it| Some(format!("{}:{}", portable(it.file?, directory), it.line?)));
             found.push((name, place));
         }
         found
+    }
+}
+
+/// A source file's name without the directories of the machine that compiled it. The program's own
+/// files are named from the directory in which the compiler ran, where `explain` can find them.
+fn portable(file: &str, compiled_in: &str) -> String {
+    let in_registry = file.split_once("/registry/src/").and_then(|(_, it)| it.split_once('/'));
+    let own = file.strip_prefix(compiled_in).and_then(|rest| rest.strip_prefix('/'));
+    match (in_registry, own) {
+        (Some((_, rest)), _) => format!("/deps/{rest}"),
+        (None, Some(own)) if !compiled_in.is_empty() && !file.starts_with("/rustc/") => own.into(),
+        _ => file.into(),
     }
 }

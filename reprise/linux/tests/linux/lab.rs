@@ -125,7 +125,8 @@ impl System for Lab {
     }
 
     fn machines() -> Machines {
-        let data = reprise::InitialEntry { path: "/data".into(), contents: None };
+        let data =
+            reprise::InitialEntry { path: "/data".into(), contents: None, has_settings: false };
         Machines { initial_files: vec![vec![data]].leak(), ..Machines::default() }
     }
 

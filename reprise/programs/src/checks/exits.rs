@@ -51,8 +51,9 @@ fn shape(line: &str) -> String {
 
 /// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
 fn panic_symptom(line: &str) -> Option<String> {
-    if let Some((_, place)) =
-        line.strip_prefix("thread '").and_then(|it| it.split_once(" panicked at "))
+    // A panic hook may put these words in a log line of its own format.
+    if let Some((_, place)) = line.split_once("panicked at ")
+        && reprise_linux::is_rust_panic(line)
     {
         // The folder in which a dependency was unpacked differs from machine to machine.
         let place = place
@@ -246,6 +247,8 @@ mod tests {
         let rust =
             "thread 'main' (7) panicked at /x/registry/src/index-1f/log-0.4/src/lib.rs:12:5:";
         assert_eq!(panic_symptom(rust).unwrap(), "at log-0.4/src/lib.rs:12");
+        let logged = r#"{"level":"WARN","message":"panicked at src/pool.rs:7:9:\nno answer"}"#;
+        assert_eq!(panic_symptom(logged).unwrap(), "at src/pool.rs:7");
         assert_eq!(panic_symptom("panic: index 7 out of range").unwrap(), "index out of range");
         assert_eq!(panic_symptom("nothing panicked at all"), None);
     }

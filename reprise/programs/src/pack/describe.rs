@@ -2,13 +2,14 @@
 //! expect to find.
 
 use super::PackError;
-use super::file::{Group, SystemFile};
+use super::file::{Group, SystemFile, VariedSetting};
 use super::gather::{Gatherer, LIBRARY_DIRECTORY};
 use crate::bundle::Bundle;
 use crate::checks::assertions;
 use crate::description::{BlobId, Description, Machine};
+use reprise::Setting;
 use reprise_host::{NodeId, address_of};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use toml::{Table, Value};
 
@@ -49,12 +50,14 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         gatherer.read_only.extend(copied.into_iter().filter_map(|(path, id)| Some((path, id?))));
     }
 
+    let settings = settings(&file)?;
     let first_program = Path::new(&machines[0].programs[0]).file_name().unwrap_or_default();
     let description = Description {
         name: file.name.clone().unwrap_or_else(|| first_program.display().to_string()),
         machines,
         nodes: nodes as u8,
         read_only: gatherer.read_only,
+        settings,
         profile: profile(&file, versions > 1),
         redis: file.redis,
         damaged_disks: file.damaged_disks,
@@ -92,11 +95,11 @@ fn machine(
         files
             .extend(gatherer.copy(Path::new(&fill(source)), &absolute(&directory, &fill(place))?)?);
     }
+    let mut text_files = BTreeSet::new();
     for (place, text) in &group.text_files {
-        files.insert(
-            absolute(&directory, &fill(place))?,
-            Some(gatherer.add_blob(fill(text).into())),
-        );
+        let path = absolute(&directory, &fill(place))?;
+        files.insert(path.clone(), Some(gatherer.add_blob(fill(text).into())));
+        text_files.insert(path);
     }
     check_nothing_is_inside_a_file(&files)?;
 
@@ -116,7 +119,24 @@ fn machine(
         environment,
         directory,
         files,
+        text_files,
     })
+}
+
+fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
+    let groups = file.node.iter().chain(&file.client);
+    let texts =
+        groups.flat_map(|it| it.args.iter().chain(it.env.values()).chain(it.text_files.values()));
+    let setting = |(name, setting): (&String, &VariedSetting)| {
+        if !texts.clone().any(|text| text.contains(&format!("{{{name}}}"))) {
+            return Err(PackError::Invalid(format!(
+                "settings.{name} is never used; write {{{name}}} in `args`, `env` or `text_files`"
+            )));
+        }
+        let VariedSetting { default, range: [low, high], .. } = *setting;
+        Ok(Setting { name: name.clone(), default, min: low.min(default), max: high.max(default) })
+    };
+    file.settings.iter().map(setting).collect()
 }
 
 /// A path in the simulation, which is taken from `directory` unless it starts with a slash.
@@ -163,6 +183,11 @@ fn profile(file: &SystemFile, has_upgrades: bool) -> String {
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));
+    }
+    for (name, VariedSetting { range: [low, high], percent, .. }) in &file.settings {
+        let name = Value::from(name.as_str());
+        let rule = format!("settings.{name} = {{ range = [{low}, {high}], percent = {percent} }}");
+        overlay(&mut profile, table(&rule));
     }
     overlay(&mut profile, file.profile.clone());
     profile.to_string()

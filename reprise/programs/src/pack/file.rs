@@ -28,7 +28,24 @@ pub struct SystemFile {
     #[serde(default)]
     pub warm_up: reprise_host::Span,
     #[serde(default)]
+    pub settings: BTreeMap<String, VariedSetting>,
+    #[serde(default)]
     pub profile: toml::Table,
+}
+
+/// A number in the programs' arguments, environment or text files that seeds vary.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VariedSetting {
+    pub default: u64,
+    pub range: [u64; 2],
+    /// The share of seeds that take a value from the range. The others keep the default.
+    #[serde(default = "most")]
+    pub percent: u32,
+}
+
+fn most() -> u32 {
+    70
 }
 
 /// Machines that differ only through placeholders.

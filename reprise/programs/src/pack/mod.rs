@@ -8,6 +8,7 @@ pub mod trial;
 use reprise_host::NodeId;
 use reprise_linux::LoadError;
 use reprise_plan::Violation;
+use reprise_plan::protocol::{REPLY_MARK, Reply};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -99,12 +100,23 @@ fn write_executable(path: &Path, bytes: &[u8]) -> Result<(), PackError> {
     .map_err(|error| PackError::Unwritable(path.into(), error))
 }
 
+/// Why the trial run was stopped, if it says so.
+fn crash_report(stderr: &[u8]) -> Option<String> {
+    let reply =
+        stderr.split(|&byte| byte == b'\n').find_map(|it| it.strip_prefix(&[REPLY_MARK]))?;
+    let Reply::Died(report) = serde_json::from_slice(reply).ok()? else { return None };
+    Some(report.detail.into())
+}
+
 fn run_trial(build: &Path) -> Result<Vec<u8>, PackError> {
     let script = format!("ulimit -t {TRIAL_CPU_SECONDS}; exec \"$0\" {}", trial::COMMAND);
     let mut shell = Command::new("/bin/sh");
     let output = shell.args(["-c", &script]).arg(build).stdin(Stdio::null()).output();
     let output = output.map_err(PackError::invalid)?;
     let said = String::from_utf8_lossy(&output.stderr);
+    if let Some(crash) = crash_report(&output.stderr) {
+        return Err(PackError::Invalid(format!("the trial run had to be stopped: {crash}")));
+    }
     match output.status.code() {
         Some(0) => Ok(output.stdout),
         Some(_) => {

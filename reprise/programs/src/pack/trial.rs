@@ -9,7 +9,7 @@ use crate::checks::assertions::Assertion;
 use crate::checks::history;
 use crate::system::Programs;
 use reprise::Profile;
-use reprise_plan::{Seed, Violation};
+use reprise_plan::{Outcome, PlanError, Seed, Violation};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -36,7 +36,13 @@ pub fn run_and_print() -> Result<(), PackError> {
     plan.faults.clear();
 
     *PROBES.lock().expect("no run has begun") = Some(BTreeMap::new());
-    let outcome = reprise::run::<Programs>(&plan, &mut ()).map_err(PackError::invalid)?;
+    let finish = |outcome: Result<Outcome, PlanError>| {
+        crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_probes))
+    };
+    reprise::run_supervised::<Programs>(plan, finish).map(drop).map_err(PackError::invalid)
+}
+
+fn print_probes(outcome: Outcome) -> Result<(), PackError> {
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }
@@ -45,7 +51,7 @@ pub fn run_and_print() -> Result<(), PackError> {
     Ok(())
 }
 
-/// Other failures without faults are bugs, and the hunt will report them as such.
+/// Other failures without faults, such as an endless loop, are bugs, which the hunt will report.
 fn is_bad_setup(violation: &Violation) -> bool {
     let properties = [Violation::FAILED_START, Violation::UNSUPPORTED, history::LIVENESS.0];
     properties.contains(&&*violation.property)

@@ -1,6 +1,7 @@
 //! How the machines are set up, for a system whose nodes use sockets and nested directories.
 
 use reprise_host::{Site, Span};
+use std::collections::BTreeMap;
 
 /// A system's answer to [`System::machines`](crate::System::machines). The default suits ordinary
 /// handler nodes.
@@ -32,4 +33,19 @@ pub struct InitialEntry {
     pub path: String,
     /// A file's bytes. A directory has none.
     pub contents: Option<&'static [u8]>,
+    /// Whether the file is text to which each run applies [`fill_in_settings`].
+    pub has_settings: bool,
+}
+
+/// Replaces each `{name}` of a setting with that setting's value.
+pub fn fill_in_settings(text: &str, settings: &BTreeMap<String, u64>) -> String {
+    let mut pieces = text.split('{');
+    let mut filled = pieces.next().unwrap_or_default().to_string();
+    for piece in pieces {
+        match piece.split_once('}').and_then(|(name, rest)| Some((settings.get(name)?, rest))) {
+            Some((value, rest)) => filled.extend([&value.to_string(), rest]),
+            None => filled.extend(["{", piece]),
+        }
+    }
+    filled
 }

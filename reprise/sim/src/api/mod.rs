@@ -11,7 +11,7 @@ mod watcher;
 pub use clients::{Answer, Arrival, ClientEvent, Clients, Directed, Rng};
 pub use inspector::{Damage, DamageKind, DiskWork, FiredFault, Inspector, Observation};
 pub use keys::KeyDistribution;
-pub use machines::{InitialEntry, Machines};
+pub use machines::{InitialEntry, Machines, fill_in_settings};
 pub use os_calls::{EntropyUsed, OsCalls, OsShim};
 pub use system::{Setup, Spec, Survival, System};
 pub use watcher::{Condition, Describe, DiskPoint, Handler, LogSource, StackSource, Watcher};

@@ -23,6 +23,7 @@ mod watchdog;
 use crate::System;
 use std::process::exit;
 
+pub use serve::run_supervised;
 pub use sys::Allocator;
 
 /// Defines the `main` of a simulation's binary: `reprise::main!(MySystem);`.

@@ -28,6 +28,11 @@ impl FlightRecorder {
         Ok(FlightRecorder::over(words))
     }
 
+    /// A recorder that no driver reads.
+    pub fn unread() -> FlightRecorder {
+        FlightRecorder::over((0..layout::WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>().leak())
+    }
+
     fn over(words: &'static [AtomicU64]) -> FlightRecorder {
         FlightRecorder { words, names: Vec::with_capacity(NAMES), recent: [None; RECENT_NAMES] }
     }

@@ -7,12 +7,12 @@ use crate::build::{Status, channel, crash_report, output, system_calls, watchdog
 use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
-use reprise_plan::{Plan, PlanError, SearchStep};
+use reprise_plan::{Outcome, Plan, PlanError, SearchStep};
 use std::borrow::Cow;
 use std::fs::File;
 use std::hint::black_box;
 use std::io::{BufRead, BufReader};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::mpsc;
 
 /// Fixed, so that the same recursion overflows on every machine.
@@ -28,13 +28,7 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     sys::keep_freed_memory();
     sys::prefer_huge_pages();
 
-    let (introduce, introduction) = mpsc::channel();
-    let builder = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
-    builder.spawn(move || {
-        introduce.send(sys::Thread::current()).expect("the watchdog is waiting");
-        channel::open(socket);
-        crash_report::catch_panics();
-        sys::catch_signals(STACK_BYTES);
+    under_watchdog(socket, move || {
         sys::vary_heap(variant);
         sys::find_generators();
         let mut server =
@@ -43,6 +37,34 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
         sys::trap_cycle_counter();
         system_calls::trap(socket.as_raw_fd());
         deeper_in_the_stack(variant, &mut || server.serve::<S>(socket));
+    })
+}
+
+/// Runs one plan with no driver, but under the watchdog and within the default limits, and exits
+/// with the status that `finish` gives. A run that has to be stopped writes a
+/// [`Reply`] that says why to standard error. This returns only if the run cannot begin.
+pub fn run_supervised<S: System + 'static>(
+    plan: Plan,
+    finish: impl FnOnce(Result<Outcome, PlanError>) -> i32 + Send + 'static,
+) -> Status {
+    let stderr = File::from(std::io::stderr().as_fd().try_clone_to_owned()?);
+    under_watchdog(Box::leak(Box::new(stderr)), move || {
+        let (limits, mut recorder) = (Limits::default(), FlightRecorder::unread());
+        let mut observer = Observer::new(&plan, Tracing::Off, limits, &mut recorder);
+        std::process::exit(finish(supervised(limits, || crate::run::<S>(&plan, &mut observer))))
+    })
+}
+
+/// Does `work` on the simulation's thread, while this thread watches it. Then the process exits.
+fn under_watchdog(socket: &'static File, work: impl FnOnce() + Send + 'static) -> Status {
+    let (introduce, introduction) = mpsc::channel();
+    let builder = std::thread::Builder::new().name("simulation".into()).stack_size(STACK_BYTES);
+    builder.spawn(move || {
+        introduce.send(sys::Thread::current()).expect("the watchdog is waiting");
+        channel::open(socket);
+        crash_report::catch_panics();
+        sys::catch_signals(STACK_BYTES);
+        work();
         sys::exit_now()
     })?;
     watchdog::watch(&introduction.recv()?, socket)

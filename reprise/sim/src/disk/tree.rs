@@ -10,6 +10,7 @@ use super::image::Image;
 use super::inode::{Inode, InodeKind};
 use super::names::Names;
 use reprise_host::{Metadata, PathError};
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -64,12 +65,15 @@ impl Names {
 
 impl FileSystem {
     /// A file system that durably holds these directories, which have no contents, and these files.
-    pub fn with_tree(entries: &[crate::InitialEntry]) -> FileSystem {
+    pub fn with_tree(
+        entries: &[crate::InitialEntry],
+        settings: &BTreeMap<String, u64>,
+    ) -> FileSystem {
         let mut files = FileSystem::default();
         if !entries.is_empty() {
             files.add(ROOT, Inode::of_kind(InodeKind::Directory));
         }
-        for crate::InitialEntry { path, contents } in entries {
+        for crate::InitialEntry { path, contents, has_settings } in entries {
             let parents = path.match_indices('/').map(|(end, _)| &path[..end]);
             for directory in parents.chain(contents.is_none().then_some(&**path)) {
                 // Several entries may share a directory.
@@ -77,7 +81,12 @@ impl FileSystem {
             }
             if let Some(contents) = contents {
                 let mut image = Image::default();
-                image.write(0, contents);
+                if *has_settings {
+                    let text = String::from_utf8_lossy(contents);
+                    image.write(0, crate::fill_in_settings(&text, settings).as_bytes());
+                } else {
+                    image.write(0, contents);
+                }
                 files.add_at(path, Inode::holding(image)).expect("initial paths do not clash");
             }
         }

@@ -6,8 +6,12 @@ use std::sync::Arc;
 
 /// A disk that holds the directories `/a` and `/b`.
 fn disk(sync_keeps_name: bool) -> (Arc<Mount>, Arc<dyn FileTree>) {
-    let entries = ["/a", "/b"].map(|path| InitialEntry { path: path.into(), contents: None });
-    let mount = Mount::new(Drive::holding(FileSystem::with_tree(&entries)));
+    let entries = ["/a", "/b"].map(|path| InitialEntry {
+        path: path.into(),
+        contents: None,
+        has_settings: false,
+    });
+    let mount = Mount::new(Drive::holding(FileSystem::with_tree(&entries, &Default::default())));
     mount.drive().device_faults.sync_keeps_name = sync_keeps_name;
     (mount.clone(), mount.tree())
 }

@@ -51,6 +51,7 @@ pub(crate) const NEVER: u64 = u64::MAX;
 
 pub(crate) struct World<'a> {
     pub plan: &'a Plan,
+    settings: &'a BTreeMap<String, u64>,
     pub hooks: SystemHooks,
     pub sim_settings: SimSettings,
     pub calm_at: u64,
@@ -158,7 +159,7 @@ impl<'a> World<'a> {
     pub fn new(
         plan: &'a Plan,
         catalog: &Catalog,
-        settings: &BTreeMap<String, u64>,
+        settings: &'a BTreeMap<String, u64>,
         hooks: SystemHooks,
         watcher: &'a mut dyn Watcher,
     ) -> World<'a> {
@@ -166,6 +167,7 @@ impl<'a> World<'a> {
         let nodes = usize::from(catalog.nodes + machines.client_machines);
         let mut world = World {
             plan,
+            settings,
             hooks,
             sim_settings: SimSettings::new(settings),
             calm_at: plan.calm_at.as_micros(),
@@ -224,7 +226,7 @@ impl<'a> World<'a> {
 
     pub fn initial_disk(&self, node: NodeId) -> FileSystem {
         let entries = self.hooks.machines.initial_files.get(node.index());
-        entries.map(|entries| FileSystem::with_tree(entries)).unwrap_or_default()
+        entries.map(|entries| FileSystem::with_tree(entries, self.settings)).unwrap_or_default()
     }
 
     #[inline]

@@ -135,13 +135,15 @@ impl<'a> Recorder<'a> {
     /// What adds notes to the event that is being traced.
     #[cold]
     pub fn annotator(&self) -> Annotator {
-        let has_stacks =
-            self.options.as_ref().is_some_and(|it| it.stacks.contains(&self.current()));
         Annotator {
             log_source: self.watcher.log_source(),
             followed: self.followed.clone(),
-            stack_source: has_stacks.then(|| self.watcher.stack_source()),
+            stack_source: self.wants_stacks().then(|| self.watcher.stack_source()),
         }
+    }
+
+    pub fn wants_stacks(&self) -> bool {
+        self.options.as_ref().is_some_and(|it| it.stacks.contains(&self.current()))
     }
 
     pub fn discard_logged(&mut self) {

@@ -7,7 +7,7 @@ use super::triggers::Boundary;
 use super::{Context, Power, World};
 use crate::luck::{Draws, Purpose};
 use reprise_host::{Instant, Interest, NodeId, Scheduling, Span, WallTime};
-use reprise_plan::{Action, Chance, Effect};
+use reprise_plan::{Action, Chance, Effect, Note};
 
 /// One machine's share of the state.
 #[derive(Default)]
@@ -99,7 +99,26 @@ impl Scheduling for Context<'_, '_> {
     }
 
     fn interest(&self) -> Interest {
-        Interest { trace: self.world.recorder.traced.is_some(), features: self.world.is_sampled() }
+        let recorder = &self.world.recorder;
+        let trace = recorder.traced.is_some();
+        let callers = trace && recorder.wants_stacks();
+        Interest { trace, callers, features: self.world.is_sampled() }
+    }
+
+    fn traced_effects(&self) -> usize {
+        self.world.recorder.traced.as_ref().map_or(0, |event| event.effects.len())
+    }
+
+    fn trace_callers(&mut self, earlier: usize, callers: &dyn Fn() -> Vec<String>) {
+        self.world.recorder.describe(|event| {
+            let is_call = |effect: &Effect| matches!(effect, Effect::Disk(_) | Effect::Sent { .. });
+            // One system call may make several disk calls, of which the last is what it is for.
+            if let Some(call) = event.effects[earlier..].iter().rposition(is_call) {
+                let notes = callers().into_iter().map(|place| Effect::Note(Note::Source(place)));
+                let after = earlier + call + 1;
+                event.effects.splice(after..after, notes);
+            }
+        });
     }
 
     fn printed(&mut self, line: &str) {

@@ -53,7 +53,7 @@ impl Highlight {
         for (place, effect) in event.effects.iter().enumerate() {
             match effect {
                 Effect::Log(line) => {
-                    source.set(seen.notes.get(&place).and_then(|notes| notes.source.clone()));
+                    source.set(seen.notes.get(&place).and_then(|it| it.sources.first().cloned()));
                     add(HighlightKind::Log, shape(line), line.clone());
                 }
                 Effect::Probe(name) => add(HighlightKind::Probe, name.clone(), name.clone()),

@@ -40,7 +40,8 @@ pub struct Seen {
 #[derive(Default)]
 pub struct Notes {
     pub carries: Vec<usize>,
-    pub source: Option<String>,
+    /// The places that the build itself gave, innermost call first.
+    pub sources: Vec<String>,
     pub stack: Vec<u64>,
     /// The system's own calls on the stack, once they have been looked up.
     pub callers: Vec<Frame>,
@@ -51,7 +52,7 @@ impl Notes {
     pub fn places(&self) -> Vec<String> {
         let callers = self.callers.iter().take(CALLERS_MAX);
         let callers = callers.map(|it| format!("{} in {}", it.place(), it.function));
-        self.source.iter().cloned().chain(callers).collect()
+        self.sources.iter().take(CALLERS_MAX).cloned().chain(callers).collect()
     }
 }
 
@@ -96,7 +97,7 @@ fn take_notes(effects: &mut Vec<Effect>) -> BTreeMap<usize, Notes> {
         let notes = all.entry(effects.len().saturating_sub(1)).or_default();
         match note {
             Note::Carries(texts) => notes.carries = texts,
-            Note::Source(place) => notes.source = Some(shortened(&place, TEXT_LIMIT)),
+            Note::Source(place) => notes.sources.push(shortened(&place, TEXT_LIMIT)),
             Note::Stack(stack) => notes.stack = stack,
         }
     }
