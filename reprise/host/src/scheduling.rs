@@ -38,8 +38,9 @@ pub trait Scheduling {
     /// traced after the first `earlier` effects.
     fn trace_callers(&mut self, earlier: usize, callers: &dyn Fn() -> Vec<String>);
 
-    /// Passes a line that the program printed to the trace and to the guided search.
-    fn printed(&mut self, line: &str);
+    /// Passes a line that the program printed to the trace and to the guided search. The trace gets
+    /// what `readable` makes of it.
+    fn printed(&mut self, line: &str, readable: fn(&str) -> String);
 
     /// Tells the guided search that the program made a rare system call. `site` is a hash of the
     /// call and of the functions on the stack.

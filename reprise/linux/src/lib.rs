@@ -16,6 +16,7 @@ mod image;
 mod io;
 mod kernel;
 mod loader;
+mod log_line;
 mod memory;
 mod process;
 mod report;
@@ -24,5 +25,6 @@ mod sys;
 
 pub use image::Image;
 pub use loader::{Dependencies, LoadError, dependencies};
+pub use log_line::{is_rust_panic, readable_line};
 pub use process::{Command, Process};
-pub use report::{Frame, Report, Stack, Stream, is_rust_panic};
+pub use report::{Frame, Report, Stack, Stream};

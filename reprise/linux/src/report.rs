@@ -55,14 +55,6 @@ pub enum Report {
     },
 }
 
-/// Whether a line reports a Rust panic, as the standard hook does or as a logging hook would.
-pub fn is_rust_panic(line: &str) -> bool {
-    let place = line.split_once("panicked at ").and_then(|(_, rest)| rest.split_once(':'));
-    place.is_some_and(|(file, rest)| {
-        file.ends_with(".rs") && rest.starts_with(|it: char| it.is_ascii_digit())
-    })
-}
-
 /// Where a line was printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stream {

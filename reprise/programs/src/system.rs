@@ -133,7 +133,7 @@ impl System for Programs {
     }
 
     fn describe_stream(bytes: &[u8]) -> String {
-        let text = redis::describe(bytes).unwrap_or_else(|| bytes.escape_ascii().to_string());
+        let text = redis::describe(bytes).unwrap_or_else(|| describe_bytes(bytes));
         match text.char_indices().nth(DESCRIBED_CHARACTERS) {
             Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
             None => text,
@@ -143,6 +143,22 @@ impl System for Programs {
     fn describe_node(node: &ProgramNode) -> String {
         node.describe()
     }
+}
+
+/// Text is quoted. Of binary data, a trace shows the length, the start and any words in it.
+fn describe_bytes(bytes: &[u8]) -> String {
+    const START_BYTES: usize = 12;
+    const WORD_BYTES_MIN: usize = 6;
+    let is_text = |byte: &&u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+    if bytes.iter().filter(is_text).count() >= bytes.len() * 3 / 4 {
+        return bytes.escape_ascii().to_string();
+    }
+    let start: String = bytes.iter().take(START_BYTES).map(|byte| format!("{byte:02x}")).collect();
+    let more = if bytes.len() > START_BYTES { "..." } else { "" };
+    let words = bytes.split(|byte| !byte.is_ascii_alphanumeric() && !b"-./:_".contains(byte));
+    let words = words.filter(|word| word.len() >= WORD_BYTES_MIN);
+    let words: String = words.map(|word| format!(" \"{}\"", word.escape_ascii())).collect();
+    format!("{} bytes 0x{start}{more}{words}", bytes.len())
 }
 
 impl Programs {

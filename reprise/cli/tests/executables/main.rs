@@ -123,11 +123,33 @@ fn crashes_panics_and_broken_assertions_are_findings() {
     for (bug, kind, property) in [
         ("segfault", "crash", "program_crash"),
         ("panic", "crash", "program_panic"),
+        ("logged_panic", "crash", "program_panic"),
         ("assertion", "violation", "the store starts empty"),
     ] {
         let finding = first_finding(&workdir_with(&format!("env.BUG = \"{bug}\"")), 1);
         assert_eq!((text(&finding["kind"]), text(&finding["property"])), (kind, property));
     }
+}
+
+#[test]
+fn an_endless_loop_at_the_start_does_not_hang_the_build() {
+    run(&workdir_with("env.BUG = \"endless_loop\""), 0, "build");
+}
+
+#[test]
+fn a_bug_that_needs_a_setting_is_found_and_explained_with_the_programs_own_lines() {
+    let workdir = workdir_with(
+        "env.BUG = \"mode {mode}\"\n[settings]\nmode = { default = 0, range = [1, 2] }",
+    );
+    compile(&workdir, &["-g", "-o", "store"]);
+    let finding = first_finding(&workdir, 1);
+    let plan: Value = serde_json::from_str(&workdir.read(text(&finding["plan"]))).unwrap();
+    assert_eq!(plan["settings"]["mode"], 2);
+
+    let explanation = workdir.run(&format!("explain {} --full", text(&finding["id"]))).text(1);
+    let renaming =
+        include_str!("store.c").lines().position(|line| line.contains("rename(")).unwrap();
+    assert!(explanation.contains(&format!("store.c:{} in main", renaming + 1)), "{explanation}");
 }
 
 #[test]
@@ -177,6 +199,7 @@ fn a_bad_file_is_refused_before_the_hunt_with_what_to_do() {
         ("{name}.conf", "other.conf", "usage: store CONFIGURATION"),
         ("[[node]]", "[[client]]", "at least one [[node]]"),
         ("[[node]]", "profile.faults.flood.percent = 1\n[[node]]", "profile.faults.flood"),
+        ("[[node]]", "settings.size = { default = 1, range = [1, 2] }\n[[node]]", "never used"),
         ("[[node]]", "build = \"exit 3\"\n[[node]]", "`build` command failed"),
     ] {
         workdir.write("reprise.toml", &NODE.replace(from, to));

@@ -33,9 +33,11 @@ static void recover(void) {
     fsync(open(".", O_RDONLY));
     printf("history: 1 read " KEY "\nhistory: 1 ok %s\n", saved[0] ? saved + 1 : "torn");
     assert_always("the store starts empty", !(is_restart && has_bug("assertion")));
+    if (has_bug("endless_loop")) for (;;) {}
     if (!is_restart) return;
     if (has_bug("segfault")) *(volatile int *)8 = 1;
     if (has_bug("panic")) fprintf(stderr, "thread 'main' panicked at src/store.rs:7:1:\noops\n");
+    if (has_bug("logged_panic")) puts("{\"msg\":\"panicked at src/store.rs:7:1:\\noops\"}");
     if (has_bug("unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
     if (has_bug("format") && saved[0] != FORMAT) {
         fprintf(stderr, "the file has an unknown format\n");
@@ -61,7 +63,7 @@ int main(int count, char **arguments) {
         printf("history: 1 write " KEY " %s\n", value + 1);
         int file = open("next", O_WRONLY | O_CREAT | O_TRUNC, 0600), directory = open(".", O_RDONLY);
         if (write(file, value, 17) != 17 || fsync(file) || rename("next", "value")) abort();
-        if (!has_bug("unsynced_rename")) fsync(directory);
+        if (!has_bug("unsynced_rename") && !has_bug("mode 2")) fsync(directory);
         printf("history: 1 ok\n");
         close(file);
         close(directory);

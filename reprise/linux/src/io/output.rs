@@ -32,7 +32,7 @@ impl Running<'_> {
         let text = String::from_utf8_lossy(line).into_owned();
         line.clear();
         if stream != Stream::Sdk {
-            self.machine().printed(&text);
+            self.machine().printed(&text, crate::readable_line);
         }
         let is_panic = stream != Stream::Sdk && crate::is_rust_panic(&text);
         self.host.emit(&Report::Line { stream, text, is_whole });

@@ -10,6 +10,9 @@ const CALLERS_MAX: usize = 3;
 /// How the names of standard libraries' files start, and those of their functions.
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libc.musl", "libpthread", "libstdc++", "libgcc", "ld-"];
+/// The same libraries by their source files, since an inlined function's name has no path.
+const LIBRARY_SOURCES: &str = "/rustc/ /usr/include/ /deps/rustix- /deps/mio- /deps/socket2- \
+    /deps/tokio-1. /deps/parking_lot /deps/lock_api-";
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 
@@ -54,7 +57,8 @@ impl Kernel {
     /// The innermost lines of the program's own on a thread's stack, as `FILE:LINE in FUNCTION`.
     pub fn callers(&self, id: ThreadId) -> Vec<String> {
         let frames = self.detailed_stack(id).frames.into_iter().filter(|frame| !frame.is_library);
-        let places = frames.filter_map(|it| Some(format!("{} in {}", it.source?, it.function)));
+        let places =
+            frames.filter_map(|it| Some(format!("{} in {}", it.source?, short_name(&it.function))));
         places.take(CALLERS_MAX).collect()
     }
 
@@ -90,11 +94,10 @@ impl Kernel {
             self.threads.iter().filter(|(_, thread)| thread.wait.is_some_and(test)).count()
         };
         format!(
-            "processes: {}\nthreads: {}\nthreads syncing: {}\nopen descriptors: {}",
+            "processes: {}\nthreads: {}\nthreads syncing: {}",
             self.processes.iter().count(),
             self.threads.iter().count(),
             count(|wait| wait == Wait::Sync),
-            self.processes.iter().map(|(_, it)| it.descriptors.iter().count()).sum::<usize>(),
         )
     }
 }
@@ -102,7 +105,17 @@ impl Kernel {
 fn is_library(function: &str, source: Option<&str>) -> bool {
     let name = function.trim_start_matches(['<', '&']).trim_start_matches("dyn ");
     LIBRARY_NAMES.split(' ').any(|start| name.starts_with(start))
-        || source.is_some_and(|it| it.starts_with("/rustc/") || it.starts_with("/usr/include/"))
+        || source.is_some_and(|it| LIBRARY_SOURCES.split(' ').any(|start| it.starts_with(start)))
+}
+
+/// A function's own name, after that of its type or module: `File::sync`.
+fn short_name(function: &str) -> String {
+    let (owner, name) = function.rsplit_once("::").unwrap_or(("", function));
+    let owner = owner.split(" as ").next().unwrap_or_default().trim_start_matches('<');
+    match owner.split(['<', '>']).next().and_then(|path| path.rsplit("::").next()) {
+        Some(owner) if !owner.is_empty() && !function.contains('(') => format!("{owner}::{name}"),
+        _ => function.into(),
+    }
 }
 
 /// The outer frames that all of one thread's stacks share.

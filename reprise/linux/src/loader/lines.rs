@@ -27,12 +27,25 @@ impl Lines {
         let unit = self.0.find_dwarf_and_unit(address).skip_all_loads();
         let directory = unit.and_then(|unit| unit.comp_dir?.to_string().ok()).unwrap_or_default();
         while let Some(frame) = frames.as_mut().and_then(|frames| frames.next().ok().flatten()) {
-            let name = frame.function.and_then(|it| Some(demangle(&it.raw_name().ok()?)));
+            let name = frame
+                .function
+                .and_then(|it| Some(demangle(&it.raw_name().ok()?)))
+                .map(without_type_arguments);
             let place = (frame.location)
                 .and_then(|it| Some(format!("{}:{}", portable(it.file?, directory), it.line?)));
             found.push((name, place));
         }
         found
+    }
+}
+
+/// Those of an inlined Rust function can fill several lines.
+fn without_type_arguments(name: String) -> String {
+    match name.split_once('<') {
+        Some((bare, _)) if !bare.is_empty() && !bare.contains(':') && name.ends_with('>') => {
+            bare.into()
+        }
+        _ => name,
     }
 }
 

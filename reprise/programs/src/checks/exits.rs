@@ -6,7 +6,7 @@
 
 use super::violation_on;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
-use reprise_linux::{Report, Stack};
+use reprise_linux::{Report, Stack, readable_line};
 use reprise_plan::Action;
 use std::collections::VecDeque;
 
@@ -34,17 +34,25 @@ struct Watched {
     failed_starts: u32,
 }
 
-/// The first words of a line, leaving out any that has a digit in it, such as a time, an address
-/// or an ID. That makes a symptom which is the same in every run.
+/// The first words of a line, which make a symptom that is the same in every run. It leaves out a
+/// word with a digit in it, such as a time, an address or an ID, and a single word in quotes, which
+/// is usually data.
 fn shape(line: &str) -> String {
     const WORDS: usize = 12;
     let is_separator = |it: char| it.is_whitespace() || "\"'`,;=(){}[]<>|".contains(it);
-    let words = line.split(is_separator).map(|word| word.trim_matches([':', '.']));
+    let is_quoted = |word: &&str| {
+        let word = word.trim_end_matches([',', ':', '.', ';']);
+        ['"', '\'', '`'].iter().any(|&quote| word.starts_with(quote) && word.ends_with(quote))
+    };
+    let unquoted = line.split(' ').filter(|word| !is_quoted(word));
+    let words = unquoted
+        .flat_map(|word| word.split(is_separator))
+        .map(|word| word.trim_matches([':', '.']));
     let is_fixed = |word: &&str| {
         // Every run begins in January, and some programs put the month in each line.
         *word != "Jan"
             && word.contains(char::is_alphabetic)
-            && !word.contains(|it: char| it.is_ascii_digit() || it.is_control())
+            && !word.contains(|it: char| it.is_ascii_digit() || it.is_control() || it == '\u{fffd}')
     };
     words.filter(is_fixed).take(WORDS).collect::<Vec<_>>().join(" ")
 }
@@ -89,13 +97,17 @@ impl Exits {
             && let Some(symptom) = panic_symptom(line)
             && !self.met_disk_error(world, node)
         {
-            let summary = format!("{node} panicked: {line}");
+            let summary = format!("{node} panicked: {}", readable_line(line));
             let violation = Violation::new(Violation::PROGRAM_PANIC, &symptom, summary);
             self.panic = Some(violation_on(world, node, violation));
         } else if let Some(panic) = self.panic.as_mut().filter(|panic| panic.nodes == [node])
             && panic.evidence.len() < PANIC_LINES
         {
-            panic.evidence.push(line.into());
+            // Rust's standard hook puts the message on the line after the place.
+            if panic.summary.ends_with(':') && panic.evidence.is_empty() {
+                panic.summary = format!("{node} panicked {}: {line}", panic.symptom);
+            }
+            panic.evidence.push(readable_line(line));
         }
         let lines = &mut self.machines[node.index()].last_lines;
         if !line.trim().is_empty() {
@@ -191,7 +203,7 @@ impl Exits {
         }
         machine.failed_starts += 1;
         let is_persistent = machine.failed_starts >= FAILED_STARTS_MAX;
-        let last_words = machine.last_lines.back().map(|line| shape(line));
+        let last_words = machine.last_lines.back().map(|line| shape(&readable_line(line)));
         let symptom = last_words.filter(|words| !words.is_empty()).unwrap_or_else(|| how.clone());
         let summary = format!("{node} {how} each time that it was started with no fault in force.");
         let violation = Violation::new(Violation::FAILED_START, &symptom, summary);
@@ -215,7 +227,7 @@ impl Exits {
 
     fn quote(&self, node: NodeId) -> impl Iterator<Item = String> {
         let lines = self.machines[node.index()].last_lines.iter();
-        lines.map(move |line| format!("{node} printed: {line}"))
+        lines.map(move |line| format!("{node} printed: {}", readable_line(line)))
     }
 
     /// Whether a disk call of the node's present process has failed, or could have read damage.
@@ -240,7 +252,17 @@ fn is_damaged(world: &dyn Inspector, node: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::panic_symptom;
+    use super::{panic_symptom, shape};
+
+    #[test]
+    fn last_words_that_differ_only_in_their_data_have_one_shape() {
+        let first =
+            shape("7:M 01 Jan 2025 00:00:09.120 # Unknown command 'SE' in log.12, can't go on");
+        let second = shape(
+            "9:M 01 Jan 2025 00:00:11.003 # Unknown command 'x\u{fffd}' in log.3, can't go on",
+        );
+        assert_eq!((&*first, &*second), ("Unknown command in can t go on", &*first));
+    }
 
     #[test]
     fn a_panic_is_known_by_its_place_in_rust_and_by_its_message_in_go() {

@@ -121,13 +121,13 @@ impl Scheduling for Context<'_, '_> {
         });
     }
 
-    fn printed(&mut self, line: &str) {
+    fn printed(&mut self, line: &str, readable: fn(&str) -> String) {
         if self.settle(Boundary::None) {
             let (node, world) = (self.node, &mut *self.world);
             if world.is_sampled() && world.recorder.watcher.logged(node, format_args!("{line}")) {
                 world.sample_soon();
             }
-            world.recorder.note(|| Effect::Log(line.into()));
+            world.recorder.note(|| Effect::Log(readable(line)));
         }
     }
 
