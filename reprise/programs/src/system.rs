@@ -149,6 +149,7 @@ impl System for Programs {
 fn describe_bytes(bytes: &[u8]) -> String {
     const START_BYTES: usize = 12;
     const WORD_BYTES_MIN: usize = 6;
+    const WORDS_MAX: usize = 4;
     let is_text = |byte: &&u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
     if bytes.iter().filter(is_text).count() >= bytes.len() * 3 / 4 {
         return bytes.escape_ascii().to_string();
@@ -156,7 +157,7 @@ fn describe_bytes(bytes: &[u8]) -> String {
     let start: String = bytes.iter().take(START_BYTES).map(|byte| format!("{byte:02x}")).collect();
     let more = if bytes.len() > START_BYTES { "..." } else { "" };
     let words = bytes.split(|byte| !byte.is_ascii_alphanumeric() && !b"-./:_".contains(byte));
-    let words = words.filter(|word| word.len() >= WORD_BYTES_MIN);
+    let words = words.filter(|word| word.len() >= WORD_BYTES_MIN).take(WORDS_MAX);
     let words: String = words.map(|word| format!(" \"{}\"", word.escape_ascii())).collect();
     format!("{} bytes 0x{start}{more}{words}", bytes.len())
 }

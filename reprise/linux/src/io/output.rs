@@ -36,9 +36,8 @@ impl Running<'_> {
         }
         let is_panic = stream != Stream::Sdk && crate::is_rust_panic(&text);
         self.host.emit(&Report::Line { stream, text, is_whole });
-        if is_panic && self.threads.get(self.current).is_some() {
-            self.host
-                .emit(&Report::Panicked { stack: self.kernel.detailed_stack(self.kernel.current) });
+        if is_panic && let Some(stack) = self.kernel.panicking_stack() {
+            self.host.emit(&Report::Panicked { stack });
         }
     }
 }

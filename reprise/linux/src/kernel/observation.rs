@@ -16,9 +16,16 @@ impl Running<'_> {
     #[cold]
     pub(super) fn trace_callers(&mut self, earlier: usize) {
         let kernel = &*self.kernel;
+        let callers = || {
+            let mut callers = kernel.callers(kernel.current);
+            if let Some(outermost) = callers.last_mut().filter(|_| kernel.threads_started > 1) {
+                *outermost += &format!(", on thread {}", kernel.thread_name(kernel.current));
+            }
+            callers
+        };
         // The call may have ended the thread.
         if kernel.threads.get(kernel.current).is_some() {
-            machine(self.host).trace_callers(earlier, &|| kernel.callers(kernel.current));
+            machine(self.host).trace_callers(earlier, &callers);
         }
     }
 

@@ -62,6 +62,18 @@ impl Kernel {
         places.take(CALLERS_MAX).collect()
     }
 
+    /// The stack of a thread that is in Rust's panic hook, from where it panicked. That need not be
+    /// the thread which prints the message, since a hook may hand it to a logger.
+    pub fn panicking_stack(&self) -> Option<Stack> {
+        let hook = |stack: &Stack| {
+            stack.frames.iter().position(|it| it.function.contains("panic_with_hook"))
+        };
+        let (id, _) = self.threads.iter().find(|(id, _)| hook(&self.stack(*id)).is_some())?;
+        let mut stack = self.detailed_stack(id);
+        stack.frames.drain(..hook(&stack)?);
+        Some(stack)
+    }
+
     fn describe_stack(
         &self,
         id: ThreadId,

@@ -30,7 +30,9 @@ impl FlightRecorder {
 
     /// A recorder that no driver reads.
     pub fn unread() -> FlightRecorder {
-        FlightRecorder::over((0..layout::WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>().leak())
+        FlightRecorder::over(
+            (0..layout::WORDS).map(|_| AtomicU64::new(0)).collect::<Vec<_>>().leak(),
+        )
     }
 
     fn over(words: &'static [AtomicU64]) -> FlightRecorder {

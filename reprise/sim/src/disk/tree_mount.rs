@@ -5,7 +5,11 @@ use super::inode::{Inode, InodeKind};
 use super::{Drive, Impact, Mount};
 use crate::digest::hash_bytes;
 use reprise_host::{File, FileTree, Metadata, PathError};
+use std::path::Path;
 use std::sync::Arc;
+
+/// Loaders and runtimes look for dozens of optional files in these places, and mostly find none.
+const SYSTEM_PLACES: [&str; 4] = ["/lib", "/proc", "/sys", "/usr"];
 
 pub(super) struct TreeMount(pub Arc<Mount>);
 
@@ -18,10 +22,18 @@ impl TreeMount {
         work: impl FnOnce(&mut Drive) -> Result<T, PathError>,
     ) -> Result<T, PathError> {
         let describe = || format!("{verb} {}", paths.join(" to "));
-        self.0.call(impact, describe, |drive, content| {
+        let traced_before = self.0.drive().report.traced.len();
+        let result = self.0.call(impact, describe, |drive, content| {
             paths.iter().chain([&verb]).for_each(|word| content.add(hash_bytes(word.as_bytes())));
             work(drive)
-        })
+        });
+        if matches!(result, Err(PathError::NotFound))
+            && impact == Impact::Read
+            && SYSTEM_PLACES.iter().any(|place| Path::new(paths[0]).starts_with(place))
+        {
+            self.0.drive().report.traced.truncate(traced_before);
+        }
+        result
     }
 
     fn add(&self, drive: &mut Drive, path: &str, inode: Inode) -> Result<usize, PathError> {

@@ -134,7 +134,7 @@ impl World<'_> {
             Step::RepeatWrite if director.writes_until <= Some(now) => director.writes_until = None,
             Step::RepeatWrite => {
                 let mut rng = self.directed_rng();
-                let any = NodeId(rng.below(self.machines.len() as u64) as u8);
+                let any = NodeId(rng.below(self.node_count.into()) as u8);
                 let node = if rng.percent(40) { writer } else { any };
                 self.issue(Directed::Write { node, key: rng.below(load.keys.into()) as u32 });
                 self.schedule_periodic(load.write_every, step);
