@@ -10,9 +10,10 @@ const CALLERS_MAX: usize = 3;
 /// How the names of standard libraries' files start, and those of their functions.
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libc.musl", "libpthread", "libstdc++", "libgcc", "ld-"];
-/// The same libraries by their source files, since an inlined function's name has no path.
+/// The same libraries, and allocators, by their source files. An inlined function's name has no path.
 const LIBRARY_SOURCES: &str = "/rustc/ /usr/include/ /deps/rustix- /deps/mio- /deps/socket2- \
-    /deps/tokio-1. /deps/parking_lot /deps/lock_api-";
+    /deps/tokio-1. /deps/parking_lot /deps/lock_api- \
+    /deps/libmimalloc- /deps/mimalloc- /deps/tikv-jemalloc";
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 
