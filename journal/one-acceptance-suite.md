@@ -32,6 +32,7 @@ In each case the product had changed on purpose, and its documents said so.
 | One disk with syncs of 600 ms stays in the chain, and a node with 200 ms rejoins. | A node far slower than the others is now dropped until it recovers. | It is dropped at 600 ms, stays out at 3 s, and rejoins under load once it has recovered. |
 | A disk that slows by steps is dropped at 2.3 s. | The same | It is dropped by 600 ms, from steps that begin at 5 ms. |
 | Any build has the same ID in any directory. | Only an optimised build does. | The tests ask for `--optimised`. |
+| The README's example breaks `durability`. | It now plants a bug in Raft. | It breaks a property that its patch lists. |
 | `verify` prints `conclusive`. | It prints `verdict`. | That field |
 
 ## What the first run found
