@@ -107,3 +107,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Explanations that follow the data](following-the-data.md)
 - [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
 - [Hunting published storage engines](published-engines.md)
+- [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)

@@ -93,7 +93,10 @@ fn failures_outlast_an_outage_and_a_kill_and_an_old_spool_does_no_harm(mut clust
     let deliver = || {
         let _successor = cluster.work("east");
         wait_until(|| {
-            cluster.workdir.read("east.log").contains("delivered an earlier life's spool")
+            cluster
+                .workdir
+                .read("east.log")
+                .contains("delivered the spool of an earlier worker process")
         });
     };
     deliver();
