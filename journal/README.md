@@ -108,3 +108,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
 - [Hunting published storage engines](published-engines.md)
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
+- [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)

@@ -1,6 +1,6 @@
-//! The plans that once broke the store. docs/bugs-found.md tells their stories.
+//! Plans on which a check once raised a false alarm. docs/bugs-found.md describes them.
 
 #[test]
-fn every_bug_that_was_found_stays_fixed() {
+fn no_false_alarm_comes_back() {
     assert!(reprise::test::Simulation::new().check_regressions("regressions") > 0);
 }

@@ -59,6 +59,18 @@ fn a_rolling_restart_holds_up_no_request() {
     }
 }
 
+/// On cold caches a new tail applies its START some time after the gateways have heard of it.
+#[test]
+fn a_new_tail_keeps_the_reads_that_come_early() {
+    let profile = "settings.restart_every_ms = 8000\nsettings.retry_ms = 2000\nworkload.rate = 400\n\
+        workload.keys = 2000\nworkload.key_skew = 1\nsettings.cache_bytes = 16384\n\
+        settings.read_latency_us = 500\nsettings.job_latency_us = 1000\n\
+        settings.network_tail_us = 2000\nsettings.sync_tail_us = 5000";
+    for outcome in Simulation::new().profile(profile).check_story(&Story::new().wait("55s"), 0..8) {
+        assert!(outcome.stats["longest_wait_ms"] < 1_000, "{:?}", outcome.stats);
+    }
+}
+
 /// The last crash strikes only if the node is taken back before the calm, while the load is on.
 /// The disks are fast, since a node cannot catch up on one that the load nearly saturates.
 fn rejoins_under(load: &str) {
