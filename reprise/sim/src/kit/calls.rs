@@ -18,7 +18,7 @@ pub struct Calls<Tag, Reply> {
 
 impl<Tag, Reply> Calls<Tag, Reply> {
     /// `parse` is given all that a node has answered so far, until it finds a whole reply in that.
-    /// `|bytes| decode(bytes)` will do for replies made by [`encode`](crate::kit::encode).
+    /// `|bytes| decode(bytes)` will do for replies made by [`encode`](crate::encode).
     pub fn new(timeout: Span, parse: fn(&[u8]) -> Option<Reply>) -> Self {
         Calls { timeout, parse, open: BTreeMap::new() }
     }

@@ -18,7 +18,7 @@ const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
 
-/// The clients of a store of registers, and their checks. A [`System`](crate::kit::System) passes
+/// The clients of a store of registers, and their checks. A [`System`](crate::System) passes
 /// its calls on to the methods of the same names.
 pub struct RegisterClients {
     nodes: u8,

@@ -3,7 +3,7 @@
 //! [`RegisterClients`] sends each [`Request`] to the node that last answered, and follows a
 //! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once
 //! faults stop it reads every key and writes one, and at the end it checks the whole history. It
-//! also carries out [`Directed`](crate::kit::Directed) operations, whose reads reach followers and
+//! also carries out [`Directed`](crate::Directed) operations, whose reads reach followers and
 //! deposed leaders.
 
 mod checker;
@@ -17,14 +17,14 @@ pub use model::{Op, Value};
 use reprise_host::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// For [`Spec::operations`](crate::kit::Spec::operations). A store without `swap` takes the first
+/// For [`Spec::operations`](crate::Spec::operations). A store without `swap` takes the first
 /// two.
 pub const OPERATIONS: &[&str] = &["read", "write", "swap"];
 
-/// For [`Spec::properties`](crate::kit::Spec::properties).
+/// For [`Spec::properties`](crate::Spec::properties).
 pub const LINEARIZABILITY: (&str, &str) =
     ("linearizability", "Each operation takes effect at one moment between its call and reply.");
-/// For [`Spec::properties`](crate::kit::Spec::properties).
+/// For [`Spec::properties`](crate::Spec::properties).
 pub const LIVENESS: (&str, &str) =
     ("liveness", "Once faults stop, every key can be read and a write succeeds.");
 
