@@ -11,8 +11,8 @@ const CALLERS_MAX: usize = 3;
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libc.musl", "libpthread", "libstdc++", "libgcc", "ld-"];
 /// The same libraries, and allocators, by their source files. An inlined function's name has no path.
-const LIBRARY_SOURCES: &str = "/rustc/ /usr/include/ /deps/rustix- /deps/mio- /deps/socket2- \
-    /deps/tokio-1. /deps/parking_lot /deps/lock_api- \
+const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /deps/mio- \
+    /deps/socket2- /deps/tokio-1. /deps/parking_lot /deps/lock_api- \
     /deps/libmimalloc- /deps/mimalloc- /deps/tikv-jemalloc";
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
@@ -123,7 +123,10 @@ fn is_library(function: &str, source: Option<&str>) -> bool {
 
 /// A function's own name, after that of its type or module: `File::sync`.
 fn short_name(function: &str) -> String {
-    let (owner, name) = function.rsplit_once("::").unwrap_or(("", function));
+    let Some((owner, name)) = function.rsplit_once("::").filter(|_| !function.ends_with('>'))
+    else {
+        return function.into();
+    };
     let owner = owner.split(" as ").next().unwrap_or_default().trim_start_matches('<');
     match owner.split(['<', '>']).next().and_then(|path| path.rsplit("::").next()) {
         Some(owner) if !owner.is_empty() && !function.contains('(') => format!("{owner}::{name}"),
