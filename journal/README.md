@@ -109,3 +109,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Hunting published storage engines](published-engines.md)
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
+- [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)

@@ -5,6 +5,7 @@
 mod bench_shrink;
 mod bench_verify;
 mod driver;
+mod executable_bugs;
 mod executables;
 mod fingerprint;
 mod fuzz;
@@ -29,6 +30,8 @@ enum Command {
     BenchVerify(bench_verify::Args),
     /// Check a few seeds of each example of unmodified executables
     Executables(executables::Args),
+    /// Find, shrink and explain bugs in chainkv's real host, through its executable alone
+    ExecutableBugs(executable_bugs::Args),
     /// Measure what a hunt pays to find each of some planted bugs
     #[command(subcommand)]
     SearchCost(search_cost::Command),
@@ -53,6 +56,7 @@ fn main() -> anyhow::Result<()> {
         Command::BenchShrink(args) => bench_shrink::run(&args),
         Command::BenchVerify(args) => bench_verify::run(&args),
         Command::Executables(args) => executables::run(&args),
+        Command::ExecutableBugs(args) => executable_bugs::run(&args),
         Command::SearchCost(command) => search_cost::run(&command),
         Command::Grouping(args) => grouping::run(&args),
         Command::Fingerprint(args) => fingerprint::run(&args),
