@@ -16,6 +16,9 @@ use serde_json::json;
 const ROUND: u64 = 16;
 const LUCKS_MAX: u64 = 32 * ROUND;
 
+/// The patches in these folders of the zoo have no plan, so they are only checked to apply.
+const FOLDERS_WITHOUT_PLANS: [&str; 2] = ["leaks", "harmless"];
+
 /// How often a directed plan caught its bug.
 #[derive(Clone, Copy)]
 struct Proof {
@@ -25,9 +28,13 @@ struct Proof {
 
 /// Checks that all patches apply, and that the `chosen` bugs' plans prove them.
 pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<Answer> {
-    let leaks = args.dir.join("leaks");
-    let leaks = if leaks.is_dir() { bug::patches(&leaks)? } else { Vec::new() };
-    let patches = bugs.iter().map(|bug| &bug.patch).chain(&leaks).cloned().collect();
+    let mut others = Vec::new();
+    for folder in FOLDERS_WITHOUT_PLANS.into_iter().filter(|it| args.dir.join(it).is_dir()) {
+        let patches = bug::patches(&args.dir.join(folder))?.into_iter();
+        others.extend(patches.map(|patch| (format!("{folder}/{}", bug::stem(&patch)), patch)));
+    }
+    let patches = bugs.iter().map(|bug| &bug.patch).chain(others.iter().map(|(_, patch)| patch));
+    let patches = patches.cloned().collect();
     let source = Source { patches, package: args.package.clone(), ..Source::new(".") };
     let mut applied = source.check_patches()?.into_iter().map(|result| Ok(result?));
     let clean = match chosen {
@@ -44,8 +51,8 @@ pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<A
         };
         results.push((bug.name.clone(), result));
     }
-    for (leak, applied) in leaks.iter().zip(applied).filter(|_| args.only.is_empty()) {
-        results.push((format!("leaks/{}", bug::stem(leak)), applied.map(|()| None)));
+    for ((name, _), applied) in others.into_iter().zip(applied).filter(|_| args.only.is_empty()) {
+        results.push((name, applied.map(|()| None)));
     }
     Ok(answer(&results))
 }
