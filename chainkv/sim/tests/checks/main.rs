@@ -10,6 +10,7 @@ mod overload;
 mod porcupine;
 mod reference;
 mod regressions;
+mod settings;
 mod slow_disks;
 mod space;
 mod stories;

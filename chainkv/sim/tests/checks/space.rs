@@ -2,7 +2,7 @@
 
 use crate::injected_bug::{Inbox, InjectedBug, WithBug};
 use crate::{run, slow_copies};
-use chainkv_core::Message;
+use chainkv_core::{CheckEvent, Message};
 use reprise::{Host, NodeId};
 use serde_json::json;
 use std::sync::atomic::AtomicU64;
@@ -10,13 +10,19 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// The size of the sender's file at the first request for a chunk, and at the last.
 static SIZES: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+/// The checkpoints that the sender wrote between the two.
+static CHECKPOINTS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
-struct RecordsFileSize;
+struct RecordsFileSize {
+    /// Since this process was first asked for a chunk.
+    checkpoints: Option<u64>,
+}
 
 impl InjectedBug for RecordsFileSize {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
         if let Message::SnapshotFetch { .. } = message {
+            CHECKPOINTS.fetch_max(*self.checkpoints.get_or_insert(0), Relaxed);
             host.spawn_io(Box::new(|host| {
                 let size = host.disk().open("state").and_then(|file| file.size()).unwrap();
                 let _ = SIZES[0].compare_exchange(0, size, Relaxed, Relaxed);
@@ -25,6 +31,13 @@ impl InjectedBug for RecordsFileSize {
             }));
         }
         vec![(from, message)]
+    }
+
+    fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
+        if let (CheckEvent::Checkpointed { .. }, Some(count)) = (&event, &mut self.checkpoints) {
+            *count += 1;
+        }
+        Some(event)
     }
 }
 
@@ -35,6 +48,8 @@ fn growth() -> u64 {
     assert_eq!(run::<WithBug<RecordsFileSize>>(&plan).violation, None);
     let [first, last] = SIZES.each_ref().map(|size| size.swap(0, Relaxed));
     println!("the sender's file went from {first} to {last} bytes");
+    let checkpoints = CHECKPOINTS.load(Relaxed);
+    assert!(checkpoints >= 20, "with only {checkpoints} checkpoints, no file would have swollen");
     (last - first) * 100 / first
 }
 
