@@ -110,3 +110,4 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
+- [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
