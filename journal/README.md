@@ -3,7 +3,7 @@
 Entries are history, and are not updated. In older ones, paths, words and links to `docs/` are those of 355af21.
 
 Why things are as they are. Each entry gives a problem, the options with their numbers, and what
-failed. Its figures are those of the day; [the measurements](../docs/measurements.md) have the present ones.
+failed. Its figures are those of the day; [the results](../docs/results.md) have the present ones.
 
 ## The simulator
 
@@ -108,6 +108,7 @@ failed. Its figures are those of the day; [the measurements](../docs/measurement
 - [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
 - [Hunting published storage engines](published-engines.md)
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
+- [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)

@@ -12,16 +12,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
-    /// When it strikes or, if it has a trigger, when it starts to wait for that.
+    /// When it fires or, if it has a trigger, when it starts to wait for that.
     pub at: Span,
     /// The condition that it waits for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub on: Option<Trigger>,
-    /// How long it lasts once it has struck. For a fault that ends the process, the time until
+    /// How long it lasts once it has fired. For a fault that ends the process, the time until
     /// the restart.
     #[serde(default)]
     pub lasts: Span,
-    /// The nodes that it affects, resolved at the moment when it strikes.
+    /// The nodes that it affects, resolved at the moment when it fires.
     pub target: Target,
     /// What it does.
     #[serde(rename = "do")]
@@ -39,7 +39,7 @@ pub struct Fault {
 }
 
 impl Fault {
-    /// A fault that strikes at a fixed time, with no trigger and no crash point.
+    /// A fault that fires at a fixed time, with no trigger and no crash point.
     pub fn timed(at: Span, lasts: Span, target: Target, action: Action) -> Fault {
         Fault { at, on: None, lasts, target, action, salt: 0, crash_point: None, keeps: Vec::new() }
     }
@@ -53,9 +53,9 @@ impl Fault {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CrashPoint {
-    /// The fault waits for this sync, creation, rename or removal, and strikes just before it. The
+    /// The fault waits for this sync, creation, rename or removal, and fires just before it. The
     /// call is spelled as in a trace, with `#` for each number, or is [`CrashPoint::ANY_CALL`].
-    /// Without one, the fault strikes at once.
+    /// Without one, the fault fires at once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<String>,
     /// How many such calls it lets pass first.
@@ -91,11 +91,11 @@ pub struct Trigger {
     /// The probe whose first hit, on any node, sets the fault off.
     #[serde(default, skip_serializing_if = "is_default")]
     pub probe: String,
-    /// The fault strikes when a node gains this role, and that node is its `prober`. Of the faults
+    /// The fault fires when a node gains this role, and that node is its `prober`. Of the faults
     /// that wait for one role, each gain sets off only those with the earliest `at`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<String>,
-    /// Strike only once the node that hit the probe has made this many more host or disk calls.
+    /// Fire only once the node that hit the probe has made this many more host or disk calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub after_calls: u32,
     /// Then wait this much longer.
@@ -103,7 +103,7 @@ pub struct Trigger {
     pub delay: Span,
 }
 
-/// The nodes that a fault strikes.
+/// The nodes that a fault affects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Target {

@@ -1,10 +1,16 @@
 //! The kinds of fault: an [`Action`] without its parameters.
 //!
-//! To add a kind, add a variant to [`Action`] and a line to the list below. The compiler then
-//! points at each `match` that must handle it: drawing it from a seed, validating it, applying it
-//! to a node and describing it in explanations. Last, give it a line under `[faults]` in the
-//! simulator's `profile/defaults.toml`; a test checks that. The shrinker tries a crash or a
-//! partition in place of a new kind, unless its `plainer_actions` says otherwise.
+//! To add a kind:
+//!
+//! 1. Add a variant to [`Action`] and a line to the list below. The compiler then points at each
+//!    `match` that draws, validates, applies or describes a fault.
+//! 2. Call `took_effect` wherever the fault changes something, or hunts list it as never reached.
+//! 3. Give it a line under `[faults]` in the simulator's `profile/defaults.toml`. Every system
+//!    inherits that rate, including executables. List the kind in `docs/reprise/reference.md`.
+//! 4. Read the code that the compiler does not point at: the shrinker's `plainer_actions`, and the
+//!    uses of `Action` in `chainkv/sim/src/checks` and `reprise/programs/src/checks`.
+//! 5. Hunt with `only_faults = ["NAME"]` in a profile, and read the kind's count under `--full`.
+//!    Use `cargo reprise`, since an older driver refuses a build that has an unknown kind.
 
 use crate::{Action, serde_as_text};
 use std::cmp::Ordering;

@@ -117,7 +117,7 @@ pub(crate) fn write(
                 }
                 Reply::Ok
             }
-            Command::Delete(is_aborted) => delete(keys, &is_aborted)?,
+            Command::Delete(names) => delete(keys, &names)?,
             Command::Increment { key, by } => increment(keys, key, by)?,
             Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
             Command::TransferOnce { from, to, amount, id } => {
@@ -162,9 +162,9 @@ fn holds(keys: &impl Keyspace, key: &[u8], condition: Condition<'_>) -> Result<b
     }
 }
 
-fn delete(keys: &mut impl Keyspace, is_aborted: &[&[u8]]) -> Result<Reply<'static>, StorageError> {
+fn delete(keys: &mut impl Keyspace, names: &[&[u8]]) -> Result<Reply<'static>, StorageError> {
     let mut deleted = 0;
-    for key in is_aborted {
+    for key in names {
         if holds(keys, key, Condition::Present)? {
             keys.put(key, None);
             deleted += 1;

@@ -1,4 +1,16 @@
 //! The operations on keys, and their replies, as the log and messages carry them.
+//!
+//! To add a command:
+//!
+//! 1. Add a variant to [`Command`], and an unused number to its `layout!`. Old logs hold these
+//!    numbers, so never change one. Older nodes cannot decode the command, so raise `WIRE_VERSION`.
+//! 2. Parse it in `gateway/request.rs`, and execute it in `execute.rs`. List a read in `is_read`
+//!    and in `execute::read`. Only reads count against the limits on the size of replies.
+//! 3. In `chainkv/sim`, add it to `model/command.rs` and follow the compiler. The compiler does not
+//!    point at `finds` and `leaves` in `model/spec.rs`, or at `interpret` in `checks/replies.rs`.
+//! 4. Make clients send it: name it in `OPERATIONS` in `workload/generator.rs`, and give it a
+//!    weight in `reference.toml`. Then break the command on purpose, and see a hunt fail.
+//! 5. List it in `docs/chainkv/clients.md`.
 
 mod execute;
 mod transfer_ids;

@@ -124,7 +124,8 @@ fn finds(command: &Command, reply: &Reply, nth: usize) -> Option<Value> {
     }
 }
 
-/// What the command leaves in its `nth` key.
+/// What the command leaves in its `nth` key. Every write must be listed, since the last arm says
+/// that nothing changed.
 fn leaves(command: &Command, reply: Option<&Reply>, nth: usize) -> Leaves<Value> {
     match (command, reply) {
         (Command::Set(_, value, _) | Command::SetMany(_, value), None | Some(Reply::Ok)) => {

@@ -14,6 +14,7 @@ impl Expansion<'_> {
         victim: Target,
         rng: &mut Rng,
     ) -> (Target, Action) {
+        // The number is the chance that the fault targets every node.
         let (everyone_percent, action) = match kind {
             FaultKind::Partition => return self.partition(victim, rng),
             FaultKind::Loss => return self.on_messages(rule, victim, rng, Action::Loss),

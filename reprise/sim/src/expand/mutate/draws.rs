@@ -8,13 +8,13 @@ use reprise_plan::{
 };
 
 impl<'a> Mutator<'a> {
-    /// A time between these hundredths of the reaction time.
+    /// A random time from `low` to `high` percent of the system's reaction time to a fault.
     pub fn reaction_times(&mut self, low: u64, high: u64) -> Span {
         let (low, high) = (self.reaction_time() * low / 100, self.reaction_time() * high / 100);
         rounded(Range { low, high }.log_uniform(&mut self.rng))
     }
 
-    /// A uniform share of `span`, between these hundredths.
+    /// A uniformly random time from `low` to `high` percent of `span`.
     pub fn share_of(&mut self, span: Span, low: u64, high: u64) -> Span {
         rounded(span * self.rng.between(low, high) / 100)
     }
@@ -154,7 +154,7 @@ impl<'a> Mutator<'a> {
         self.rng.pick(&usable).map(|&&kind| kind)
     }
 
-    /// An action of one of these kinds, in the form that strikes just its target.
+    /// An action of one of these kinds, in the form that affects only its target.
     pub fn plain(&mut self, kinds: &[FaultKind]) -> Option<Action> {
         Some(match self.one_of(kinds)? {
             FaultKind::Partition => {

@@ -59,7 +59,7 @@ pub(crate) struct Mutator<'a> {
     pub plan: Plan,
 }
 
-/// The time that the system is taken to need to react to a fault.
+/// How long the system needs to react to a fault: the high end of the profile's `aim.episode_gap`.
 pub(crate) fn reaction_time(rules: &Rules) -> Span {
     rules.aim.episode_gap.high.clamp(Span::millis(10), Span::secs(3_600))
 }

@@ -2,7 +2,13 @@
 //! one specialist, and all of them learn from every run through the shared [`FeatureMap`].
 //!
 //! To add one, write a file with a `propose` function (`rare_features.rs` is a short example) and
-//! add its line below. A profile can then set its share, or switch it off, under `[guided.shares]`.
+//! add its line below and in `docs/reprise/guide.md`. Shares are weights, and need not total 100.
+//! `propose` gets a [`Mutator`] from its [`Context`], adds faults with the helpers in
+//! `expand/mutate/draws.rs`, and ends with `close`.
+//!
+//! To try it, set the other shares to 0 under `[guided.shares]` in a profile, and run
+//! `hunt --guided`. Some plans are random even then. No report counts runs by specialist, but the
+//! first line of a corpus file has each one's present share, as a percentage of its base share.
 
 use super::feature_map::{Entry, FeatureMap};
 use crate::Rng;
