@@ -31,3 +31,19 @@ short and the full form cannot disagree.
 - Each extra log line of an event first weighed 0.4 of the next, to quieten the `raft` crate. That dropped chainkv's line with
   the lease wait, which was the bug. The factor is now 0.7.
 - Unsynced changes were matched to their calls by text alone, so two equal renames both pointed at the later one.
+
+## Blind reading
+
+Twenty bugs that this work was not developed on: 8 in chainkv, 4 each in the raft and OmniPaxos examples, and 4 in the `chainkv` executable.
+One reader saw only `explain --full`. Another saw only 355af21's explanations, which cannot run an executable. A third marked both against the patches.
+
+| Explanations | Right | Partly right | Wrong | Right, if borderline answers do not count |
+|---|--:|--:|--:|--:|
+| New, 16 bugs in handlers | 15 | 1 | 0 | 14 |
+| New, 4 bugs in the executable | 3 | 0 | 1 | 2 |
+| 355af21's, the same 16 | 10 | 5 | 1 | 8 |
+
+The one-screen form was not read blind. Its median is 48 lines, and it took a median 0.9 s with eight jobs on a loaded machine, and 2.9 s at worst.
+The old explanations had 85 to 179 lines, and the full new ones 98 to 642. The executable's four were written by someone who had just added source lines to its traces.
+
+Both misses lacked a step that left no trace: a log read that was silently dropped, and an output buffer that passed from one connection to the next.

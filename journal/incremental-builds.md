@@ -26,3 +26,6 @@ reproducible too. After larger edits, two folders with the same source gave diff
 
 **A bug that this exposed.** The check for leaked static variables ignored any 8-byte word that had changed before. The new
 layout put a rarely set flag in the same word as one that every run sets, and a test's planted leak went unnoticed. The check now works by byte.
+
+**Later.** Optimised and incremental builds first shared one locked directory, so in the test suite every incremental build queued behind
+minutes of link-time optimisation. Each optimised package now has its own.

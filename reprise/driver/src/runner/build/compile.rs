@@ -1,7 +1,7 @@
 //! Running cargo so that the same source gives the same executable in any directory.
 //!
 //! Compilation happens in slots under `target/reprise/`, each with its own lock and its own
-//! compiled dependencies: one for the working tree, and a few for patched copies.
+//! compiled dependencies: some for the working tree, and a few for patched copies.
 
 use super::error::At;
 use super::freshness::Watch;
@@ -169,6 +169,10 @@ impl Slot {
     fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let names: Vec<String> = match source.patches[..] {
+            // It takes a minute on one core, for which an incremental build should not wait.
+            [] if source.mode == Mode::Optimised => {
+                vec![format!("optimised-{}", workspace.package)]
+            }
             [] => vec!["tree".into()],
             _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
         };

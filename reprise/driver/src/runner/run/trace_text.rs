@@ -6,6 +6,7 @@
 
 use super::RunError;
 use super::check::Check;
+use super::diagnosis::Diagnosis;
 use super::diff::show_both;
 use super::mismatch::mismatch;
 use super::process::misunderstood;
@@ -50,7 +51,12 @@ impl Check<'_> {
             let TraceEvent { number, at, actor, kind, label, cause, .. } = one.clone();
             let handler = HandlerInfo { number, at, actor, kind, label, cause };
             let summary = format!("Two traces of one plan first differed in {handler}.");
-            let failure = mismatch("the words of the trace".into(), summary, Some(handler));
+            // If the hashes differ too, a rare leak has changed the run itself, and not just its text.
+            let symptom = match one.hash == other.hash {
+                true => "the words of the trace".into(),
+                false => Diagnosis::Chance.source(),
+            };
+            let failure = mismatch(symptom, summary, Some(handler));
             Failure { evidence: show_both(&one, &other), ..failure }
         }))
     }
