@@ -112,3 +112,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
+- [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
