@@ -39,6 +39,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Dividing a cluster](divided-clusters.md)
 - [One hunt, and a corpus that outlasts it](corpus.md)
 - [Specialists](specialists.md): finding bugs with only the checks that a client can make
+- [What the search costs on 30 held-out bugs](held-out-bugs.md)
 
 ## From a failure to a fix
 
