@@ -114,3 +114,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
+- [Fewer crates, and shorter documents](fewer-crates.md)
