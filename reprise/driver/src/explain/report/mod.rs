@@ -20,7 +20,7 @@ use crate::explain::gather::{Excerpt, Summary};
 use crate::explain::words::{clock, join, shortened};
 use comparison::Comparison;
 use faults::FaultReport;
-use reprise_plan::{FailureKind, FailureProbability, Span};
+use reprise_plan::{FailureKind, FailureProbability, Span, Violation};
 use serde::Serialize;
 use sources::SourceExcerpt;
 
@@ -124,7 +124,11 @@ fn headline(case: &Case<'_>, end: Span) -> (String, String, String) {
             declared.map_or("An assertion in the system's own code holds.", |(_, promise)| promise)
         }
         FailureKind::Crash => "A process ends only on purpose, or because a fault ends it.",
-        FailureKind::Hang => "Every handler returns, and simulated time moves on.",
+        FailureKind::Hang => match failure.property.as_str() {
+            Violation::DEADLOCK => "A program's threads never wait for each other for ever.",
+            Violation::PROGRAM_HANG => "No thread of a program stays in an endless loop.",
+            _ => "Every handler returns, and simulated time moves on.",
+        },
         FailureKind::Unsupported => "None was broken: the simulator could not finish this run.",
         FailureKind::Nondeterminism => "A run depends on nothing but its build and its plan.",
     };
