@@ -115,3 +115,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
 - [Fewer crates, and shorter documents](fewer-crates.md)
+- [Auditing the tester's new features from outside](auditing-the-tester-again.md)
