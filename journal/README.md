@@ -116,3 +116,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
 - [Fewer crates, and shorter documents](fewer-crates.md)
 - [Auditing the tester's new features from outside](auditing-the-tester-again.md)
+- [The store's fault check, after its last fix](store-fault-check.md)
