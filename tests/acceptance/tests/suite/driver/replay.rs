@@ -53,6 +53,9 @@ fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
         for listing in ["findings", "report hunt-1"] {
             bare(0, listing)["findings"].each("plan").into_iter().for_each(|plan| _ = read(plan));
         }
+        // The name now stands for the second hunt's plan. A hunt shrinks whichever seed fails
+        // first, so with two jobs that need not be the first hunt's.
+        let latest = fingerprint(t, "-i", &format!("{finding} {copy}"));
 
         let path = format!("a cópy/builds/{build}");
         let mut damaged = fs::read(&path).unwrap();
@@ -64,7 +67,9 @@ fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
         t.run(format!("chmod 755 '{path}'"));
         t.start_reprise(&inside, format!("replay {finding} {copy}")).answer(2);
         t.start_reprise(&inside, format!("build --optimised --patch={patch} {copy}")).answer(0);
-        assert_eq!(fingerprint(t, "-i", &format!("{finding} {copy}")), here);
+        assert_eq!(fingerprint(t, "-i", &format!("{finding} {copy}")), latest);
+        let first = format!("\"$PWD/a cópy/campaigns/hunt-1/{finding}.json\" --build={build}");
+        assert_eq!(fingerprint(t, "-i", &format!("{first} {copy}")), here);
     });
 }
 
