@@ -99,6 +99,14 @@ pub struct Goal {
 }
 
 impl Goal {
+    /// Whether the runs that are made are fixed beforehand, and do not depend on timing.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        matches!(self.mode, Mode::Blind)
+            && !self.first
+            && self.budget.is_none()
+            && self.time_limit.is_none()
+    }
+
     /// Check all these reference seeds, and shrink what fails.
     pub fn new(seeds: SeedRange) -> Goal {
         Goal {

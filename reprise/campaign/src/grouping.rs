@@ -41,6 +41,8 @@ pub struct Grouping {
     ignore: Vec<IgnoredFinding>,
     /// Whether only the first failure that is not ignored is wanted.
     first_only: bool,
+    /// Whether a finding's plan must come from its lowest seeds, and not the first to be recorded.
+    lowest_only: bool,
     /// The latest first.
     earlier: Vec<EarlierFinding>,
     rechecks: BTreeMap<FindingId, Recheck>,
@@ -72,6 +74,7 @@ impl Grouping {
             build,
             ignore: goal.ignore.clone(),
             first_only: goal.first,
+            lowest_only: false,
             earlier,
             rechecks: BTreeMap::new(),
             symptoms: BTreeMap::new(),
@@ -138,6 +141,12 @@ impl Grouping {
         }
     }
 
+    /// From now on, each finding's plan comes from its lowest failing seed. Shrinking starts with
+    /// whichever failure is recorded first, which depends on timing and on the number of jobs.
+    pub fn use_lowest_seeds(&mut self) {
+        self.changed |= !std::mem::replace(&mut self.lowest_only, true);
+    }
+
     /// The failure to shrink next, which is then not offered again. It comes with its plan if it
     /// is a recheck's, and so is not among the campaign's own.
     pub fn next_to_shrink(&mut self) -> Option<(Seed, Option<Plan>)> {
@@ -165,15 +174,24 @@ impl Grouping {
     }
 
     fn needs_shrinking(&self, symptom: &Symptom) -> bool {
-        let has_fallen_short = |(_, attempt): (_, &Attempt)| match attempt {
-            Attempt::UnderWay => false,
-            Attempt::GivenUp => true,
-            Attempt::Shrunk { shrunk, .. } => {
-                !shrunk.minimal && shrunk.plan.faults.len() > FEW_FAULTS
+        let attempts = self.attempts_that_count(symptom);
+        attempts.len() < ATTEMPTS_MAX && attempts.iter().all(|(_, it)| it.has_fallen_short())
+    }
+
+    /// With `lowest_only`, the attempts that a hunt with a single job would have made.
+    fn attempts_that_count(&self, symptom: &Symptom) -> Vec<(Seed, &Attempt)> {
+        if !self.lowest_only || symptom.failures.is_empty() {
+            return self.attempts_at(symptom).collect();
+        }
+        let mut attempts = Vec::new();
+        for &seed in symptom.failures.keys().take(ATTEMPTS_MAX) {
+            let Some(attempt) = self.attempts.get(&seed) else { break };
+            attempts.push((seed, attempt));
+            if !attempt.has_fallen_short() {
+                break;
             }
-        };
-        self.attempts_at(symptom).count() < ATTEMPTS_MAX
-            && self.attempts_at(symptom).all(has_fallen_short)
+        }
+        attempts
     }
 
     fn attempts_at(&self, symptom: &Symptom) -> impl Iterator<Item = (Seed, &Attempt)> {
@@ -255,11 +273,9 @@ impl Grouping {
             minimal: false,
             variations: Default::default(),
         };
-        let results = self.attempts_at(symptom).filter_map(|(seed, attempt)| match attempt {
-            Attempt::Shrunk { shrunk, replayed } => Some((seed, &**shrunk, *replayed)),
-            Attempt::UnderWay | Attempt::GivenUp => None,
-        });
-        let best = results.min_by_key(|(_, it, _)| (!it.minimal, it.plan.faults.len()));
+        // Any other attempt will do while the lowest seed is still being shrunk.
+        let best = best_of(self.attempts_that_count(symptom))
+            .or_else(|| best_of(self.attempts_at(symptom)));
         let Some((example_seed, shrunk, replayed)) = best else { return unshrunk };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk.clone();
         Finding {
@@ -298,6 +314,30 @@ impl Grouping {
         let mut names = recognised.map(|it| &it.id).chain([&own]).filter(|&id| seen.insert(id));
         let id = names.next().expect("it has its own").clone();
         (label, id, names.cloned().collect())
+    }
+}
+
+/// The smallest result, with its seed and whether it replayed.
+fn best_of<'a>(
+    attempts: impl IntoIterator<Item = (Seed, &'a Attempt)>,
+) -> Option<(Seed, &'a ShrunkFailure, bool)> {
+    let results = attempts.into_iter().filter_map(|(seed, attempt)| match attempt {
+        Attempt::Shrunk { shrunk, replayed } => Some((seed, &**shrunk, *replayed)),
+        Attempt::UnderWay | Attempt::GivenUp => None,
+    });
+    results.min_by_key(|(_, it, _)| (!it.minimal, it.plan.faults.len()))
+}
+
+impl Attempt {
+    /// Whether another failure should be tried.
+    fn has_fallen_short(&self) -> bool {
+        match self {
+            Attempt::UnderWay => false,
+            Attempt::GivenUp => true,
+            Attempt::Shrunk { shrunk, .. } => {
+                !shrunk.minimal && shrunk.plan.faults.len() > FEW_FAULTS
+            }
+        }
     }
 }
 

@@ -158,6 +158,9 @@ impl Hunt<'_> {
             let mut notices = self.record()?;
             if was_idle && !self.pool.is_stopped() {
                 self.grouping.end_search();
+                if self.pool.campaign.goal.is_repeatable() {
+                    self.grouping.use_lowest_seeds();
+                }
             }
             self.pool.pool_state().search.has_found |= self.grouping.has_found_any();
             let started = self.start_shrinkers()?;

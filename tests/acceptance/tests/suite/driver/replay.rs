@@ -27,7 +27,8 @@ fn results_and_shrunk_plans_do_not_depend_on_the_number_of_jobs() {
             let failing = failing(t, "", "state");
             let shrink = |seed| t.reprise(1, format!("shrink {seed} {buggy} -j{jobs}"));
             let plans: Vec<_> = failing[..5].iter().map(|it| read(shrink(it)["plan"].text())).collect();
-            json!({"failing": failing, "plans": plans, "stats": hunt["stats"], "coverage": hunt["coverage"]})
+            let listed: Vec<_> = hunt["findings"].each("plan").into_iter().map(read).collect();
+            json!({"failing": failing, "plans": plans, "listed": listed, "stats": hunt["stats"], "coverage": hunt["coverage"]})
         });
         assert_same(&two, &one);
         assert_same(&five, &one);
@@ -53,9 +54,6 @@ fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
         for listing in ["findings", "report hunt-1"] {
             bare(0, listing)["findings"].each("plan").into_iter().for_each(|plan| _ = read(plan));
         }
-        // The name now stands for the second hunt's plan. A hunt shrinks whichever seed fails
-        // first, so with two jobs that need not be the first hunt's.
-        let latest = fingerprint(t, "-i", &format!("{finding} {copy}"));
 
         let path = format!("a cópy/builds/{build}");
         let mut damaged = fs::read(&path).unwrap();
@@ -67,9 +65,7 @@ fn a_copy_of_the_state_needs_no_cargo_and_a_damaged_build_is_refused() {
         t.run(format!("chmod 755 '{path}'"));
         t.start_reprise(&inside, format!("replay {finding} {copy}")).answer(2);
         t.start_reprise(&inside, format!("build --optimised --patch={patch} {copy}")).answer(0);
-        assert_eq!(fingerprint(t, "-i", &format!("{finding} {copy}")), latest);
-        let first = format!("\"$PWD/a cópy/campaigns/hunt-1/{finding}.json\" --build={build}");
-        assert_eq!(fingerprint(t, "-i", &format!("{first} {copy}")), here);
+        assert_eq!(fingerprint(t, "-i", &format!("{finding} {copy}")), here);
     });
 }
 
