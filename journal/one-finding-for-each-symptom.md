@@ -76,3 +76,12 @@ violation, so a bug that fails nine seeds in ten would still have hidden what ca
 a field of the plan instead, which also gets them to a farm, a shrinker and a replay for nothing. The
 simulator goes on past an unreported violation from `observe`, which only watches. It does not go on
 past one from `drive`, where the clients may have dropped an event and would later look stuck.
+
+## Which failure is shrunk
+
+A hunt shrank whichever failure of a symptom was recorded first. A test that hunts the same seeds twice failed once because of that.
+My first guess was that the test assumed too much (`2cdb09d`), but the promises say that results do not depend on `--jobs`, so I restored it.
+Twelve hunts of the same 50 seeds, with 1 to 23 jobs, gave nine different plans for one finding. Since `cf537a7` they give one.
+
+Shrinking still starts at once, so that a long hunt shows a plan early. When a local hunt of a fixed range ends, the lowest failing seed
+is shrunk too, unless it was already, and its plan is kept. That can cost a further shrink for each finding. The farm does not do this yet.
