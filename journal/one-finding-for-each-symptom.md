@@ -84,4 +84,4 @@ My first guess was that the test assumed too much (`2cdb09d`), but the promises 
 Twelve hunts of the same 50 seeds, with 1 to 23 jobs, gave nine different plans for one finding. Since `cf537a7` they give one.
 
 Shrinking still starts at once, so that a long hunt shows a plan early. When a local hunt of a fixed range ends, the lowest failing seed
-is shrunk too, unless it was already, and its plan is kept. That can cost a further shrink for each finding. The farm does not do this yet.
+is shrunk too, unless it was already, and its plan is kept. That can cost a further shrink for each finding. The farm does the same once every seed has a result.

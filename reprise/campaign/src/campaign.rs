@@ -100,7 +100,7 @@ pub struct Goal {
 
 impl Goal {
     /// Whether the runs that are made are fixed beforehand, and do not depend on timing.
-    pub(crate) fn is_repeatable(&self) -> bool {
+    pub fn is_repeatable(&self) -> bool {
         matches!(self.mode, Mode::Blind)
             && !self.first
             && self.budget.is_none()

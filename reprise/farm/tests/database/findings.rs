@@ -5,12 +5,13 @@ use reprise_campaign::{IgnoredFinding, Label};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
-use reprise_farm::fixtures::{TestDatabase, fake, on_both_databases};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
 use std::time::Duration;
 
 on_both_databases!(
     a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn,
+    a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_last,
     findings_are_new_then_known_then_gone,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
@@ -37,6 +38,36 @@ fn a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn(database:
     let page = farm.db.diagram(id, &view.finding.id).unwrap();
     assert_eq!(page, Some(format!("<p>{}", view.finding.id)));
     assert_eq!(farm.db.export(id).unwrap().findings[0].1, [0, 7, 14, 21, 28].map(Seed));
+}
+
+fn a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_last(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit("ann", "0..100");
+    let mut workers = fake_workers(3, sevenths);
+    farm.talk(&mut workers[0]);
+    let finding = |farm: &Farm| farm.db.results(id).unwrap().findings.remove(0).finding;
+
+    // The first worker sits on seed 0, and that keeps nobody waiting for a shrunk plan.
+    (0..20).for_each(|_| farm.round(&mut workers[1..]));
+    assert!(finding(&farm).shrunk && finding(&farm).example_seed > Seed(0));
+
+    // The coordinator is replaced while seed 0 is being shrunk.
+    let is_shrinking = |worker: &FakeWorker| matches!(worker.task(), Some(Task::Shrink(Seed(0))));
+    while !workers.iter().any(is_shrinking) {
+        assert!(!farm.status(id).finished, "seed 0 was never shrunk");
+        farm.round(&mut workers);
+    }
+    farm.grouper = Grouper::new(farm.db.clone());
+    farm.pass(Duration::from_secs(10));
+    farm.grouper.step().unwrap();
+
+    farm.finish(id, &mut workers);
+    (0..3).for_each(|_| farm.round(&mut workers));
+    let [view] = &farm.db.results(id).unwrap().findings[..] else { panic!("not one") };
+    assert_eq!((view.finding.example_seed, view.finding.seeds), (Seed(0), 15));
+    assert!(view.finding.shrunk && view.has_diagram && view.confirmation.is_some());
 }
 
 fn findings_are_new_then_known_then_gone(database: TestDatabase) {

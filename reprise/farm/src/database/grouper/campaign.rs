@@ -2,6 +2,7 @@
 
 use super::Snapshot;
 use super::publish::Conclusion;
+use crate::api::Ending;
 use crate::database::sql::{Json, Sql, values};
 use crate::database::{Database, Error};
 use reprise_campaign::{Batch, EarlierFinding, Example, Grouping, Throttle};
@@ -123,6 +124,11 @@ impl CampaignGrouper {
         let eventful = std::mem::take(&mut self.has_new_input) || snapshot.is_quiet;
         if snapshot.is_quiet {
             self.grouping.end_search();
+        }
+        // Only now are the lowest failing seeds known. Until now, any has done for an early plan.
+        let progress = &snapshot.progress;
+        if progress.ending == Some(Ending::Complete) && progress.goal.is_repeatable() {
+            self.grouping.use_lowest_seeds();
         }
         let to_shrink = self.choose(snapshot);
         let is_final = snapshot.is_quiet && to_shrink.is_empty();
