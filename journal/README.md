@@ -112,6 +112,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
+- [An empty loop is a hang](empty-loops.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [Reviewing the checks that changed](reviewing-the-changed-checks.md), and fourteen harmless edits
 - [Fewer crates, and shorter documents](fewer-crates.md)

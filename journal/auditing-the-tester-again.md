@@ -20,8 +20,8 @@ a hunt, but it stops only the search: a budget of 12 core-seconds cost 63 with f
 
 - "Not reached" names fault kinds that the profile turns off. Only the build knows the whole profile, so a fix must change what
   builds tell the driver and the farm. The page of limits says so instead.
-- A misspelt placeholder such as `{nope}` reaches the program unchanged.
-- `int 0x80` is reported as a crash by SIGSYS, where `unsupported` would be right.
+- A misspelt placeholder such as `{nope}` reaches the program unchanged. It has since become an error.
+- `int 0x80` is reported as a crash by SIGSYS, where `unsupported` would be right. That has since been fixed, except in generated code.
 - If a farm's budget ends before a killed worker's seed is issued again, that seed stays unissued. `farm audit` shows the gap.
 
 **Not tried.** A second machine, PostgreSQL, two bugs with one symptom, the label `gone`, and chainkv.

@@ -99,4 +99,4 @@ fixed in c489110, after the zoo's trials.
 - A reply that the Redis clients cannot parse is reported as the value 4294967295.
 - A deadlock is explained under the promise "Every handler returns", though an executable has no handlers.
 - A loop that only reads memory is taken for a thread that waits, so time passes and `liveness` fails. It
-  is not reported as `program_hang`.
+  is not reported as `program_hang`, unless it has [no way out](empty-loops.md).

@@ -32,7 +32,7 @@ These verdicts come from reading the differences, except where a run is named. T
 | A planned stop turns off two new checks. | It does so for the rest of the run, which is longer than needed. |
 | A waiver for crashes in `slow_disks.rs`; longer timeouts in `slow-links` | Both had weakened a test after it failed. `0eecbd9` fixed the store and undid both. That profile still finds an [open bug](../docs/bugs-found.md#open). |
 | The load of `cold-read-cut-too-little` was lightened. | **Weakened after it failed** on the clean store. The bug is [open](../docs/bugs-found.md#open). A plan in `zoo/open/` keeps the heavy load and still fails; CI does not run it. |
-| The new test of the watchdog used `for (;;) {}`, and now counts. | **Changed after it failed.** An empty loop is still reported, but as `liveness` and not `program_hang`, and no test shows that. |
+| The new test of the watchdog used `for (;;) {}`, and now counts. | **Changed after it failed.** An empty loop was reported as `liveness` and not `program_hang`. That has since been [fixed](empty-loops.md), and the test restored. |
 | 25 saved plans were deleted or moved, and two rewritten. | None hid a failure: all 27 old plans pass on the store of `0eecbd9`, under their own luck and three others. |
 | Killed guided hunts are not compared with undisturbed ones. | They no longer repeat, so they cannot be. Local tests check that no listed failure is lost. **The farm's guided test checks only that counts agree and failures replay.** The smaller seed ranges still outlast the kills, which the tests assert. |
 | The Python audit became `tests/acceptance`. | Its tests of power cuts, full, frozen and slow disks, clocks, killed drivers and farms were compared line by line, and keep their faults and assertions. The slow-disk expectations follow the new promise. The dropped tests have counterparts. Tests of commands, bad input, replay and access were compared only by name. |

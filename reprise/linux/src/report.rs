@@ -40,7 +40,8 @@ pub enum Report {
         /// The threads that wait.
         stacks: Vec<Stack>,
     },
-    /// A thread used up its CPU time without a system call or an atomic instruction.
+    /// A thread stayed in a loop that has no way out, or used up its CPU time without a system call
+    /// or an atomic instruction.
     Hung {
         /// That thread.
         stack: Stack,

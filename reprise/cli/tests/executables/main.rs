@@ -137,6 +137,18 @@ fn an_endless_loop_at_the_start_does_not_hang_the_build() {
 }
 
 #[test]
+fn a_loop_that_only_the_watchdog_can_stop_does_not_hang_the_build() {
+    run(&workdir_with("env.BUG = \"counting_loop\""), 0, "build");
+}
+
+#[test]
+fn an_empty_loop_is_a_hang_of_the_program_that_needs_no_faults() {
+    let finding = first_finding(&workdir_with("env.BUG = \"endless_loop\""), 1);
+    assert_eq!((text(&finding["kind"]), text(&finding["property"])), ("hang", "program_hang"));
+    assert_eq!(finding["faults_after"], 0);
+}
+
+#[test]
 fn a_bug_that_needs_a_setting_is_found_and_explained_with_the_programs_own_lines() {
     let workdir = workdir_with(
         "env.BUG = \"mode {mode}\"\n[settings]\nmode = { default = 0, range = [1, 2] }",
@@ -154,7 +166,10 @@ fn a_bug_that_needs_a_setting_is_found_and_explained_with_the_programs_own_lines
 
 #[test]
 fn an_unsupported_call_is_neither_a_pass_nor_a_bug() {
-    assert_eq!(first_finding(&workdir_with("env.BUG = \"unsupported\""), 2)["kind"], "unsupported");
+    for bug in ["unsupported", "32_bit_call"] {
+        let finding = first_finding(&workdir_with(&format!("env.BUG = \"{bug}\"")), 2);
+        assert_eq!(finding["kind"], "unsupported");
+    }
 }
 
 #[test]

@@ -33,12 +33,14 @@ static void recover(void) {
     fsync(open(".", O_RDONLY));
     printf("history: 1 read " KEY "\nhistory: 1 ok %s\n", saved[0] ? saved + 1 : "torn");
     assert_always("the store starts empty", !(is_restart && has_bug("assertion")));
-    if (has_bug("endless_loop")) for (volatile unsigned turns = 0;; turns++) {}
+    if (has_bug("endless_loop")) for (;;) {}
+    if (has_bug("counting_loop")) for (volatile unsigned turns = 0;; turns++) {}
     if (!is_restart) return;
     if (has_bug("segfault")) *(volatile int *)8 = 1;
     if (has_bug("panic")) fprintf(stderr, "thread 'main' panicked at src/store.rs:7:1:\noops\n");
     if (has_bug("logged_panic")) puts("{\"msg\":\"panicked at src/store.rs:7:1:\\noops\"}");
     if (has_bug("unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
+    if (has_bug("32_bit_call")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");
     if (has_bug("format") && saved[0] != FORMAT) {
         fprintf(stderr, "the file has an unknown format\n");
         exit(1);

@@ -108,6 +108,8 @@ pub(crate) struct Thread {
     /// How many time slices, and how many yields, it has used since it last waited for something.
     busy_slices: u32,
     yields: u32,
+    /// The simulated nanoseconds that it has spent in a loop with no way out.
+    looping_nanos: u64,
 }
 
 /// What a system call keeps from one try to the next.

@@ -52,6 +52,7 @@ impl Kernel {
             signals,
             busy_slices: 0,
             yields: 0,
+            looping_nanos: 0,
         }));
         (self.next_tid, self.threads_started) = (self.next_tid + 1, self.threads_started + 1);
         self.wake(id);

@@ -23,6 +23,9 @@ const SLICES_PER_INCREASE: u64 = 32;
 /// The watchdog stops an endless loop at no particular instruction, perhaps in a function that the
 /// loop calls. What so many of its stacks have in common ends at the loop itself.
 const HANG_SAMPLES: usize = 8;
+/// An empty loop has a preemption point, so time passes and the watchdog never stops it. It is a
+/// hang after this many nanoseconds, in which another thread may yet end the process.
+const ENDLESS_LOOP_MAX: u64 = 1_000_000_000;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -166,6 +169,11 @@ impl Running<'_> {
                     self.charge(SYSTEM_CALL_WORK);
                     self.scheduler.slice -= 1;
                 }
+                Exit::Syscall32 => {
+                    let call = "a 32-bit system call (int 0x80)".into();
+                    self.halt_as_unsupported(call, self.detailed_stack(self.current));
+                    return false;
+                }
                 Exit::Fault { signal, code, address } => {
                     if !self.handle_fault(signal, code, address) {
                         return false;
@@ -220,7 +228,21 @@ impl Running<'_> {
         self.scheduler.slice = TIME_SLICE;
         let busy = u64::from(self.thread().busy_slices);
         self.thread().busy_slices += 1;
-        self.deschedule((SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX));
+        let cost = (SLICE_COST * (1 + busy / SLICES_PER_INCREASE)).min(SLICE_COST_MAX);
+        self.deschedule(cost);
+        self.check_for_endless_loop(cost);
+    }
+
+    fn check_for_endless_loop(&mut self, slice_cost: u64) {
+        let place = self.frames(self.current).next();
+        let is_in_loop = place.is_some_and(|(it, at)| it.executable.is_in_endless_loop(at));
+        // A program may wait in such a loop for its alarm's handler.
+        let is_stuck = is_in_loop && self.process().alarm.due.is_none();
+        let thread = self.thread();
+        thread.looping_nanos = if is_stuck { thread.looping_nanos + slice_cost } else { 0 };
+        if thread.looping_nanos >= ENDLESS_LOOP_MAX {
+            self.halt(&Report::Hung { stack: self.detailed_stack(self.current) });
+        }
     }
 
     pub(super) fn sched_yield(&mut self) -> Answer {

@@ -165,6 +165,11 @@ impl Executable {
         self.stubs.call_returns.binary_search(&address).is_ok()
     }
 
+    /// Whether an original address is in a loop that only a signal can end.
+    pub fn is_in_endless_loop(&self, address: u64) -> bool {
+        self.stubs.endless_loops.iter().any(|range| range.contains(&address))
+    }
+
     /// The name of the function at an original address, or else its place in this file.
     pub fn function_name(&self, address: u64) -> String {
         match self.functions.at(address) {

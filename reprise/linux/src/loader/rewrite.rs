@@ -33,6 +33,9 @@ pub(super) fn rewrite(
             may_preempt: !code.iter().any(uses_wide_registers),
             takes_locks_by_exchange: functions.at(piece.start).is_some_and(owners::is_slow_path),
         };
+        (0..code.len())
+            .filter_map(|index| endless_loop(&code, index))
+            .for_each(|range| stubs.add_endless_loop(range));
         rewrite_piece(&mut code, &targets, &mut stubs, memory);
     }
     stubs.finish()
@@ -125,6 +128,7 @@ fn site(code: &[Instruction], index: usize) -> Option<Site> {
     let instruction = &code[index];
     match instruction.mnemonic() {
         Mnemonic::Syscall => Some(Site::Syscall),
+        Mnemonic::Int if instruction.immediate8() == 0x80 => Some(Site::Syscall32),
         Mnemonic::Cpuid => Some(Site::Cpuid),
         Mnemonic::Rdtsc => Some(Site::Rdtsc),
         Mnemonic::Rdtscp => Some(Site::Rdtscp),
@@ -166,19 +170,34 @@ fn window(
     Some(start..end)
 }
 
-/// Whether this is the backward branch of a short loop that changes nothing, so that only another
-/// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
-fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
+/// If this is the backward branch of a short loop, the loop's other instructions.
+fn loop_body(code: &[Instruction], index: usize) -> Option<&[Instruction]> {
     let branch = &code[index];
     let is_branch = branch.is_jcc_short_or_near() || branch.is_jmp_short_or_near();
     if !is_branch || branch.near_branch_target() > branch.ip() {
-        return false;
+        return None;
     }
-    let recent = &code[index.saturating_sub(WAITING_LOOP_MAX)..index];
-    let body = match recent.iter().position(|it| it.ip() == branch.near_branch_target()) {
-        Some(first) => &recent[first..],
-        None => return branch.near_branch_target() == branch.ip(),
+    let mut recent = index.saturating_sub(WAITING_LOOP_MAX)..=index;
+    let first = recent.find(|&it| code[it].ip() == branch.near_branch_target())?;
+    Some(&code[first..index])
+}
+
+/// The addresses of the loop that ends here, if it stores nothing and has no branch out.
+fn endless_loop(code: &[Instruction], index: usize) -> Option<Range<u64>> {
+    let branch = &code[index];
+    let body = loop_body(code, index).filter(|_| branch.is_jmp_short_or_near())?;
+    let mut factory = InstructionInfoFactory::new();
+    let has_no_effect = |it: &Instruction| {
+        it.flow_control() == FlowControl::Next
+            && factory.info(it).used_memory().iter().all(|it| it.access() == OpAccess::Read)
     };
+    body.iter().all(has_no_effect).then(|| branch.near_branch_target()..branch.next_ip())
+}
+
+/// Whether this is the backward branch of a short loop that changes nothing, so that only another
+/// thread can end it. Go's runtime has such loops, and relies on the kernel to preempt them.
+fn ends_waiting_loop(code: &[Instruction], index: usize) -> bool {
+    let Some(body) = loop_body(code, index) else { return false };
     // It changes nothing if it stores nothing, and no register carries a value round the loop.
     let (mut factory, mut inputs, mut outputs) =
         (InstructionInfoFactory::new(), Vec::new(), Vec::new());

@@ -4,11 +4,14 @@
 use crate::sys::switch::{COUNTDOWN, GATE, REASON, Reason, SAVED, SPARE, SYSCALL_GATE};
 use iced_x86::{Code, Encoder, Instruction, InstructionInfoFactory, OpKind, Register};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// An instruction that cannot run as it is.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Site {
     Syscall,
+    /// `int 0x80`, for which seccomp would kill the whole simulator.
+    Syscall32,
     Cpuid,
     Rdtsc,
     Rdtscp,
@@ -39,6 +42,8 @@ pub(super) struct StubMap {
     pub call_returns: Vec<u64>,
     /// Sites that had no room for a jump and now trap, with their stubs.
     pub traps: BTreeMap<u64, u64>,
+    /// The original addresses of loops that only a signal can end.
+    pub endless_loops: Vec<Range<u64>>,
 }
 
 impl StubMap {
@@ -76,6 +81,10 @@ impl Stubs {
         self.map.traps.insert(site, stub);
     }
 
+    pub fn add_endless_loop(&mut self, addresses: Range<u64>) {
+        self.map.endless_loops.push(addresses);
+    }
+
     /// Returns the stub's address, unless one of the instructions cannot be encoded there.
     pub fn add(&mut self, moved: &[Instruction], sites: &[Option<Site>]) -> Option<u64> {
         let (stub, mut countdowns) = (self.here(), Vec::new());
@@ -87,6 +96,7 @@ impl Stubs {
                     self.jump_through(SYSCALL_GATE, None);
                     self.map.call_returns.push(self.here());
                 }
+                Some(Site::Syscall32) => self.leave(Reason::Syscall32, None),
                 Some(Site::Cpuid) => self.leave(Reason::Cpuid, None),
                 Some(Site::Rdtsc) => self.leave(Reason::Rdtsc, None),
                 Some(Site::Rdtscp) => self.leave(Reason::Rdtscp, None),

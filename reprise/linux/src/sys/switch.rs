@@ -44,6 +44,7 @@ pub enum Reason {
     Cpuid,
     Rdtsc,
     Rdtscp,
+    Syscall32,
     Fault,
     Spinning,
 }
@@ -57,6 +58,8 @@ pub enum Exit {
     Cpuid,
     Rdtsc,
     Rdtscp,
+    /// It reached `int 0x80`, the system call of 32-bit programs.
+    Syscall32,
     /// The processor refused an instruction.
     Fault {
         signal: i32,
@@ -249,8 +252,14 @@ impl Processor {
             );
         }
         *countdown = load(COUNTDOWN);
-        const EXITS: [Exit; 5] =
-            [Exit::Syscall, Exit::Countdown, Exit::Cpuid, Exit::Rdtsc, Exit::Rdtscp];
+        const EXITS: [Exit; 6] = [
+            Exit::Syscall,
+            Exit::Countdown,
+            Exit::Cpuid,
+            Exit::Rdtsc,
+            Exit::Rdtscp,
+            Exit::Syscall32,
+        ];
         match load(REASON) as usize {
             reason if reason < EXITS.len() => EXITS[reason],
             reason if reason == Reason::Spinning as usize => Exit::Spinning,

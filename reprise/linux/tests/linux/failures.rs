@@ -60,6 +60,23 @@ fn idle_workers_that_wait_for_the_lock_on_their_queue_are_not_a_deadlock() {
 }
 
 #[test]
+fn a_loop_with_no_way_out_is_a_hang_although_other_threads_run_on() {
+    let hang = |run: Run| match &run.reports[..] {
+        [Report::Hung { stack }] => format!("{}, {}", stack.thread, stack.culprit()),
+        other => panic!("no hang: {other:?}"),
+    };
+    assert_eq!(hang(plainly(&C, "empty_loop")), "program (1), loop_for_ever");
+    assert_eq!(hang(C.simulate("empty_loop", 1, preemption())), "program (1), loop_for_ever");
+    assert_eq!(hang(plainly(&C, "pausing_loop")), "program (0), pause_for_ever");
+}
+
+#[test]
+fn a_loop_that_waits_seconds_for_an_alarm_or_another_thread_is_not_a_hang() {
+    assert_eq!(plainly(&C, "loop_until_alarm").reports, [SUCCESS]);
+    assert_eq!(plainly(&C, "loop_until_released").reports, [SUCCESS]);
+}
+
+#[test]
 fn a_crash_names_its_signal_thread_and_function() {
     let crash = |run: Run| match &run.reports[..] {
         [Report::Killed { signal, stack, .. }] => {
@@ -89,6 +106,7 @@ fn a_call_that_is_not_emulated_is_named_with_its_caller() {
         other => panic!("not unsupported: {other:?}"),
     };
     assert_eq!(unsupported(plainly(&RUST, "unsupported")), "symlink in bugs::make_link");
+    assert_eq!(unsupported(plainly(&C, "int_0x80")), "a 32-bit system call (int 0x80) in main");
     // This one is only refused, but a program that then fails has not shown a bug of its own.
     assert_eq!(unsupported(plainly(&C, "io_uring")), "io_uring_setup in main");
 }

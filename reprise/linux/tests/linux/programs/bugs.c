@@ -1,4 +1,4 @@
-// Failures that need C: a wild pointer, a deadlock on glibc's mutexes, and the handling of SIGTERM.
+// Failures that need C: a wild pointer, a deadlock on glibc's mutexes, loops, and the handling of SIGTERM.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -19,12 +19,34 @@ __attribute__((noinline)) void *take_both(void *first) {
 
 __attribute__((noinline)) void scribble(volatile int *where) { *where = 1; }
 
+__attribute__((noinline)) void *loop_for_ever(void *unused) { for (;;) {} }
+
+__attribute__((noinline)) void pause_for_ever(void) { for (;;) __builtin_ia32_pause(); }
+
+static volatile int is_released;
+
+static void *release_late(void *unused) {
+    sleep(3);
+    is_released = 1;
+    return NULL;
+}
+
 static void note(int signal) {}
+
+static void leave(int signal) { _exit(0); }
 
 int main(int count, char **arguments) {
     pthread_t thread;
     if (!strcmp(arguments[1], "wild")) scribble((int *)16);
     if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;
+    if (!strcmp(arguments[1], "int_0x80")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");
+    if (!strcmp(arguments[1], "empty_loop")) pthread_create(&thread, NULL, loop_for_ever, NULL), sleep(9);
+    if (!strcmp(arguments[1], "pausing_loop")) pause_for_ever();
+    if (!strcmp(arguments[1], "loop_until_alarm")) signal(SIGALRM, leave), alarm(3), loop_for_ever(NULL);
+    if (!strcmp(arguments[1], "loop_until_released")) {
+        pthread_create(&thread, NULL, release_late, NULL);
+        while (!is_released) {}
+    }
     if (!strcmp(arguments[1], "inversion")) {
         for (long first = 0; first < 2; first++) pthread_create(&thread, NULL, take_both, (void *)first);
         sleep(9);
