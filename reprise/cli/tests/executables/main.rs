@@ -212,6 +212,7 @@ fn a_bad_file_is_refused_before_the_hunt_with_what_to_do() {
         ("./store", "store-in-no-path", "is in PATH"),
         ("args", "arguments", "unknown field `arguments`"),
         ("{name}.conf", "other.conf", "usage: store CONFIGURATION"),
+        ("{name}.conf", "{nmae}.conf", "{nmae} in `args` is not a placeholder"),
         ("[[node]]", "[[client]]", "at least one [[node]]"),
         ("[[node]]", "profile.faults.flood.percent = 1\n[[node]]", "profile.faults.flood"),
         ("[[node]]", "settings.size = { default = 1, range = [1, 2] }\n[[node]]", "never used"),

@@ -1,9 +1,9 @@
 //! From the user's file to a bundle: defaults, placeholders, and the files that Linux programs
 //! expect to find.
 
-use super::PackError;
 use super::file::{Group, SystemFile, VariedSetting};
 use super::gather::{Gatherer, LIBRARY_DIRECTORY};
+use super::{PackError, placeholders};
 use crate::bundle::Bundle;
 use crate::checks::assertions;
 use crate::description::{BlobId, Description, Machine};
@@ -31,6 +31,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
     if redis_nodes.is_some_and(|count| !(1..=nodes).contains(&count.into())) {
         return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
     }
+    placeholders::check(&file)?;
 
     let mut gatherer = Gatherer::new(base, &file.library_path);
     let mut machines = Vec::new();
@@ -74,12 +75,7 @@ fn machine(
     versions: usize,
     gatherer: &mut Gatherer,
 ) -> Result<Machine, PackError> {
-    let fill = |text: &String| {
-        (text.replace("{index}", &id.0.to_string()))
-            .replace("{name}", &id.to_string())
-            .replace("{loopback_address}", &format!("127.0.10.{}", id.0 + 1))
-            .replace("{address}", &address_of(id).to_string())
-    };
+    let fill = |text: &String| placeholders::fill(text, id);
     let names = std::iter::once(&group.program).chain(&group.upgrades);
     let mut programs =
         names.map(|name| gatherer.add_program(&fill(name))).collect::<Result<Vec<_>, _>>()?;

@@ -29,6 +29,9 @@ pub struct SystemFile {
     pub warm_up: reprise_host::Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
+    /// Words that stand in braces for the program's own purposes.
+    #[serde(default)]
+    pub not_placeholders: Vec<String>,
     #[serde(default)]
     pub profile: toml::Table,
 }

@@ -3,6 +3,7 @@
 mod describe;
 mod file;
 mod gather;
+mod placeholders;
 pub mod trial;
 
 use reprise_host::NodeId;
