@@ -118,3 +118,4 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Fewer crates, and shorter documents](fewer-crates.md)
 - [Auditing the tester's new features from outside](auditing-the-tester-again.md)
 - [The store's fault check, after its last fix](store-fault-check.md)
+- [A proposer that waited, and heartbeats that came too late](stale-reports.md)

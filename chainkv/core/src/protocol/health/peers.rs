@@ -19,10 +19,10 @@ impl Peers {
     }
 
     pub(in crate::protocol) fn record(&mut self, node: NodeId, status: Status, now: Instant) {
-        // A heartbeat that a newer one has overtaken may tell of trouble that is long past.
+        // A heartbeat that a newer one has overtaken may tell of trouble that is long past. The
+        // order is only a guess, so it counts only until the known process has fallen silent.
         let is_overtaken = self.latest(node).is_some_and(|(known, at)| {
-            let later_by = status.clocks[node.index()].wrapping_sub(known.clocks[node.index()]);
-            known.boot == status.boot && now.since(at) < self.silence && later_by.cast_signed() < 0
+            now.since(at) < self.silence && seems_older(node, &status, known)
         });
         if node == self.me || is_overtaken {
             return;
@@ -93,6 +93,19 @@ impl Peers {
     ) -> impl Iterator<Item = (NodeId, &Status)> {
         self.heard(now).filter(|(_, status)| status.hears.contains(self.me))
     }
+}
+
+/// Whether `node` seems to have sent `status` before `known`.
+///
+/// Promises come first, because the clock wraps within a minute and does not order two processes.
+/// A member has made a promise that the processes before it had not. A process that boots from an
+/// old disk seems older too, but only until it hears of the latest chain.
+fn seems_older(node: NodeId, status: &Status, known: &Status) -> bool {
+    if status.promised != known.promised {
+        return status.promised < known.promised;
+    }
+    let later_by = status.clocks[node.index()].wrapping_sub(known.clocks[node.index()]);
+    status.boot == known.boot && later_by.cast_signed() < 0
 }
 
 fn clock(time: Instant) -> u16 {

@@ -150,3 +150,27 @@ fn a_disk_whose_slowness_comes_and_goes_is_soon_left_out_for_good() {
     let (at, last) = seen[seen.len() - 1];
     assert!(at < 20_000 && last == Evict(VICTIM, EvictionReason::Slow(Disk)), "{seen:?}");
 }
+
+/// Whose heartbeat node 0 holds after these have come from the victim: (when, boot ID, promise).
+fn believed(heartbeats: &[(u64, u64, u64)]) -> u64 {
+    let mut peers = Peers::new(NodeId(0), Span::secs(1));
+    for &(at, boot, counter) in heartbeats {
+        let promised = Epoch { counter, ..Epoch::default() };
+        let status = Status { boot: BootId(boot), promised, ..Status::default() };
+        peers.record(VICTIM, status, Instant(Span::millis(at)));
+    }
+    peers.latest(VICTIM).expect("it has been heard").0.boot.0
+}
+
+#[test]
+fn a_restart_is_noticed_at_once_and_the_earlier_process_is_ignored_after_the_next_promise() {
+    assert_eq!(believed(&[(0, 7, 1), (100, 3, 1)]), 3);
+    assert_eq!(believed(&[(0, 7, 1), (100, 3, 2), (200, 7, 1)]), 3);
+}
+
+#[test]
+fn a_process_with_an_empty_disk_is_heard_once_it_knows_the_chain_or_the_last_one_is_silent() {
+    assert_eq!(believed(&[(0, 7, 5), (100, 3, 0)]), 7);
+    assert_eq!(believed(&[(0, 7, 5), (100, 3, 0), (600, 3, 5)]), 3);
+    assert_eq!(believed(&[(0, 7, 5), (100, 3, 0), (600, 3, 0), (1_100, 3, 0)]), 3);
+}

@@ -94,6 +94,8 @@ impl Protocol {
             Some(PendingReply::Join { chain, log }) if last > log => {
                 sometimes!(io.host, "confirm.log_is_ahead");
                 info!(io.host, "will not confirm {:?}: {last:?} is ahead of {log:?}", chain.epoch);
+                // The heartbeat shows the proposer this log, so that it starts again at once.
+                self.heartbeat(io);
             }
             still_copying => self.reconfiguration.pending_reply = still_copying,
         }

@@ -80,6 +80,8 @@ enum Reason {
     Stalled,
     #[error("{0} has caught up")]
     Joining(NodeId),
+    #[error("{0} is ahead of the log that it was to confirm")]
+    MemberAhead(NodeId),
     #[error("no chain is serving")]
     NoChain,
     #[error("an operator forced recovery")]

@@ -153,6 +153,7 @@ impl Protocol {
             self.freeze_quorum(io, now);
             self.pick_chain(io, now);
             self.start_chain(io, now);
+            self.restart_if_member_is_ahead(io);
         }
     }
 
@@ -260,5 +261,22 @@ impl Protocol {
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);
         emit!(io.host, CheckEvent::ChainStarted(chain.clone()));
         self.append_as_member(io, Entry::Start(chain));
+    }
+
+    /// A node goes on catching up after it has reported, perhaps from a node outside the quorum. A
+    /// member that passes the chain's log can never confirm, but a new quorum will adopt its log.
+    fn restart_if_member_is_ahead(&mut self, io: &mut Io<'_>) {
+        let Some(Proposal { phase: Phase::Confirming { chain, log, .. }, .. }) =
+            &self.reconfiguration.proposal
+        else {
+            return;
+        };
+        let is_ahead = |it: &Status| it.promised == chain.epoch && it.last_position > *log;
+        let peers = &self.health.peers;
+        let ahead = chain.nodes().find(|&node| peers.latest(node).is_some_and(|it| is_ahead(it.0)));
+        if let Some(node) = ahead {
+            self.reconfiguration.proposal = None;
+            self.propose(io, Reason::MemberAhead(node));
+        }
     }
 }
