@@ -102,8 +102,10 @@ specialists, and was not found with `probes` alone. The default hunt costs 1.7 t
 The bug-free builds passed 900 core-seconds of the old search and a core-hour of the default hunt, for each system. But the trials, 57 core-hours in all, met 19 plans that also fail without their patch.
 None was counted as a find.
 
-- **The omnipaxos example can stop accepting writes for good** (6 plans, from both testers). In the plan that was read, the leader sends `Prepare` again and again, and its followers
-  ignore it. In `omnipaxos` 0.2.4 a leader forgets a follower's promise on `PrepareReq`, while a follower answers a repeated `Prepare` only when it is recovering. That is the likely cause, but is
-  not confirmed, and the failure is not fixed. `zoo/held-out/omnipaxos-stuck-without-a-patch.plan.json` shows it with five faults.
+- **The omnipaxos example could stop accepting writes for good** (6 plans, from both testers). The mistake was in our sessions, and has been fixed. In the plan that was read, each follower
+  sends `PrepareReq` and `Promise`, and then accepts an `AcceptSync` that was already on its way. The leader forgets the follower's earlier promise on `PrepareReq`, and the new one is lost.
+  The leader sends `Prepare` again and again, but in `omnipaxos` 0.2.4 only a recovering follower answers a repeated one. Over TCP both ends would see the connection break, and `reconnected` would make the
+  follower recover. Our sessions told only the receiver; each message now carries a count of the gaps that its sender has found. As a check, the fix was switched on only after the cluster was stuck:
+  the run was the same until 3.5 s, and then writes succeeded. The bug is kept as `examples/omnipaxos/zoo/sender-not-told-of-loss.patch`. The other five plans were not kept, and so not tried.
 - **355af21's store could not read its keys back** with slow reads and long values (13 plans, all from the new tester). This looks like `cold-read-outlasts-its-client`, which has been fixed,
   and the plans pass on the present store.

@@ -1,7 +1,7 @@
 //! Sessions between replicas, over datagrams.
 //!
-//! OmniPaxos expects what TCP gives: messages arrive in order and at most once, and the receiver
-//! is told when some were lost. A session lasts as long as both processes do and nothing is lost.
+//! OmniPaxos expects what TCP gives: messages arrive in order and at most once, and both ends
+//! are told when some were lost. A session lasts as long as both processes do and nothing is lost.
 
 use crate::node::NODES;
 use crate::storage::Command;
@@ -10,6 +10,7 @@ use omnipaxos::messages::ballot_leader_election::HeartbeatMsg;
 use omnipaxos::messages::sequence_paxos::PaxosMsg;
 use reprise::NodeId;
 use serde::{Deserialize, Serialize};
+use std::mem::replace;
 
 /// The kinds of message, at which faults can be aimed.
 pub const KINDS: &[&str] = &[
@@ -32,6 +33,8 @@ pub struct Envelope {
     position: Position,
     /// The process that it is meant for: the receiver's boot count, as the sender last heard it.
     receiver_boot: u32,
+    /// How many gaps the sender has found in the receiver's messages.
+    gaps: u32,
     pub message: Message<Command>,
 }
 
@@ -49,7 +52,7 @@ pub enum Delivery {
     Discard,
     /// It follows the last one that was delivered.
     InOrder,
-    /// Messages were lost before it, so it starts a new session.
+    /// Messages were lost, in either direction, so it starts a new session.
     Reconnected,
 }
 
@@ -59,6 +62,9 @@ struct Peer {
     newest: Position,
     /// The position of the last envelope that was handed to OmniPaxos.
     delivered: Position,
+    /// How many gaps we have found in its messages, and how many it last reported in ours.
+    gaps_found: u32,
+    gaps_reported: u32,
 }
 
 /// One process's sessions with all its peers.
@@ -77,7 +83,7 @@ impl Sessions {
         let peer = &mut self.peers[to.index()];
         peer.sent += 1;
         let position = Position { boot: self.boot, sequence: peer.sent };
-        Envelope { position, receiver_boot: peer.newest.boot, message }
+        Envelope { position, receiver_boot: peer.newest.boot, gaps: peer.gaps_found, message }
     }
 
     pub fn receive(&mut self, from: NodeId, envelope: &Envelope) -> Delivery {
@@ -90,8 +96,12 @@ impl Sessions {
             return Delivery::Discard;
         }
         let expected = Position { sequence: peer.delivered.sequence + 1, ..peer.delivered };
+        let follows_gap = envelope.position != expected;
         peer.delivered = envelope.position;
-        if envelope.position == expected { Delivery::InOrder } else { Delivery::Reconnected }
+        peer.gaps_found += u32::from(follows_gap);
+        // A follower whose promise was lost may never repeat it unless it hears of the loss.
+        let reports_gap = replace(&mut peer.gaps_reported, envelope.gaps) != envelope.gaps;
+        if follows_gap || reports_gap { Delivery::Reconnected } else { Delivery::InOrder }
     }
 }
 
@@ -124,5 +134,34 @@ impl Envelope {
             Message::BLE(election) => format!("{:?}", election.msg),
             Message::SequencePaxos(paxos) => format!("{:?}", paxos.msg),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use omnipaxos::messages::sequence_paxos::{PaxosMessage, PrepareReq};
+
+    const PEER: NodeId = NodeId(0);
+
+    fn seal(from: &mut Sessions) -> Envelope {
+        let msg = PaxosMsg::PrepareReq(PrepareReq { n: Default::default() });
+        from.seal(PEER, Message::SequencePaxos(PaxosMessage { from: 1, to: 2, msg }))
+    }
+
+    fn is_told_of_loss(from: &mut Sessions, to: &mut Sessions) -> bool {
+        to.receive(PEER, &seal(from)) == Delivery::Reconnected
+    }
+
+    #[test]
+    fn each_end_is_told_once_of_a_lost_message() {
+        let (leader, follower) = (&mut Sessions::new(1), &mut Sessions::new(1));
+        for _ in 0..3 {
+            is_told_of_loss(leader, follower);
+            is_told_of_loss(follower, leader);
+        }
+        let _lost = seal(follower);
+        assert!(is_told_of_loss(follower, leader) && is_told_of_loss(leader, follower));
+        assert!(!is_told_of_loss(follower, leader) && !is_told_of_loss(leader, follower));
     }
 }
