@@ -296,8 +296,10 @@ impl Searcher {
         batch: &mut Batch,
     ) -> Result<(), RunError> {
         let (id, totals) = (entry.id(), &mut batch.tally.totals.guided);
-        if run.repaired {
-            totals.plans_repaired += 1;
+        // A plan that passed only with the whole calm would fail its second run as it was saved.
+        let calm_for = parse(plan)?.calm_for;
+        if run.repaired || plan_of(entry).is_some_and(|saved| saved.calm_for < calm_for) {
+            totals.plans_repaired += u64::from(run.repaired);
             self.shared().corpus.remove(id);
             let features = [&run.features[..], &entry.features].concat();
             self.offer(runner, plan, &GuidedRun { features, ..run.clone() });

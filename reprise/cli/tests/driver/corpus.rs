@@ -72,6 +72,14 @@ fn plans_that_no_longer_fit_are_repaired_or_dropped() {
 }
 
 #[test]
+fn a_saved_plan_that_now_needs_more_of_the_calm_is_not_a_finding() {
+    let (workdir, file) = with_a_corpus();
+    // Short runs are saved with a shortened calm, in which an edited system may not recover.
+    edit_plans(&file, |plan| plan["calm_for"] = "1us".into());
+    workdir.json(0, &format!("{SEARCH} 100..106 --build CLEAN"));
+}
+
+#[test]
 fn damage_to_the_corpus_costs_only_the_plans_that_it_touches() {
     let (workdir, file) = with_a_corpus();
     let mut bytes = std::fs::read(&file).unwrap();
