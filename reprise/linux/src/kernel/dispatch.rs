@@ -362,12 +362,15 @@ impl Running<'_> {
             | sched_get_priority_min
             | sched_get_priority_max => Ok(0),
 
-            // Newer calls that C libraries and runtimes try first, and do without.
-            clone3 | rseq | openat2 | pidfd_open | futex_waitv | get_mempolicy | set_mempolicy
-            | mbind => fail(ENOSYS),
+            // The C library tries these in every program, so a later failure is not blamed on them.
+            clone3 | rseq => fail(ENOSYS),
+            // A real Linux 5.10 without NUMA lacks these too.
+            futex_waitv | get_mempolicy | set_mempolicy | mbind => fail(ENOSYS),
             splice => Err(Stop::Refused(EINVAL)),
             io_uring_setup | io_setup | inotify_init | inotify_init1 | perf_event_open
-            | userfaultfd | bpf | seccomp | capget | timer_create => Err(Stop::Refused(ENOSYS)),
+            | userfaultfd | bpf | seccomp | capget | timer_create | openat2 | pidfd_open => {
+                Err(Stop::Refused(ENOSYS))
+            }
             _ => unsupported(""),
         }
     }

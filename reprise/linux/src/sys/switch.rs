@@ -331,7 +331,7 @@ pub(super) unsafe fn set_fs_base(base: u64) {
 }
 
 /// The C library's wrapper would touch `errno`, which is thread-local.
-unsafe fn arch_prctl(operation: u64, argument: u64) {
+pub(super) unsafe fn arch_prctl(operation: u64, argument: u64) {
     // SAFETY: the caller's promise.
     unsafe {
         asm!("syscall", inout("rax") libc::SYS_arch_prctl => _, in("rdi") operation,

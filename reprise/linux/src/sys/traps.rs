@@ -2,7 +2,8 @@
 //!
 //! A guest's fault becomes an [`Exit`](super::switch::Exit). A system call that the rewriter missed
 //! is stopped by seccomp before it reaches the kernel, and becomes an ordinary exit too, only
-//! slower. Every signal that is not a guest's goes on to the handler that was there before.
+//! slower. So do `cpuid` and `rdtsc`, where the processor can be made to refuse them. Every signal
+//! that is not a guest's goes on to the handler that was there before.
 
 use super::switch::{self, CONTEXT, FAULT, HOST_FS, REASON, Reason, Registers, load, store};
 use super::{GUEST_RANGE, is_guest_address};
@@ -16,17 +17,19 @@ use std::sync::atomic::Ordering::Relaxed;
 const SPINNING: c_int = libc::SIGUSR1;
 const FAULTS: [c_int; 6] = [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS];
 const WATCHDOG: [c_int; 3] = [SPINNING, libc::SIGUSR2, libc::SIGXFSZ];
+const RIP: usize = libc::REG_RIP as usize;
 
 /// The earlier handler of each signal.
 static EARLIER: [AtomicUsize; 32] = [const { AtomicUsize::new(0) }; 32];
 
-/// Installs the handlers once for the process, and the backstop once for the calling thread.
+/// Installs the handlers once for the process, and the backstops once for the calling thread.
 pub(super) fn install() {
     static HANDLERS: Once = Once::new();
     thread_local!(static HAS_BACKSTOP: Cell<bool> = const { Cell::new(false) });
     HANDLERS.call_once(|| FAULTS.into_iter().chain(WATCHDOG).for_each(catch));
     if !HAS_BACKSTOP.replace(true) {
         install_backstop();
+        allow_cpuid(false);
     }
 }
 
@@ -69,6 +72,46 @@ fn install_backstop() {
     }
 }
 
+/// Makes `cpuid` run or fault on this thread. Not every processor can make it fault.
+fn allow_cpuid(is_allowed: bool) {
+    const ARCH_SET_CPUID: u64 = 0x1012;
+    // SAFETY: the call takes only numbers.
+    unsafe { switch::arch_prctl(ARCH_SET_CPUID, is_allowed.into()) };
+}
+
+/// If the processor has refused an instruction that the simulator answers, which one, and its
+/// length.
+fn refused_instruction(signal: c_int, info: &siginfo_t, rip: u64) -> Option<(Reason, i64)> {
+    const ANSWERED: [(&[u8], Reason); 3] = [
+        (&[0x0f, 0xa2], Reason::Cpuid),
+        (&[0x0f, 0x31], Reason::Rdtsc),
+        (&[0x0f, 0x01, 0xf9], Reason::Rdtscp),
+    ];
+    if signal != SIGSEGV || info.si_code != libc::SI_KERNEL {
+        return None;
+    }
+    // SAFETY: `SI_KERNEL` means that the processor fetched the instruction and then refused it. A
+    // byte is read only if those before it begin a longer instruction.
+    let is_at = |(at, &byte): (u64, &u8)| unsafe { *(at as *const u8) } == byte;
+    let (code, reason) = ANSWERED.into_iter().find(|(code, _)| (rip..).zip(*code).all(is_at))?;
+    Some((reason, code.len() as i64))
+}
+
+/// The simulator's own code chooses its instructions by what the real processor has.
+fn answer_hosts_cpuid(context: &mut ucontext_t) {
+    use libc::{REG_RAX, REG_RBX, REG_RCX, REG_RDX};
+    let registers = &mut context.uc_mcontext.gregs;
+    let [leaf, subleaf] = [REG_RAX, REG_RCX].map(|name| registers[name as usize] as u32);
+    allow_cpuid(true);
+    let it = std::arch::x86_64::__cpuid_count(leaf, subleaf);
+    allow_cpuid(false);
+    for (name, value) in
+        [(REG_RAX, it.eax), (REG_RBX, it.ebx), (REG_RCX, it.ecx), (REG_RDX, it.edx)]
+    {
+        registers[name as usize] = value.into();
+    }
+}
+
 /// QEMU 7 enters signal handlers on a misaligned stack.
 // SAFETY: this is an ordinary frame around one call, which passes on the three arguments.
 #[unsafe(naked)]
@@ -86,11 +129,20 @@ extern "C" fn align_stack_and_handle() {
 /// It may run with the guest's FS base, so it must not use thread-local storage.
 extern "C" fn handle(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     let fs = switch::fs_base();
-    if !is_guest_address(fs) {
-        return pass_on(signal, info, context);
+    let (in_guest, rip) = (is_guest_address(fs), context.uc_mcontext.gregs[RIP] as u64);
+    match refused_instruction(signal, info, rip) {
+        Some((reason, length)) if in_guest => {
+            context.uc_mcontext.gregs[RIP] += length;
+            return leave_guest(reason, context);
+        }
+        Some((Reason::Cpuid, length)) => {
+            context.uc_mcontext.gregs[RIP] += length;
+            return answer_hosts_cpuid(context);
+        }
+        _ => {}
     }
-    let rip = context.uc_mcontext.gregs[libc::REG_RIP as usize] as u64;
     match signal {
+        _ if !in_guest => pass_on(signal, info, context),
         SIGSYS => leave_guest(Reason::Syscall, context),
         SPINNING if is_guest_address(rip) => leave_guest(Reason::Spinning, context),
         // The thread is half way through a switch. The watchdog will try again.
@@ -128,7 +180,7 @@ fn leave_guest(reason: Reason, context: &mut ucontext_t) {
     registers.mxcsr = floats.mxcsr;
     store(REASON, reason as u64);
     machine.gregs[libc::REG_EFL as usize] &= !DIRECTION_FLAG;
-    machine.gregs[libc::REG_RIP as usize] = switch::reprise_leave_guest as *const () as i64;
+    machine.gregs[RIP] = switch::reprise_leave_guest as *const () as i64;
 }
 
 fn pass_on(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
@@ -144,4 +196,12 @@ fn pass_on(signal: c_int, info: &siginfo_t, context: &mut ucontext_t) {
             handler => std::mem::transmute::<usize, Handler>(handler)(signal, info, context),
         }
     }
+}
+
+#[test]
+fn the_simulators_own_code_still_sees_the_real_processor() {
+    let ask = || [0, 0x8000_0002].map(std::arch::x86_64::__cpuid);
+    let real = ask();
+    let _arena = crate::memory::Arena::acquire();
+    assert_eq!(ask(), real);
 }

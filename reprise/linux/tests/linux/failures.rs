@@ -109,6 +109,8 @@ fn a_call_that_is_not_emulated_is_named_with_its_caller() {
     assert_eq!(unsupported(plainly(&C, "int_0x80")), "a 32-bit system call (int 0x80) in main");
     // This one is only refused, but a program that then fails has not shown a bug of its own.
     assert_eq!(unsupported(plainly(&C, "io_uring")), "io_uring_setup in main");
+    assert_eq!(unsupported(plainly(&C, "pidfd")), "pidfd_open in main");
+    assert_eq!(unsupported(plainly(&C, "openat2")), "openat2 in main");
 }
 
 #[test]

@@ -51,6 +51,7 @@ pub fn run_supervised<S: System + 'static>(
     under_watchdog(Box::leak(Box::new(stderr)), move || {
         let (limits, mut recorder) = (Limits::default(), FlightRecorder::unread());
         let mut observer = Observer::new(&plan, Tracing::Off, limits, &mut recorder);
+        sys::trap_cycle_counter();
         std::process::exit(finish(supervised(limits, || crate::run::<S>(&plan, &mut observer))))
     })
 }

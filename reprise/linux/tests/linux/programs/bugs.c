@@ -39,6 +39,8 @@ int main(int count, char **arguments) {
     pthread_t thread;
     if (!strcmp(arguments[1], "wild")) scribble((int *)16);
     if (!strcmp(arguments[1], "io_uring")) return syscall(SYS_io_uring_setup, 8, NULL) < 0;
+    if (!strcmp(arguments[1], "pidfd")) return syscall(SYS_pidfd_open, getpid(), 0) < 0;
+    if (!strcmp(arguments[1], "openat2")) return syscall(SYS_openat2, AT_FDCWD, ".", (long[3]){0}, 24) < 0;
     if (!strcmp(arguments[1], "int_0x80")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");
     if (!strcmp(arguments[1], "empty_loop")) pthread_create(&thread, NULL, loop_for_ever, NULL), sleep(9);
     if (!strcmp(arguments[1], "pausing_loop")) pause_for_ever();
