@@ -138,6 +138,11 @@ impl Goal {
         self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
     }
 
+    /// Whether failures of this type end a search for the first bug.
+    pub fn looks_for(&self, failure_type: &FailureType) -> bool {
+        failure_type.kind.is_bug() && !self.ignores(failure_type)
+    }
+
     /// The plan of one of its reference seeds.
     pub fn plan(&self, runner: &mut Runner, seed: Seed) -> Result<Plan, RunError> {
         runner.expand(seed, Profile::text(&self.profile))

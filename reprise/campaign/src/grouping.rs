@@ -39,7 +39,7 @@ pub enum Notice {
 pub struct Grouping {
     build: BuildId,
     ignore: Vec<IgnoredFinding>,
-    /// Whether only the first failure that is not ignored is wanted.
+    /// Whether only the first bug that is not ignored is wanted.
     first_only: bool,
     /// Whether a finding's plan must come from its lowest seeds, and not the first to be recorded.
     lowest_only: bool,
@@ -156,7 +156,7 @@ impl Grouping {
         }
         let mut waiting: Vec<_> = (self.symptoms.iter())
             .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
-            .filter(|(failure_type, _)| !(self.first_only && self.is_ignored(failure_type)))
+            .filter(|(failure_type, _)| !self.first_only || self.is_looked_for(failure_type))
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
         waiting.sort_by_key(|(failure_type, _)| self.is_ignored(failure_type));
@@ -205,13 +205,17 @@ impl Grouping {
         self.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
     }
 
+    fn is_looked_for(&self, failure_type: &FailureType) -> bool {
+        failure_type.kind.is_bug() && !self.is_ignored(failure_type)
+    }
+
     fn presence(&self, id: &FindingId) -> Presence {
         self.rechecks.get(id).map_or(Presence::Unknown, |recheck| recheck.presence)
     }
 
-    /// Whether some failure of the campaign is not ignored.
+    /// Whether the campaign has shown a bug that is not ignored.
     pub fn has_found_any(&self) -> bool {
-        self.symptoms.keys().any(|failure_type| !self.is_ignored(failure_type))
+        self.symptoms.keys().any(|failure_type| self.is_looked_for(failure_type))
     }
 
     /// Whether anything that bears on the findings has come since they were last asked for.
@@ -219,8 +223,8 @@ impl Grouping {
         self.changed
     }
 
-    /// The findings as they now stand, each with its seeds: the commonest first, and ignored ones
-    /// last. `plan_of` is asked for the plans of examples.
+    /// The findings as they now stand, each with its seeds: the commonest bug first, and ignored
+    /// ones last. `plan_of` is asked for the plans of examples.
     pub fn findings<E>(
         &mut self,
         mut plan_of: impl FnMut(Seed) -> Result<Plan, E>,
@@ -236,7 +240,9 @@ impl Grouping {
             let seeds = symptom.failures.keys().copied().collect();
             findings.push((self.finding(failure_type, symptom, &mut taken), seeds));
         }
-        findings.sort_by_key(|(it, _)| (it.ignored, !it.shrunk, std::cmp::Reverse(it.seeds)));
+        findings.sort_by_key(|(it, _)| {
+            (it.ignored, !it.failure.kind.is_bug(), !it.shrunk, std::cmp::Reverse(it.seeds))
+        });
         Ok(findings)
     }
 

@@ -43,8 +43,7 @@ impl Exit {
     /// For a command that has found something, of which these failures are the part to be shown.
     pub fn for_failures<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> Exit {
         let mut kinds = failures.into_iter().map(|failure| failure.kind).peekable();
-        let is_unsupported =
-            kinds.peek().is_some() && kinds.all(|kind| kind == FailureKind::Unsupported);
+        let is_unsupported = kinds.peek().is_some() && !kinds.any(FailureKind::is_bug);
         if is_unsupported { Exit::Unsupported } else { Exit::Found }
     }
 

@@ -49,6 +49,13 @@ pub enum FailureKind {
     Unsupported,
 }
 
+impl FailureKind {
+    /// Whether the system under test is at fault, and not the simulator.
+    pub fn is_bug(self) -> bool {
+        self != FailureKind::Unsupported
+    }
+}
+
 impl fmt::Display for FailureKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {

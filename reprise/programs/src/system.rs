@@ -100,7 +100,10 @@ impl System for Programs {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        self.check(world, seen).map_err(|violation| self.with_disk_model(world, violation))
+        let Err(violation) = self.check(world, seen) else { return Ok(()) };
+        // What has gone wrong already is a bug, even if the run cannot be finished.
+        bug_first(Err(violation), || self.check_so_far(world))
+            .map_err(|violation| self.with_disk_model(world, violation))
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
@@ -142,6 +145,19 @@ impl System for Programs {
 
     fn describe_node(node: &ProgramNode) -> String {
         node.describe()
+    }
+}
+
+/// Makes the next check unless the first has shown a bug, so that `unsupported` never hides one.
+fn bug_first(
+    first: Result<(), Violation>,
+    next: impl FnOnce() -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let is_bug = |violation: &Violation| violation.kind().is_bug();
+    match first {
+        Ok(()) => next(),
+        Err(bug) if is_bug(&bug) => Err(bug),
+        Err(unsupported) => Err(next().err().filter(is_bug).unwrap_or(unsupported)),
     }
 }
 
@@ -214,11 +230,19 @@ impl Programs {
         Ok(())
     }
 
-    fn check_at_end(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+    /// The checks that are sound on any prefix of a run.
+    fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.exits.report_panic(None)?;
-        world.reported(self.history.check_linearizability())?;
-        self.redis.as_mut().map_or(Ok(()), |redis| redis.check(world))?;
-        world.reported(self.history.check_liveness())
+        bug_first(world.reported(self.history.check_linearizability()), || {
+            world.reported(self.redis.as_mut().map_or(Ok(()), |it| it.check_linearizability()))
+        })
+    }
+
+    fn check_at_end(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        bug_first(self.check_so_far(world), || {
+            world.reported(self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness()))?;
+            world.reported(self.history.check_liveness())
+        })
     }
 
     fn with_disk_model(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {

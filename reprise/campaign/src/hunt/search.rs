@@ -16,7 +16,7 @@ pub(super) struct Search {
     in_flight: u32,
     /// How the whole campaign stands, results not yet recorded included.
     pub totals: Totals,
-    /// Whether a failure that is not ignored has been seen.
+    /// Whether a bug that is not ignored has been seen.
     pub has_found: bool,
     /// The part of the CPU time that went on other builds' findings. The budget is not charged for
     /// it, or a long list of those could leave a short hunt with no seeds.
@@ -40,7 +40,7 @@ impl Search {
     pub fn add(&mut self, results: &Batch) {
         self.totals.add(&results.tally.totals);
         self.has_found |=
-            results.examples.keys().any(|failure_type| !self.goal.ignores(failure_type));
+            results.examples.keys().any(|failure_type| self.goal.looks_for(failure_type));
     }
 
     /// The next seed. A reference seed is in flight until [`Search::finish_seed`] is called.

@@ -31,7 +31,7 @@ pub struct Args {
     /// Stop searching after this long [default: 40, unless --seeds or --budget is given]
     #[arg(long, value_name = "N", value_parser = seconds, allow_hyphen_values = true)]
     seconds: Option<Duration>,
-    /// Stop at the first finding, after shrinking it
+    /// Stop at the first bug, after shrinking it
     #[arg(long)]
     first: bool,
     /// Ignore this finding: its failures are counted and listed, but end no run and no search, and

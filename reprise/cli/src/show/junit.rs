@@ -1,7 +1,7 @@
 //! A campaign's report in the JUnit XML that CI systems display.
 //!
-//! Each finding is a failed test case, or a skipped one if it is ignored. Each property that was
-//! checked and held is a passed one.
+//! Each finding is a test case: a failure if it is a bug, an error if the simulator could not finish
+//! the run, and skipped if it is ignored. Each property that was checked and held is a passed one.
 
 use super::{headline, quoted};
 use crate::Context;
@@ -33,11 +33,13 @@ pub fn junit(cx: &Context, name: &str, report: &Report, is_finished: bool) -> St
     cases.extend(held.chain(absent.map(|kind| format!("no {kind}"))).map(|it| case(&it, inside)));
 
     let ignored = findings.clone().filter(|seen| seen.finding.ignored).count();
-    let (tests, failures) = (cases.len(), findings.len() - ignored);
-    let skipped = if is_finished { ignored } else { tests - failures };
+    let reported = findings.map(|seen| &seen.finding).filter(|finding| !finding.ignored);
+    let failures = reported.clone().filter(|finding| finding.failure.kind.is_bug()).count();
+    let (tests, errors) = (cases.len(), reported.count() - failures);
+    let skipped = if is_finished { ignored } else { tests - failures - errors };
     format!(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites>\n  <testsuite name=\"reprise {}\" \
-         tests=\"{tests}\" failures=\"{failures}\" errors=\"0\" skipped=\"{skipped}\" \
+         tests=\"{tests}\" failures=\"{failures}\" errors=\"{errors}\" skipped=\"{skipped}\" \
          time=\"{:.3}\">\n{}  </testsuite>\n</testsuites>\n",
         escape(name),
         report.totals.elapsed.as_secs_f64(),
@@ -62,7 +64,8 @@ fn failure(cx: &Context, stored: &StoredFinding) -> String {
     let body = format!("{}\n{evidence}\n\nplan: {plan}\n{explain}", failure.summary);
     let message = console::strip_ansi_codes(&headline(failure)).into_owned();
     let [message, body] = [message, body].map(|text| escape(&text));
-    format!("<failure type=\"{}\" message=\"{message}\">{body}</failure>", failure.kind)
+    let element = if failure.kind.is_bug() { "failure" } else { "error" };
+    format!("<{element} type=\"{}\" message=\"{message}\">{body}</{element}>", failure.kind)
 }
 
 /// A system's messages may hold anything, and XML cannot hold most control characters at all.

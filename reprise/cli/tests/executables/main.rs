@@ -173,6 +173,38 @@ fn an_unsupported_call_is_neither_a_pass_nor_a_bug() {
 }
 
 #[test]
+fn an_unsupported_call_does_not_hide_a_wrong_read_that_came_before_it() {
+    let finding = first_finding(&workdir_with("env.BUG = \"wrong_read_then_unsupported\""), 1);
+    assert_eq!(finding["property"], "linearizability");
+}
+
+#[test]
+fn a_search_for_the_first_bug_goes_on_past_unsupported_runs_which_junit_calls_errors() {
+    let workdir = workdir_with("env.BUG = \"mostly_unsupported\"");
+    let hunt = run(&workdir, 1, "hunt --seeds 0..400 --jobs 1 --first --junit report.xml");
+    let [bug, unsupported] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
+    assert!(bug["property"] == "program_crash" && bug["shrunk"] == true, "{bug:#}");
+    assert_eq!(unsupported["kind"], "unsupported");
+    assert!(number(&hunt["seeds_checked"]) < 400);
+
+    let report = workdir.read("report.xml");
+    for part in [r#"failures="1" errors="1" skipped="0""#, r#"<error type="unsupported""#] {
+        assert!(report.contains(part), "{report}");
+    }
+}
+
+#[test]
+fn generated_code_reads_the_simulated_cycle_counter() {
+    run(&workdir_with("env.BUG = \"generated_rdtsc\""), 0, "hunt --seeds 0..10 --jobs 1");
+}
+
+#[test]
+fn generated_code_sees_the_virtual_processor_where_the_real_one_can_trap_cpuid() {
+    let can_trap = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("cpuid_fault");
+    run(&workdir_with("env.BUG = \"generated_cpuid\""), i32::from(!can_trap), "replay 1");
+}
+
+#[test]
 fn an_upgrade_that_cannot_read_the_old_format_fails_to_start() {
     let workdir = workdir_with("env.BUG = \"format\"\nupgrades = [\"./newer\"]");
     compile(&workdir, &["-DFORMAT='2'", "-o", "newer"]);

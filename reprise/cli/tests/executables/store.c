@@ -3,6 +3,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -25,6 +26,12 @@ static void assert_always(const char *message, int holds) {
     fclose(sdk);
 }
 
+// Runs code that was not in the executable, as a just-in-time compiler does.
+static unsigned run_generated(const char *code, size_t bytes) {
+    void *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return ((unsigned (*)(void))memcpy(page, code, bytes))();
+}
+
 // The file holds the format's number and the value.
 static void recover(void) {
     char saved[18] = "?nil";
@@ -35,11 +42,23 @@ static void recover(void) {
     assert_always("the store starts empty", !(is_restart && has_bug("assertion")));
     if (has_bug("endless_loop")) for (;;) {}
     if (has_bug("counting_loop")) for (volatile unsigned turns = 0;; turns++) {}
+    if (has_bug("generated_rdtsc")) {
+        unsigned first = __builtin_ia32_rdtsc(), second = run_generated("\x0f\x31\xc3", 3);
+        unsigned third = run_generated("\x0f\x01\xf9\xc3", 4); // rdtscp; ret
+        assert_always("there is one cycle counter", second - first < 1000 && third - second < 1000);
+    }
+    if (has_bug("generated_cpuid")) {
+        // push rbx; mov eax, 1; cpuid; pop rbx; ret
+        unsigned model = run_generated("\x53\xb8\x01\0\0\0\x0f\xa2\x5b\xc3", 10);
+        assert_always("the processor is a Westmere", model == 0x206c2);
+    }
     if (!is_restart) return;
     if (has_bug("segfault")) *(volatile int *)8 = 1;
     if (has_bug("panic")) fprintf(stderr, "thread 'main' panicked at src/store.rs:7:1:\noops\n");
     if (has_bug("logged_panic")) puts("{\"msg\":\"panicked at src/store.rs:7:1:\\noops\"}");
-    if (has_bug("unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
+    if (has_bug("wrong_read_then_unsupported")) puts("history: 1 read " KEY "\nhistory: 1 ok invented");
+    if (has_bug("mostly_unsupported") && saved[16] == '0') abort();
+    if (strstr(getenv("BUG") ?: "", "unsupported")) syscall(SYS_kexec_load, 0, 0, 0, 0);
     if (has_bug("32_bit_call")) __asm__ volatile("mov $20, %%eax; int $0x80" ::: "rax");
     if (has_bug("format") && saved[0] != FORMAT) {
         fprintf(stderr, "the file has an unknown format\n");

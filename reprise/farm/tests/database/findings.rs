@@ -15,6 +15,7 @@ on_both_databases!(
     findings_are_new_then_known_then_gone,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
+    an_unsupported_run_does_not_end_a_search_for_the_first_bug,
     machines_that_disagree_make_a_finding,
     another_coordinator_takes_over_the_grouping,
     a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes,
@@ -126,6 +127,17 @@ fn an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure
     let listed =
         findings.iter().map(|it| (it.finding.seeds, it.finding.ignored, it.finding.shrunk));
     assert_eq!(Vec::from_iter(listed), [(1, false, true), (status.seeds_failed - 1, true, false)]);
+}
+
+fn an_unsupported_run_does_not_end_a_search_for_the_first_bug(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..100000", |it| it.goal.first = true);
+    let symptom = |seed: Seed| Some(if seed.0 == 300 { "rare" } else { "unsupported" }.into());
+    assert!(farm.finish(id, &mut fake_workers(2, symptom)).seeds_checked < 100_000);
+    let findings = farm.db.results(id).unwrap().findings;
+    let listed = findings.iter().map(|it| (it.finding.failure.kind, it.finding.shrunk));
+    let expected = [(FailureKind::Violation, true), (FailureKind::Unsupported, false)];
+    assert_eq!(Vec::from_iter(listed), expected);
 }
 
 fn machines_that_disagree_make_a_finding(database: TestDatabase) {

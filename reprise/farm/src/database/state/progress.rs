@@ -45,6 +45,9 @@ pub struct Progress {
     pub seeds_failed: u64,
     /// Those whose symptom the campaign was told to ignore.
     pub seeds_ignored: u64,
+    /// Whether it has shown a bug that is not ignored.
+    #[serde(default)]
+    pub has_found: bool,
     pub guided_runs: u64,
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
@@ -112,6 +115,7 @@ impl Progress {
             seeds_failed: 0,
             guided_runs: 0,
             seeds_ignored: 0,
+            has_found: false,
             failed_ahead: RangeSet::new(),
             leases: 0,
             cpu: Duration::ZERO,
@@ -162,7 +166,7 @@ impl Progress {
         let reported = self.seeds_failed - self.seeds_ignored;
         let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
             || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
-            || (self.goal.first && reported > 0);
+            || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
         } else if reported >= FAILURES_MAX || self.seeds_ignored >= IGNORED_FAILURES_MAX {

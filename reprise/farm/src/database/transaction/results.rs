@@ -159,7 +159,9 @@ impl Transaction<'_> {
         example: &Example,
         plan: Option<&Plan>,
     ) -> usize {
-        let failure_types = &mut self.campaigns.row(campaign).failure_types;
+        let progress = self.campaigns.row(campaign);
+        progress.has_found |= progress.goal.looks_for(&FailureType::of(&example.failure));
+        let failure_types = &mut progress.failure_types;
         let find = |failure_types: &[i64], example: &Example| {
             let digest = failure_type_digest(&FailureType::of(&example.failure));
             failure_types.iter().position(|&known| known == digest)

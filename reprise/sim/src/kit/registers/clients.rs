@@ -115,17 +115,23 @@ impl RegisterClients {
 
     /// Checks linearizability, and then liveness.
     pub fn finish(&mut self) -> Result<(), Violation> {
-        self.checker.verdict()?;
+        self.check_linearizability()?;
         self.check_liveness()
     }
 
     /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
     pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        world.reported(self.checker.verdict())?;
+        world.reported(self.check_linearizability())?;
         world.reported(self.check_liveness())
     }
 
-    fn check_liveness(&self) -> Result<(), Violation> {
+    /// Checks the history so far, which may be done at any time.
+    pub fn check_linearizability(&mut self) -> Result<(), Violation> {
+        self.checker.verdict()
+    }
+
+    /// Checks that operations succeeded after the faults, which makes sense only at the end.
+    pub fn check_liveness(&self) -> Result<(), Violation> {
         let (symptom, what) = match self.unread.first() {
             _ if !self.has_written => ("writes stuck", "No write succeeded".into()),
             Some(key) => ("reads stuck", format!("No read of k{key} succeeded")),
