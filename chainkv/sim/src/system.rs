@@ -142,12 +142,22 @@ impl System for ChainKv {
             ClientEvent::Timer(SWEEP) => self.checks.every_second(clients, &self.record),
             _ => {}
         }
+        let source = match event {
+            ClientEvent::Received { conn, .. } => Some(conn),
+            _ => None,
+        };
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
-        driven?;
-        let mut answered = self.workload.answered.iter();
-        answered
-            .try_for_each(|&op| clients.reported(self.checks.answered(clients, &self.record, op)))
+        let out_of_step = source.filter(|_| driven.is_err());
+        clients.reported(driven)?;
+        for &op in &self.workload.answered {
+            clients.reported(self.checks.answered(clients, &self.record, op))?;
+        }
+        // After a bad reply, later replies could be matched with the wrong commands.
+        let Some(conn) = out_of_step else { return Ok(()) };
+        clients.close(conn);
+        let closed = ClientEvent::Closed(conn);
+        self.workload.drive(clients, &mut self.record, &self.checks.chains, closed)
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {

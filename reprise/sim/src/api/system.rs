@@ -33,8 +33,8 @@ pub trait System: Sized {
     /// returns `None` if the process called [`Host::exit`] while booting.
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static;
 
-    /// Handles an event for the clients. A violation ends the run even if the plan does not report
-    /// it; to go on instead, pass it through [`Inspector::reported`].
+    /// Handles an event for the clients. The run goes on past a violation that the plan does not
+    /// report, so leave the clients able to handle the next event.
     fn drive(&mut self, clients: &mut dyn Clients, event: ClientEvent<'_>)
     -> Result<(), Violation>;
 
@@ -51,7 +51,8 @@ pub trait System: Sized {
         None
     }
 
-    /// Makes the final checks, at the liveness deadline.
+    /// Makes the final checks, at the liveness deadline. If there are several, pass each through
+    /// [`Inspector::reported`].
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 
     /// The fault budget: what the system claims to survive, given this damage in order of time. The

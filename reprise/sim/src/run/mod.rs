@@ -226,11 +226,10 @@ impl Simulation<'_, '_> {
         self.world.sample_soon();
     }
 
-    /// Even an unreported violation ends the run here, since the clients may have dropped the
-    /// event.
     #[inline]
     fn drive(&mut self, event: ClientEvent<'_>) {
-        if let Err(violation) = self.checks.drive(&mut self.world, event) {
+        let driven = self.checks.drive(&mut self.world, event);
+        if let Err(violation) = self.world.reported(driven) {
             self.world.fail(violation);
         }
     }

@@ -1,7 +1,7 @@
 //! Injected bugs that `replies` must catch.
 
 use super::{fires, quiet, replace, unloaded, with};
-use crate::injected_bug::InjectedBug;
+use crate::injected_bug::{InjectedBug, WithBug};
 
 #[test]
 fn replies_catches_a_value_with_a_damaged_byte() {
@@ -53,4 +53,18 @@ fn replies_catches_a_transaction_that_is_answered_in_part() {
         "replies",
         "reply of the wrong shape",
     );
+}
+
+#[test]
+fn a_bad_reply_that_is_not_reported_neither_ends_the_run_nor_confuses_the_clients() {
+    edits_replies!(CorruptsValues, |bytes| {
+        if bytes.starts_with(b"$12\r\nv") {
+            bytes[16] ^= 1;
+        }
+    });
+    let mut plan = quiet();
+    plan.report.properties = vec!["linearizability".into()];
+    let outcome = crate::run::<WithBug<CorruptsValues>>(&plan);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.simulated >= plan.calm_at + plan.calm_for);
 }
