@@ -239,6 +239,10 @@ fn conclusion(seen: &Verification) -> String {
     let reason = match (&seen.counterexample, &seen.before) {
         (Some(Counterexample { failure, source, .. }), _) => {
             let remark = match (seen.verdict, source) {
+                (_, Source::Unreported) => {
+                    " The plan does not report this failure, but it has become common, and may \
+                     hide the bug."
+                }
                 (Verdict::Inconclusive, _) => {
                     " The runs do not show whether this is the same bug or another. Explain this \
                      failure, and compare it with the first."

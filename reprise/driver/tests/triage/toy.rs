@@ -227,9 +227,7 @@ impl Toy {
             .fetch_update(Ordering::SeqCst, Ordering::SeqCst, spend)
             .map_err(|_| TriageError::Stopped)?;
         let (probes, failures) = self.history(plan, room);
-        let first = failures.into_iter().min_by_key(|&(at, _)| at);
-        let end = first.map_or(plan.calm_at + plan.calm_for, |(at, _)| at);
-        let violation = first.map(|(at, bug)| {
+        let violation_of = |(at, bug)| {
             let (property, symptom) = match bug {
                 Bug::OldLease | Bug::BadSnapshot | Bug::Twin | Bug::Impatient => {
                     ("linearizability", "stale read")
@@ -247,7 +245,14 @@ impl Toy {
                 _ => "a value is not the latest",
             };
             Violation { at: Some(at), ..Violation::new(property, symptom, summary) }
-        });
+        };
+        let is_reported = |&failure: &(Span, Bug)| {
+            let it = violation_of(failure);
+            plan.report.selects(&it) && !plan.report.ignores(&it.property, &it.symptom)
+        };
+        let first = failures.into_iter().filter(is_reported).min_by_key(|&(at, _)| at);
+        let end = first.map_or(plan.calm_at + plan.calm_for, |(at, _)| at);
+        let violation = first.map(violation_of);
         let hits =
             |name| probes.iter().filter(move |it| it.1 == name && it.0 <= end).map(|it| it.0);
         let effect = |fault: &Fault| {

@@ -86,6 +86,24 @@ fn derived_variations_do_not_swamp_a_correct_system() {
 }
 
 #[test]
+fn a_build_that_stops_serving_is_not_a_fix_although_the_plan_leaves_out_liveness() {
+    let (mut before, mut stuck) = (Toy::with(&[Bug::Impatient]), Toy::with(&[]));
+    let mut plan = short_plan(vec![fault(5, 1, Action::DiskStall)]);
+    (plan.workload.rate, stuck.rate_max) = (8, 0);
+    plan.report.properties = vec!["linearizability".into()];
+    let verification = compare(Some(&before), &stuck, &plan);
+    assert_eq!(verification.verdict, Verdict::NotFixed);
+    assert_eq!(
+        stuck.failure(&verification.counterexample.unwrap().plan).unwrap().property,
+        "liveness"
+    );
+
+    // The same failure does not spoil the fix if the old build had it too.
+    before.rate_max = 0;
+    assert_eq!(compare(Some(&before), &stuck, &plan).verdict, Verdict::Fixed);
+}
+
+#[test]
 fn variations_that_never_caught_the_bug_prove_nothing() {
     let (correct, plan) = (Toy::with(&[]), one_lost_message(&Toy::with(&[Bug::LostAck])));
     assert_eq!(compare(Some(&correct), &correct, &plan).verdict, Verdict::Inconclusive);

@@ -70,7 +70,7 @@ pub(super) struct Comparison<'a> {
     /// The plan in question comes first, and then its variations.
     pub trials: Vec<Trial>,
     /// `None` if the plan passes on the old build. Every failure then counts as the same bug.
-    original: Option<Failure>,
+    pub original: Option<Failure>,
     original_probes: BTreeSet<String>,
     cpu: Duration,
 }
@@ -199,7 +199,9 @@ impl<'a> Comparison<'a> {
                 (None, ..) | (_, true, Remainder::SameBug) => &mut against,
                 (_, true, Remainder::Doubtful) => &mut doubtful,
                 // Either the bug now ends in this way, or it used to hide another.
-                (Some(&old), false, _) if new_counts[&failure_type] > 2 * old + 3 => &mut doubtful,
+                (Some(&old), false, _) if has_become_common(old, new_counts[&failure_type]) => {
+                    &mut doubtful
+                }
                 _ => {
                     let difference = difference.filter(|_| new.same_property).cloned();
                     let first = || OtherBug { runs: 0, plan: plan.clone(), difference };
@@ -282,6 +284,11 @@ impl<'a> Comparison<'a> {
             unrelated: failures().count() - failed,
         }
     }
+}
+
+/// Whether a symptom's counts on the two builds differ by more than luck would explain.
+pub(super) fn has_become_common(old: usize, new: usize) -> bool {
+    new > 2 * old + 3
 }
 
 fn count_failure_types<'a>(

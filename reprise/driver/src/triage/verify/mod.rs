@@ -7,11 +7,13 @@
 //!
 //! - `population` chooses the variations, to make the old build fail often.
 //! - `comparison` runs them, and weighs the failures of the two builds.
+//! - `unreported` does the same for the failures that the plan leaves out.
 //! - `extended` then tries longer faults and whole seeds on the new build.
 
 mod comparison;
 mod extended;
 mod population;
+mod unreported;
 
 use crate::triage::{FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison};
@@ -93,6 +95,8 @@ pub struct Counterexample {
 pub enum Source {
     /// The plan in question, or a variation of it.
     Variation,
+    /// A variation that also reports the failures which the plan in question leaves out.
+    Unreported,
     /// A variation with much longer faults or an added pause.
     Stretched,
     /// A whole seed.
@@ -155,6 +159,9 @@ pub fn verify(
         population.learn(comparison.run(round)?);
         progress(comparison.variations());
     };
+    if seen.verdict != Verdict::NotFixed {
+        unreported::compare(&comparison, &mut seen)?;
+    }
     if seen.verdict != Verdict::NotFixed {
         let tried = comparison.variations();
         ExtendedSearch::new(&comparison, &mut seen).run(seeds, |more| progress(tried + more))?;
