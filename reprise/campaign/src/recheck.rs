@@ -159,10 +159,11 @@ impl RecheckTask {
                 recheck.presence = Presence::Unknown;
             }
         }
-        // A hunt lists what its own profile can show, and each bug once.
+        // While the bug is there, its finding stands for its own symptom and for what only its own
+        // profile shows. Otherwise no finding would lead to these failures.
         let is_same_profile = Profile::text(profile) == Profile::text(&self.profile);
         for remaining in &mut recheck.remaining {
-            if !is_same_profile || (recheck.presence == Presence::Present && is_own(remaining)) {
+            if recheck.presence == Presence::Present && (is_own(remaining) || !is_same_profile) {
                 remaining.plan = None;
             }
         }

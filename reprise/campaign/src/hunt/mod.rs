@@ -257,6 +257,8 @@ impl Hunt<'_> {
         drop(pool_state);
         self.record()?;
 
+        // A hunt that was interrupted may never be resumed, and its rechecks already count.
+        self.grouping.end_search();
         let published = self.publish();
         let pool = &self.pool;
         error.map_or(published, Err)?;

@@ -111,6 +111,12 @@ fn failures_that_outlive_a_fix_become_a_new_finding_though_no_seed_hits_it() {
     let both = workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200"));
     let [finding] = list(&both["findings"]) else { panic!("{both:#}") };
 
+    // A hunt under another profile lists them too, since the first finding is not rerun once gone.
+    workdir.json(1, &format!("{hunt} --build BUGGY --seeds {start}..200 --state other"));
+    let elsewhere = workdir.json(1, "hunt --build CLEAN --seeds 0..1 -j1 --state other");
+    assert_eq!(elsewhere["earlier_findings"][0]["label"], "gone");
+    workdir.json(1, &format!("replay {} --state other", text(&elsewhere["findings"][0]["id"])));
+
     let after = workdir.json(1, &format!("{hunt} --build CLEAN --seeds {start}..{}", start + 1));
     let ([new], [recheck]) = (list(&after["findings"]), list(&after["rechecks"])) else {
         panic!("{after:#}")
@@ -143,6 +149,16 @@ fn an_ignored_finding_is_counted_and_listed_but_ends_no_search() {
 
     let nothing_else = workdir.json(0, &format!("{hunt}{} --ignore {id}", seed + 1));
     assert_eq!(nothing_else["seeds_failed"], 1);
+}
+
+#[test]
+fn a_run_goes_on_past_a_violation_that_its_clients_saw_and_that_is_not_reported() {
+    let workdir = Workdir::new();
+    let hunt = workdir.json(1, "hunt --build BUGGY --seeds 0..1000000 --first --no-shrink -j1");
+    let replay = format!("replay {} --build BUGGY", text(&hunt["findings"][0]["example_seed"]));
+    let stopped = workdir.json(1, &replay);
+    let whole = workdir.json(0, &format!("{replay} --properties liveness"));
+    assert!(number(&whole["events"]) > number(&stopped["events"]), "{whole:#}");
 }
 
 #[test]
