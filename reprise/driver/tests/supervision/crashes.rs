@@ -157,6 +157,11 @@ fn a_paused_process_is_not_a_hang() {
 }
 
 #[test]
+fn a_process_that_is_never_continued_is_replaced() {
+    survives(|process| kill_process(process, Signal::STOP).unwrap());
+}
+
+#[test]
 fn a_slow_reader_of_the_trace_is_not_a_hang() {
     survives(|_| std::thread::sleep(Duration::from_secs(2)));
 }

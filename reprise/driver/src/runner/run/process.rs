@@ -16,6 +16,10 @@ const LINE_BYTES_MAX: usize = 256 << 20;
 /// A build that needs a supervisor gets less of the driver's memory.
 const SUPERVISED_LINE_BYTES_MAX: usize = 8 << 20;
 
+/// A process that stays stopped for this many ticks is killed, and its run is made again. Ticks do
+/// not pass while the driver is stopped too.
+const STOPPED_TICKS_MAX: u32 = 50;
+
 /// Takes each line of a trace.
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
 
@@ -27,6 +31,8 @@ pub struct Process {
     pub recording: Recording,
     /// The CPU time that has been charged to runs.
     charged: Duration,
+    /// For how many ticks in a row a signal has kept it stopped.
+    stopped_ticks: u32,
     /// Whether it has ended, or must not be asked anything more.
     pub retired: bool,
 }
@@ -73,17 +79,16 @@ impl Process {
         command.process_group(0);
         vary_environment(&mut command, variant);
 
+        ours.set_read_timeout(Some(TICK))?;
+        ours.set_write_timeout(Some(TICK))?;
         let child = match supervisor {
-            Some(supervisor) => {
-                ours.set_read_timeout(Some(TICK))?;
-                ours.set_write_timeout(Some(TICK))?;
-                supervisor.spawn(command)?
-            }
+            Some(supervisor) => supervisor.spawn(command)?,
             None => spawn_with_retries(command)?,
         };
         let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), child.id()));
         let socket = BufReader::with_capacity(64 << 10, ours);
-        Ok(Process { child, socket, watch, recording, charged: Duration::ZERO, retired: false })
+        let (charged, stopped_ticks) = Default::default();
+        Ok(Process { child, socket, watch, recording, charged, stopped_ticks, retired: false })
     }
 
     /// Gives `None` if the process ends without a message.
@@ -107,7 +112,7 @@ impl Process {
             self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
             match self.socket.get_mut().write(rest) {
                 Ok(sent) => rest = &rest[sent..],
-                Err(error) if is_momentary(&error) => {}
+                Err(error) if is_momentary(&error) => self.kill_if_long_stopped(),
                 // A failure to send shows as a failure to receive.
                 Err(_) => break,
             }
@@ -138,7 +143,10 @@ impl Process {
             self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
             let mut arrived = match self.socket.fill_buf() {
                 Ok(arrived @ [_, ..]) => arrived,
-                Err(error) if is_momentary(&error) => continue,
+                Err(error) if is_momentary(&error) => {
+                    self.kill_if_long_stopped();
+                    continue;
+                }
                 _ => break,
             };
             let taken = arrived.read_until(b'\n', line).expect("it is in memory");
@@ -148,6 +156,21 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    /// Called after each tick of silence. A stopped process's own watchdog is stopped with it.
+    fn kill_if_long_stopped(&mut self) {
+        let is_stopped = self.status("State:").is_some_and(|state| state == "T");
+        self.stopped_ticks = if is_stopped { self.stopped_ticks + 1 } else { 0 };
+        if self.stopped_ticks >= STOPPED_TICKS_MAX {
+            let _ = self.child.kill();
+        }
+    }
+
+    /// The first word of one field of what the kernel says about it.
+    fn status(&self, field: &str) -> Option<String> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
+        Some(status.split_once(field)?.1.split_whitespace().next()?.into())
     }
 
     /// The CPU time of the run that ended in this reply.
@@ -168,12 +191,7 @@ impl Process {
 
     /// The most resident memory that it has held, or zero if it has ended.
     pub fn peak_memory(&self) -> u64 {
-        let read = || {
-            let status =
-                std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
-            status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
-        };
-        read().unwrap_or(0) << 10
+        self.status("VmHWM:").and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
     }
 
     /// Makes sure that it has ended, and says how.

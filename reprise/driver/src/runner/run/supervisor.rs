@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// How often a supervisor is consulted while a process is waited for.
+/// How often a process that is waited for is looked at, and its supervisor consulted.
 pub(super) const TICK: Duration = Duration::from_millis(100);
 
 /// Starts a build's processes and watches over them. See
