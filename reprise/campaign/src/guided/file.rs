@@ -7,16 +7,18 @@ use super::corpus::{Corpus, Entry};
 use reprise_plan::Shares;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 const EXTENSION: &str = "corpus";
 /// Each edit of a custom profile starts a new file, so the least recently saved ones are deleted.
 const FILES_MAX: usize = 16;
+/// How long to wait for another hunt to finish saving. That hunt may have been paused.
+const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The file that holds one corpus.
 #[derive(Clone, Debug)]
@@ -57,18 +59,18 @@ impl CorpusFile {
     }
 
     /// Replaces the file. `merge` is given any entries that another hunt has saved there
-    /// meanwhile, and returns what it is to hold. Hunts that share a directory take turns at this.
+    /// meanwhile, and returns what it is to hold. Hunts that share a directory take turns at this,
+    /// and the error is [`io::ErrorKind::TimedOut`] if the turn does not come soon.
     pub fn update(
         &mut self,
         merge: impl FnOnce(Vec<Entry>) -> (Shares, Vec<Arc<Entry>>),
     ) -> io::Result<()> {
         let directory = self.path.parent().expect("the file is in a directory");
         fs::create_dir_all(directory)?;
-        let lock = File::create(directory.join("lock"))?;
-        lock.lock()?;
+        let _turn = wait_for_turn(directory)?;
         let (shares, entries) =
             merge(if self.version() == self.known { Vec::new() } else { self.read().1 });
-        let draft = directory.join("draft");
+        let draft = directory.join("corpus.draft");
         let mut file = BufWriter::new(File::create(&draft)?);
         encode(&mut file, &shares)?;
         entries.iter().try_for_each(|entry| encode(&mut file, &**entry))?;
@@ -81,6 +83,25 @@ impl CorpusFile {
     fn version(&self) -> Option<Version> {
         let metadata = self.path.metadata().ok()?;
         Some((metadata.len(), metadata.modified().ok()?))
+    }
+}
+
+fn wait_for_turn(directory: &Path) -> io::Result<File> {
+    // The directory is the user's, so a file of this name must keep its contents.
+    let lock = File::options().create(true).append(true).open(directory.join("lock"))?;
+    let start = Instant::now();
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if start.elapsed() > WAIT_MAX => {
+                return Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    "another process holds its lock",
+                ));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use super::Resources;
 use crate::guided::{CorpusFile, Shared};
 use crate::{Campaign, Notice};
 use reprise_plan::Seed;
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -49,8 +50,8 @@ impl HuntCorpus {
         (Instant::now() >= self.next_save).then(|| self.save())?
     }
 
-    /// A corpus can be recomputed, so an error in saving it is reported once and does not stop the
-    /// hunt.
+    /// A corpus can be recomputed, so an error in saving it is reported and does not stop the
+    /// hunt. Only a save that another hunt held up is tried again.
     pub fn save(&mut self) -> Option<Notice> {
         let (file, start) = (self.file.as_mut()?, Instant::now());
         let saved = file.update(|others| {
@@ -61,6 +62,8 @@ impl HuntCorpus {
         let rest = start.elapsed() * IDLE_FACTOR / self.shared.len() as u32;
         self.next_save = Instant::now() + rest.max(SAVE_EVERY);
         let error = saved.err()?;
-        Some(Notice::CorpusNotSaved(format!("{}: {error}", self.file.take()?.path().display())))
+        let notice = Notice::CorpusNotSaved(format!("{}: {error}", file.path().display()));
+        self.file.take_if(|_| error.kind() != ErrorKind::TimedOut);
+        Some(notice)
     }
 }

@@ -111,3 +111,15 @@ fn hunts_that_share_a_directory_keep_each_others_plans() {
     let after = workdir.json(1, &format!("{SEARCH} 100..108 --build BUGGY"));
     assert!(number(&after["corpus"]["compared"]) > added[0].max(added[1]), "{}", after["corpus"]);
 }
+
+#[test]
+fn a_hunt_goes_on_without_a_corpus_that_stays_locked_and_empties_no_file_there() {
+    let workdir = Workdir::new();
+    workdir.write("lock", "mine");
+    let lock = std::fs::File::open(workdir.path("lock")).unwrap();
+    lock.lock().unwrap();
+    let hunt = workdir.run("hunt --guided --build CLEAN --seeds 0..1 -j1 --corpus . --json");
+    assert_eq!(hunt.json(0)["status"], "finished");
+    assert!(hunt.errors().contains("holds its lock"), "{}", hunt.errors());
+    assert_eq!(workdir.read("lock"), "mine");
+}
