@@ -8,6 +8,7 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, StoredFinding};
 use reprise_driver::runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
 use reprise_plan::{Failure, Plan, Seed};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// The arguments of a command that is about one run.
@@ -50,6 +51,21 @@ pub struct Subject {
     pub build: Build,
     /// Its plan.
     pub plan: Plan,
+}
+
+impl Named {
+    /// Refuses an option's output file if that is the file which the plan is kept in.
+    pub fn check_output(&self, option: &str, output: Option<&Path>) -> Result<()> {
+        let plan_file = match self {
+            Named::Plan(path, _) => path,
+            Named::Finding(stored) => &stored.plan_file,
+            Named::Seed(..) | Named::Guided(..) => return Ok(()),
+        };
+        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let is_plan = output.and_then(identity).is_some_and(|it| Some(it) == identity(plan_file));
+        ensure!(!is_plan, "{option}: that would replace the plan, {}", plan_file.display());
+        Ok(())
+    }
 }
 
 impl SubjectChoice {

@@ -55,6 +55,7 @@ pub(super) fn finding(cx: &Context, id: &str, jobs: Jobs) -> Result<Answer> {
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut subject = args.subject.resolve(cx)?;
+    subject.named.check_output("--html", args.html.as_deref())?;
     let mut origin = format!("{} on build {}", subject.named, subject.build.id().short());
     let mut runner = Runner::new(&subject.build);
     let mut run = subject.check(&mut runner)?;

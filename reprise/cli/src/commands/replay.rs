@@ -26,6 +26,7 @@ pub struct Args {
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let subject = args.subject.resolve(cx)?;
+    subject.named.check_output("--trace", args.trace.as_deref())?;
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
     let options = args.view.options(&mut runner)?;
     let run = subject.check(&mut runner)?;

@@ -73,3 +73,13 @@ fn a_damaged_database_is_refused_and_left_as_it_is() {
     assert_refused(&workdir, "hunt", "--state");
     assert_eq!(workdir.read(".reprise/results.sqlite"), damage);
 }
+
+#[test]
+fn an_output_file_may_not_replace_the_plan_that_is_run() {
+    let workdir = Workdir::new();
+    let plan = workdir.json(0, "plan 1 --build CLEAN").to_string();
+    workdir.write("plan.json", &plan);
+    assert_refused(&workdir, "replay plan.json --build CLEAN --trace ./plan.json", "--trace");
+    assert_refused(&workdir, "explain plan.json --build CLEAN --html plan.json", "--html");
+    assert_eq!(workdir.read("plan.json"), plan);
+}
