@@ -111,6 +111,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
+- [Deadlines at the head](deadlines-at-the-head.md): abandoned requests, a small window, and a busy lane
 - [Finding chainkv's bugs through its executable alone](bugs-through-the-executable.md)
 - [An empty loop is a hang](empty-loops.md)
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)

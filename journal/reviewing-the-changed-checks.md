@@ -31,7 +31,7 @@ These verdicts come from reading the differences, except where a run is named. T
 | `read.short_lookup` excuses an unanswered command. | **Slightly weaker.** A command sent within 5 s of that site's firing may wait for ever. Later commands are checked. |
 | A planned stop turns off two new checks. | It does so for the rest of the run, which is longer than needed. |
 | A waiver for crashes in `slow_disks.rs`; longer timeouts in `slow-links` | Both had weakened a test after it failed. `0eecbd9` fixed the store and undid both. That profile still finds an [open bug](../docs/bugs-found.md#open). |
-| The load of `cold-read-cut-too-little` was lightened. | **Weakened after it failed** on the clean store. The bug is [open](../docs/bugs-found.md#open). A plan in `zoo/open/` keeps the heavy load and still fails; CI does not run it. |
+| The load of `cold-read-cut-too-little` was lightened. | **Weakened after it failed** on the clean store. The store has since been [fixed](deadlines-at-the-head.md), and the plan has its heavy load back. |
 | The new test of the watchdog used `for (;;) {}`, and now counts. | **Changed after it failed.** An empty loop was reported as `liveness` and not `program_hang`. That has since been [fixed](empty-loops.md), and the test restored. |
 | 25 saved plans were deleted or moved, and two rewritten. | None hid a failure: all 27 old plans pass on the store of `0eecbd9`, under their own luck and three others. |
 | Killed guided hunts are not compared with undisturbed ones. | They no longer repeat, so they cannot be. Local tests check that no listed failure is lost. **The farm's guided test checks only that counts agree and failures replay.** The smaller seed ranges still outlast the kills, which the tests assert. |

@@ -18,6 +18,7 @@ mod chain;
 mod check_event;
 mod codec;
 mod command;
+mod deadlines;
 pub mod engine;
 mod gateway;
 mod io;

@@ -11,7 +11,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -23,8 +23,8 @@ pub enum Message {
     /// Sent periodically to every node. It guides decisions about liveness.
     Heartbeat(Status),
 
-    /// Gateway to head: please append this.
-    Submit(Entry),
+    /// Gateway to head: please append this. The gateway will wait this much longer for the answer.
+    Submit { entry: Entry, time_left_ms: u32 },
     /// Down the chain: these entries follow `after`.
     Append { epoch: Epoch, after: Position, entries: Vec<Entry> },
     /// Down the chain: the sender and every member before it have synced everything up to `index`.
@@ -72,7 +72,7 @@ pub enum Message {
 
 layout!(enum Message {
     0: Heartbeat(status),
-    1: Submit(entry),
+    1: Submit { entry, time_left_ms },
     2: Append { epoch, after, entries },
     3: Ack { epoch, index },
     4: Registered { boot, session },

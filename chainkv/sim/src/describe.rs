@@ -14,7 +14,7 @@ pub fn message(bytes: &[u8]) -> String {
     };
     match message {
         Message::Heartbeat(state) => format!("heartbeat {}", status(&state)),
-        Message::Submit(one) => format!("submit {}", entry(&one)),
+        Message::Submit { entry: one, .. } => format!("submit {}", entry(&one)),
         Message::Append { epoch, after, entries } => {
             format!("append in {epoch:?} after {after:?}: {}", list(entries.iter().map(entry)))
         }

@@ -3,6 +3,7 @@
 //! one request, so batches grow with the load.
 
 use super::resp::REQUEST_BYTES_MAX;
+use crate::deadlines::next_to_serve;
 use crate::protocol::TICK;
 use crate::{Command, Message, ReadMode, Settings, codec};
 use alloc::collections::VecDeque;
@@ -83,7 +84,7 @@ impl Batch {
     }
 }
 
-/// A request that has been sent. It is resent unchanged until it is answered or times out.
+/// A request that has been sent. Its commands are resent unchanged until it is answered or times out.
 pub(super) struct InFlight {
     pub(super) message: Message,
     pub(super) sources: Vec<Source>,
@@ -93,14 +94,27 @@ pub(super) struct InFlight {
 }
 
 impl InFlight {
+    /// Notes that it is being sent again, with less time left.
+    pub(super) fn resent(&mut self, now: Instant) {
+        self.sent_at = now;
+        if let Message::Submit { time_left_ms: left, .. } = &mut self.message {
+            *left = time_left_ms(self.deadline, now);
+        }
+    }
+
     /// Its encoded commands.
     pub(super) fn commands(&self) -> &[u8] {
         match &self.message {
-            Message::Submit(entry) => entry.commands(),
+            Message::Submit { entry, .. } => entry.commands(),
             Message::Read { commands, .. } => commands,
             _ => unreachable!("a gateway sends no other request"),
         }
     }
+}
+
+/// As the head is told it. Timeouts are at most a minute, so it fits.
+pub(super) fn time_left_ms(deadline: Instant, now: Instant) -> u32 {
+    (deadline.since(now).as_micros() / 1_000) as u32
 }
 
 /// One path's traffic.
@@ -158,14 +172,11 @@ impl Lanes {
     }
 
     /// Moves batches that have too little time left behind the first that has enough, or else behind
-    /// the newest. Served strictly in order, a long queue would send every batch too late.
+    /// the newest.
     pub(super) fn pass_over_late(&mut self, now: Instant, settings: &Settings) {
-        // A margin of all the spare time would leave the lane to the client that was just answered.
-        let spare = Span::millis(settings.request_timeout_ms).saturating_sub(self.last_took);
-        let due = now + self.last_took + self.last_took.min(spare) / 2;
-        let in_time = self.queue.iter().position(|batch| batch.deadline >= due);
-        let newest = || (0..self.queue.len()).max_by_key(|&place| self.queue[place].deadline);
-        self.queue.rotate_left(in_time.or_else(newest).unwrap_or(0));
+        let needed = self.last_took * 3 / 2;
+        let deadlines = self.queue.iter().map(|batch| batch.deadline).enumerate();
+        self.queue.rotate_left(next_to_serve(deadlines, now, needed, settings).unwrap_or(0));
     }
 
     /// Takes as many queued batches as fit in one request, or with `alone` just one. Gives their

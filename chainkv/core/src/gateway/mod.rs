@@ -30,7 +30,7 @@ use admission::Eviction;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use connection::{Connection, Context};
-use lanes::{InFlight, Lanes, Path, Source};
+use lanes::{InFlight, Lanes, Path, Source, time_left_ms};
 use long_reads::Throttle;
 use metrics::{Metrics, Outcome};
 use reprise_host::{ConnId, Instant, Span, buggify, emit, sometimes};
@@ -232,7 +232,8 @@ impl Gateway {
                     let limit = if is_short { 16 } else { LOGGED_REPLIES_BYTES };
                     codec::encode(&Command::ReplyLimit(limit), &mut commands);
                 }
-                Message::Submit(Entry::Request { request, commands })
+                let time_left_ms = time_left_ms(deadline, now);
+                Message::Submit { entry: Entry::Request { request, commands }, time_left_ms }
             }
         };
         send(io, route, &message);
@@ -248,7 +249,8 @@ impl Gateway {
     fn resend(&mut self, io: &mut Io<'_>, older_than: Span) {
         let Some(route) = self.route else { return };
         if self.session.is_none() {
-            send(io, route, &Message::Submit(Entry::Register(self.me)));
+            let time_left_ms = self.settings.request_timeout_ms as u32;
+            send(io, route, &Message::Submit { entry: Entry::Register(self.me), time_left_ms });
         }
         for in_flight in self.paths.iter_mut().flat_map(|lanes| &mut lanes.in_flight).flatten() {
             let now = io.host.now();
@@ -256,7 +258,7 @@ impl Gateway {
                 || buggify!(io.host, "gateway.retry_early")
             {
                 sometimes!(io.host, "gateway.retried");
-                in_flight.sent_at = now;
+                in_flight.resent(now);
                 send(io, route, &in_flight.message);
             }
         }
@@ -305,7 +307,7 @@ impl Gateway {
         id: RequestId,
         replies: Option<Vec<u8>>,
     ) {
-        let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Submit(Entry::Request { request, .. }) if request == id);
+        let is_it = |in_flight: &InFlight| matches!(in_flight.message, Message::Submit { entry: Entry::Request { request, .. }, .. } if request == id);
         let Some(mut in_flight) =
             self.paths[Path::Write.index()].take_in_flight(io.host.now(), is_it)
         else {

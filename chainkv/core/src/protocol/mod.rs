@@ -86,7 +86,9 @@ impl Protocol {
     ) -> Result<(), StorageError> {
         match message {
             Message::Heartbeat(status) => self.on_status(io, from, status),
-            Message::Submit(entry) => self.on_submit(io, entry),
+            Message::Submit { entry, time_left_ms } => {
+                self.on_submit(io, entry, Span::millis(time_left_ms.into()))
+            }
             Message::Append { epoch, after, entries } => self.on_append(io, epoch, after, entries),
             Message::Synced { epoch, index } => self.on_synced(epoch, index),
             Message::Ack { epoch, index } => self.on_ack(io, epoch, index),

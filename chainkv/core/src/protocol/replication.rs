@@ -12,7 +12,7 @@ use crate::storage::Applied;
 use crate::{Chain, Entry, Epoch, Message, Position};
 use alloc::vec::Vec;
 
-use reprise_host::{NodeId, always, buggify, sometimes};
+use reprise_host::{NodeId, Span, always, buggify, sometimes};
 
 /// This process's part in one epoch. It lives in memory only, from CONFIRM until the next seal.
 pub(super) struct Membership {
@@ -67,7 +67,7 @@ pub(super) fn within(membership: &mut Option<Membership>, epoch: Epoch) -> Optio
 
 impl Protocol {
     /// The head orders entries without evaluating them, so no reply can expose uncommitted state.
-    pub(super) fn on_submit(&mut self, io: &mut Io<'_>, entry: Entry) {
+    pub(super) fn on_submit(&mut self, io: &mut Io<'_>, entry: Entry, time_left: Span) {
         let last = self.store.log.last().index;
         let head = self.membership.as_mut().filter(|member| member.upstream.is_none());
         let Some(head) = head.filter(|head| head.has_started_by(last)) else {
@@ -85,7 +85,7 @@ impl Protocol {
             sometimes!(io.host, "write.already_under_way");
         } else if !matches!(entry, Entry::Start(_)) && !buggify!(io.host, "head.turn_away") {
             sometimes!(io.host, !head.submissions.is_empty(), "write.waits_for_window");
-            head.submissions.push(entry);
+            head.submissions.push(entry, io.host.now() + time_left);
         }
     }
 
@@ -116,6 +116,7 @@ impl Protocol {
     /// Appends waiting entries for as long as there is room. There always is for the START.
     pub(super) fn admit(&mut self, io: &mut Io<'_>) {
         while let Some(member) = &mut self.membership {
+            member.submissions.applied(self.store.applied().index, || io.host.now());
             let last = self.store.log.last();
             if self.store.is_congested() && member.has_started_by(last.index) {
                 return;
@@ -124,8 +125,12 @@ impl Protocol {
                 let Some((after, entry)) = member.early.take_after(last.index) else { return };
                 always!(io.host, after == last, "members_hold_one_log");
                 entry
-            } else if last.index - self.store.committed() < self.settings.window_entries {
-                let Some(entry) = member.submissions.pop() else { return };
+            } else if !member.submissions.is_empty()
+                && last.index - self.store.committed() < self.settings.window_entries
+            {
+                let Some(entry) = member.submissions.pop(&self.store, io.host.now()) else {
+                    return;
+                };
                 entry
             } else {
                 return;

@@ -50,7 +50,7 @@ fn inspect(message: &Message) -> bool {
         }
         _ => {}
     }
-    matches!(message, Message::Submit(_) | Message::Read { .. })
+    matches!(message, Message::Submit { .. } | Message::Read { .. })
 }
 
 /// The messages of a first boot and a few commands, without their checksums.

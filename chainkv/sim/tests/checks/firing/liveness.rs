@@ -42,7 +42,7 @@ fn a_steady_copy_may_outlast_the_deadline_but_one_that_gets_no_further_may_not()
 fn liveness_catches_a_gateway_that_cannot_write_even_with_no_load() {
     edits_sent!(DropsWrites, |message| {
         match message {
-            Message::Submit(Entry::Request { .. }) => None,
+            Message::Submit { entry: Entry::Request { .. }, .. } => None,
             other => Some(other),
         }
     });
