@@ -18,6 +18,7 @@ mod recorded;
 mod recording;
 mod runner;
 mod search;
+mod stopped;
 mod supervisor;
 mod trace_text;
 mod two_machines;

@@ -2,6 +2,7 @@
 
 use super::RunError;
 use super::recording::Recording;
+use super::stopped::{StoppedTicks, status, while_spawning};
 use super::supervisor::{Supervisor, TICK, Watch};
 use reprise_plan::protocol::{CrashReport, REPLY_MARK, Reply, Request, VERSION};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -16,10 +17,6 @@ const LINE_BYTES_MAX: usize = 256 << 20;
 /// A build that needs a supervisor gets less of the driver's memory.
 const SUPERVISED_LINE_BYTES_MAX: usize = 8 << 20;
 
-/// A process that stays stopped for this many ticks is killed, and its run is made again. Ticks do
-/// not pass while the driver is stopped too.
-const STOPPED_TICKS_MAX: u32 = 50;
-
 /// Takes each line of a trace.
 pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RunError>;
 
@@ -31,8 +28,7 @@ pub struct Process {
     pub recording: Recording,
     /// The CPU time that has been charged to runs.
     charged: Duration,
-    /// For how many ticks in a row a signal has kept it stopped.
-    stopped_ticks: u32,
+    stopped_ticks: StoppedTicks,
     /// Whether it has ended, or must not be asked anything more.
     pub retired: bool,
 }
@@ -83,7 +79,7 @@ impl Process {
         ours.set_write_timeout(Some(TICK))?;
         let child = match supervisor {
             Some(supervisor) => supervisor.spawn(command)?,
-            None => spawn_with_retries(command)?,
+            None => while_spawning(|| spawn_with_retries(command))?,
         };
         let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), child.id()));
         let socket = BufReader::with_capacity(64 << 10, ours);
@@ -112,7 +108,7 @@ impl Process {
             self.watch.as_mut().map_or(Ok(()), Watch::poll)?;
             match self.socket.get_mut().write(rest) {
                 Ok(sent) => rest = &rest[sent..],
-                Err(error) if is_momentary(&error) => self.kill_if_long_stopped(),
+                Err(error) if is_momentary(&error) => self.stopped_ticks.tick(self.child.id()),
                 // A failure to send shows as a failure to receive.
                 Err(_) => break,
             }
@@ -144,7 +140,7 @@ impl Process {
             let mut arrived = match self.socket.fill_buf() {
                 Ok(arrived @ [_, ..]) => arrived,
                 Err(error) if is_momentary(&error) => {
-                    self.kill_if_long_stopped();
+                    self.stopped_ticks.tick(self.child.id());
                     continue;
                 }
                 _ => break,
@@ -156,21 +152,6 @@ impl Process {
             }
         }
         Ok(())
-    }
-
-    /// Called after each tick of silence. A stopped process's own watchdog is stopped with it.
-    fn kill_if_long_stopped(&mut self) {
-        let is_stopped = self.status("State:").is_some_and(|state| state == "T");
-        self.stopped_ticks = if is_stopped { self.stopped_ticks + 1 } else { 0 };
-        if self.stopped_ticks >= STOPPED_TICKS_MAX {
-            let _ = self.child.kill();
-        }
-    }
-
-    /// The first word of one field of what the kernel says about it.
-    fn status(&self, field: &str) -> Option<String> {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).ok()?;
-        Some(status.split_once(field)?.1.split_whitespace().next()?.into())
     }
 
     /// The CPU time of the run that ended in this reply.
@@ -191,7 +172,7 @@ impl Process {
 
     /// The most resident memory that it has held, or zero if it has ended.
     pub fn peak_memory(&self) -> u64 {
-        self.status("VmHWM:").and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
+        status(self.child.id(), "VmHWM:").and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
     }
 
     /// Makes sure that it has ended, and says how.
