@@ -46,6 +46,11 @@ fn a_panic_is_a_crash_whose_symptom_hides_numbers_and_addresses() {
 }
 
 #[test]
+fn a_panic_in_a_closure_is_placed_in_the_function_around_it() {
+    dies_on_the_spot("die_in_a_closure", Crash, "panic");
+}
+
+#[test]
 fn a_segfault_is_a_crash() {
     let failure = dies(&UNSAFE, "die_by_segfault", Crash, "segfault");
     assert!(failure.symptom.contains("die_by_segfault"), "{failure:#?}");

@@ -2,6 +2,7 @@
 
 mod cache;
 mod compile;
+mod enclosing;
 mod error;
 mod freshness;
 mod generators;

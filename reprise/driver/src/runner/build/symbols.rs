@@ -1,9 +1,11 @@
 //! From addresses in a build to lines of source, and the names of its static variables.
 
+use super::enclosing::{enclosing_function, outside_angle_brackets};
+use super::sources;
 use addr2line::Loader;
 use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
 use reprise_plan::protocol::Variable;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock, PoisonError};
@@ -49,11 +51,19 @@ pub struct Symbols {
     executable: PathBuf,
     known: Mutex<HashMap<u64, Vec<Frame>>>,
     statics: OnceLock<Vec<Static>>,
+    sources: OnceLock<BTreeMap<String, String>>,
 }
 
 impl Symbols {
     pub fn new(executable: &Path) -> Symbols {
-        Symbols { executable: executable.into(), known: Mutex::default(), statics: OnceLock::new() }
+        let (known, statics, sources) = Default::default();
+        Symbols { executable: executable.into(), known, statics, sources }
+    }
+
+    /// The function around a line of the system's own source, with its type.
+    pub fn function_at(&self, file: &str, line: u32) -> Option<String> {
+        let read = || sources::read(&std::fs::read(&self.executable).ok()?);
+        enclosing_function(self.sources.get_or_init(|| read().unwrap_or_default()).get(file)?, line)
     }
 
     /// The writable Rust variables of the system and its dependencies.
@@ -130,14 +140,7 @@ fn look_up(loader: &Loader, address: u64) -> Option<Vec<Frame>> {
 
 /// A function's own name. Whether it comes with its path and generics depends on inlining.
 fn plain_name(name: &str) -> String {
-    let mut depth = 0;
-    let outside_brackets = |&letter: &char| {
-        depth += i32::from(letter == '<');
-        let outside = depth <= 0;
-        depth -= i32::from(letter == '>');
-        outside
-    };
-    let path: String = name.replace("->", "").chars().filter(outside_brackets).collect();
+    let path = outside_angle_brackets(name);
     let last = path.rsplit("::").find(|part| !part.is_empty()).unwrap_or(name);
     if last.contains("{closure") { "closure".into() } else { last.into() }
 }

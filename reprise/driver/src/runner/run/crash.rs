@@ -25,11 +25,18 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         Cause::StackOverflow => commonest(&frames),
         _ => innermost(&frames),
     };
-    // A symptom leaves out the line, so that it outlasts edits.
-    let place = site.map_or(name(&handler), |site| format!("{} ({})", site.function, site.file));
     // The compiler merges calls that panic, and a backtrace then has no line for them.
     let own = Some(raised_at).filter(|place| !place.starts_with('/'));
     let source = own.map(String::from).or(site.map(Frame::place));
+    // The line at which a stack ran out is a matter of chance.
+    let in_source =
+        source.as_deref().filter(|_| *cause != Cause::StackOverflow).and_then(|source| {
+            let (file, line) = source.rsplit_once(':')?;
+            Some((symbols.function_at(file.trim_start_matches("./"), line.parse().ok()?)?, file))
+        });
+    // A symptom leaves out the line, so that it outlasts edits.
+    let place = in_source.or(site.map(|site| (site.function.clone(), &*site.file)));
+    let place = place.map_or(name(&handler), |(function, file)| format!("{function} ({file})"));
     let line = source.map_or(String::new(), |source| format!(" at {source}"));
     let during = during(&handler);
 
