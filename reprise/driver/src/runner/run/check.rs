@@ -27,6 +27,7 @@ impl Runner {
         let slots = [self.checks % PERSISTENT, (self.checks + 1) % PERSISTENT];
         let mut check = Check { runner: self, input, cost: Cost::default() };
         let run = check.run(slots)?;
+        let run = check.look_past_ignored_mismatch(run)?;
         let Cost { cpu, slowest, peak_memory } = check.cost;
         Ok(Run { cpu, slowest, peak_memory, ..run })
     }
@@ -81,6 +82,25 @@ impl Check<'_> {
             return Ok(Run { failure: Some(failure), outcome: None, ..first.run });
         }
         Ok(Run { replayed: is_replayed, ..first.run })
+    }
+
+    /// A mismatch takes the place of a run's own failure. If the plan ignores the mismatch, that
+    /// failure must show after all.
+    fn look_past_ignored_mismatch(&mut self, run: Run) -> Result<Run, RunError> {
+        let Some(failure) =
+            run.failure.as_ref().filter(|it| it.kind == FailureKind::Nondeterminism)
+        else {
+            return Ok(run);
+        };
+        let report = match *self.input {
+            Input::Plan(plan) => plan.report.clone(),
+            Input::Seed { seed, profile } => self.runner.expand(seed, profile)?.report,
+        };
+        if !report.ignores(&failure.property, &failure.symptom) {
+            return Ok(run);
+        }
+        let alone = self.attempt(FRESH, Tracing::Off, &mut |_| Ok(()))?.run;
+        Ok(if alone.failure.is_some() { alone } else { run })
     }
 
     fn disagreement(&mut self, first: Attempt, second: Attempt) -> Result<Run, RunError> {
