@@ -10,7 +10,7 @@ use crate::numbers::{counted, grouped};
 use crate::{Finding, Label, Profile};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
 use reprise_driver::triage::{FailureType, FindingId, SAMPLE_MAX};
-use reprise_plan::{Failure, FailureKind, Plan, Seed};
+use reprise_plan::{Failure, FailureKind, Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -198,7 +198,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             return Ok(Presence::Present);
         }
         let catalog = self.runner.catalog()?;
-        let (mut alike, mut passed, mut tried) = (0, usize::from(matches!(own, End::Passed)), 1);
+        let (mut alike, mut passed, mut tried) = (0, usize::from(self.is_clean(plan, own)?), 1);
         for plan in variations.plans(&catalog) {
             if self.stopped {
                 return Ok(Presence::Unknown);
@@ -206,12 +206,21 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             let end = self.run(&plan)?;
             tried += 1;
             alike += usize::from(is_alike(&end));
-            passed += usize::from(matches!(end, End::Passed));
+            passed += usize::from(self.is_clean(&plan, end)?);
             if alike >= variations.failures_needed() {
                 return Ok(Presence::Present);
             }
         }
         Ok(if 2 * passed > tried { Presence::Absent } else { Presence::Unknown })
+    }
+
+    /// Whether a run that ended so speaks for a fix. It does not if it passed only because its plan
+    /// leaves out another failure, which may have kept it from reaching the bug.
+    fn is_clean(&mut self, plan: &Plan, mut end: End) -> Result<bool, RunError> {
+        if matches!(end, End::Passed) && plan.report != Reporting::default() {
+            end = self.run(&Plan { report: Reporting::default(), ..plan.clone() })?;
+        }
+        Ok(matches!(end, End::Passed))
     }
 
     fn rerun_failures(&mut self, recheck: &mut Recheck) -> Result<(), RunError> {

@@ -162,6 +162,29 @@ fn a_run_goes_on_past_a_violation_that_its_clients_saw_and_that_is_not_reported(
 }
 
 #[test]
+fn a_build_that_serves_nobody_has_not_fixed_a_finding_whose_plan_leaves_out_liveness() {
+    let workdir = Workdir::new();
+    let hunt = "hunt --build BUGGY --properties fresh_reads --seeds 0..1000000 --first -j1";
+    let finding = workdir.json(1, hunt)["findings"][0].take();
+    let verified = workdir.json(1, &format!("verify {} --build STUCK -j2", text(&finding["id"])));
+    assert_eq!(verified["violation"]["property"], "liveness");
+    let later = workdir.json(1, "hunt --build STUCK --seeds 0..1 --no-shrink -j1");
+    assert_eq!(later["rechecks"][0]["bug"], "unknown");
+}
+
+#[test]
+fn ignoring_a_nondeterminism_shows_the_violation_that_its_runs_also_have() {
+    let workdir = Workdir::new();
+    workdir.profile("it.toml", &["leak_heap_address"]);
+    let hunt = "hunt --build BUGGY --profile it.toml --seeds 0..40 --no-shrink -j2";
+    let first = workdir.json(1, hunt);
+    let [leak] = list(&first["findings"]) else { panic!("{first:#}") };
+    let past = workdir.json(1, &format!("{hunt} --ignore {}", text(&leak["id"])));
+    assert_eq!(past["findings"][0]["property"], "fresh_reads");
+    assert!(workdir.run("findings").text(0).contains("(not shrunk)"));
+}
+
+#[test]
 fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);

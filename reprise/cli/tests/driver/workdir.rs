@@ -13,6 +13,9 @@ pub static CLEAN: LazyLock<String> = LazyLock::new(|| compile(&[]));
 /// That of the testbed in which a follower always believes a late copy.
 pub static BUGGY: LazyLock<String> =
     LazyLock::new(|| compile(&["--patch", "tests/patches/late-copy.patch"]));
+/// That of the testbed which hands out no tickets.
+pub static STUCK: LazyLock<String> =
+    LazyLock::new(|| compile(&["--patch", "tests/patches/no-tickets.patch"]));
 
 /// That of the raft example, acknowledging entries before it has synced them.
 pub static RAFT_REPLIES_EARLY: LazyLock<String> = LazyLock::new(|| {
@@ -60,12 +63,13 @@ impl Workdir {
         self.write(name, &format!("[settings]\n{settings}"));
     }
 
-    /// `reprise` with these words, among which `CLEAN` and `BUGGY` stand for those builds.
+    /// `reprise` with these words, among which `CLEAN`, `BUGGY` and `STUCK` stand for those builds.
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(REPRISE);
         command.args(words.split_whitespace().map(|word| match word {
             "CLEAN" => &*CLEAN,
             "BUGGY" => &*BUGGY,
+            "STUCK" => &*STUCK,
             word => word,
         }));
         command.current_dir(self.0.path()).env_clear().env("PATH", self.0.path());
