@@ -24,6 +24,11 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     for stored in state.latest_findings()? {
         let finding = &stored.finding;
         let label = if state.is_gone(&stored)? { Label::Gone } else { finding.label };
+        let shrinking = match (finding.shrunk, finding.minimal) {
+            (true, true) => "",
+            (true, false) => " (shrinking stopped early)",
+            (false, _) => " (not shrunk)",
+        };
         table.row([
             finding.id.to_string(),
             show::label(label),
@@ -31,7 +36,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
             stored.build_id.short().into(),
             grouped(finding.seeds),
             finding.plan.faults.len().to_string(),
-            show::headline(&finding.failure),
+            show::headline(&finding.failure) + shrinking,
         ]);
         findings.push(show::finding_json(&state, &stored, label));
     }
