@@ -207,3 +207,20 @@ fn a_lost_write_is_followed_through_messages_and_files_that_do_not_describe_it()
     );
     assert!(text(&history["difference"]).contains("lost it at"), "{history}");
 }
+
+#[test]
+fn a_fault_that_the_simulator_withheld_is_told_as_that() {
+    let workdir = Workdir::new();
+    let mut plan = workdir.json(0, "plan 1 --build CLEAN");
+    // The testbed does not claim to survive a wipe.
+    plan["faults"] = serde_json::json!([
+        { "at": "1s", "lasts": "10ms", "target": { "nodes": [1] }, "do": "wipe" },
+        { "at": "2s", "lasts": "10ms", "target": { "nodes": [1] }, "do": "crash" },
+    ]);
+    workdir.write("plan.json", &plan.to_string());
+    let explained = workdir.json(0, "explain plan.json --build CLEAN");
+    let [wipe, crash] = list(&explained["report"]["faults"]) else { panic!("{explained:#}") };
+    assert!(
+        text(&wipe["text"]).starts_with("withheld") && text(&crash["text"]).starts_with("crash")
+    );
+}

@@ -89,6 +89,11 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
         notes.push(note);
     }
     notes.extend(difference(track));
+    let mut text = action(case, &fault.action, &who, lasts);
+    // The simulator asks what the system claims to survive only after a fault has fired.
+    if at.is_some() && effect.is_some_and(|effect| effect.struck.is_none()) {
+        text = format!("withheld, so this did not happen: {text}");
+    }
     FaultReport {
         name: fault_name(index),
         kind: fault.action.kind().name(),
@@ -96,7 +101,7 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
         event: track.began.map(|(event, _)| event),
         until,
         nodes,
-        text: action(case, &fault.action, &who, lasts),
+        text,
         notes,
         changes: Vec::new(),
     }
