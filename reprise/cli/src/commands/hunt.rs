@@ -22,7 +22,8 @@ const DEFAULT_TIME: Duration = Duration::from_secs(40);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Check exactly these reference seeds, from A up to but not including B
+    /// Check exactly these reference seeds, from A up to but not including B. With --guided, make
+    /// 200 short runs in place of each
     #[arg(long, value_name = "A..B", allow_hyphen_values = true)]
     seeds: Option<SeedRange>,
     /// Stop searching after this much CPU time, counted over all cores
@@ -156,8 +157,14 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
     let (mut ignore, mut symptoms) = (Vec::new(), Vec::new());
     for name in &args.ignore {
-        let Finding { id, failure_type, .. } =
-            subject::find(cx, name, None).context("--ignore")?.finding;
+        let stored = subject::find(cx, name, None).context("--ignore")?;
+        if cx.state()?.is_gone(&stored)? {
+            note(format_args!(
+                "note: {name} is gone, so its symptom would be another bug, and is not ignored"
+            ));
+            continue;
+        }
+        let Finding { id, failure_type, .. } = stored.finding;
         let (property, symptom) = (failure_type.property.clone(), failure_type.symptom.clone());
         symptoms.push(IgnoredSymptom { property, symptom });
         ignore.push(IgnoredFinding { id, failure_type });

@@ -89,6 +89,10 @@ fn another_bug_with_a_known_symptom_is_new() {
         list(&hunt["findings"]).iter().find(|it| it["symptom"] == first["symptom"]).unwrap();
     assert!(alike["label"] == "new" && alike["id"] != first["id"], "{hunt:#}");
     assert_eq!(hunt["earlier_findings"][0]["label"], "gone");
+
+    // Ignoring the finding that has gone must not silence the new one.
+    let again = "hunt --build CLEAN --profile bug.toml --properties fresh_reads --seeds 0..100 -j2";
+    workdir.json(1, &format!("{again} --no-shrink --ignore {}", text(&first["id"])));
 }
 
 #[test]
