@@ -15,11 +15,12 @@ import diary
 def undisturbed(args):
     """Hunt the flood's seeds here, with no farm and no faults, and keep the result in the kit"""
     kit = args.kit
-    with tempfile.TemporaryDirectory() as state:
-        hunt = kit.reprise("hunt", "--build", kit.flood, "--seeds", f"0..{args.flood_seeds}", "--no-shrink",
-                           "--jobs", args.jobs, "--state", state)
-        failing = kit.reprise("seeds", hunt["campaign"], "--state", state)
-    kit.undisturbed.write_text(f"{json.dumps(hunt)}\n{json.dumps(failing)}\n")
+    for build in kit.failing:
+        with tempfile.TemporaryDirectory() as state:
+            hunt = kit.reprise("hunt", "--build", build, "--seeds", f"0..{args.flood_seeds}", "--no-shrink",
+                               "--jobs", args.jobs, "--state", state)
+            failing = kit.reprise("seeds", hunt["campaign"], "--state", state)
+        kit.undisturbed(build).write_text(f"{json.dumps(hunt)}\n{json.dumps(failing)}\n")
 
 
 def replay(kit, build, plan):
@@ -59,22 +60,25 @@ def check(args):
         print(f"{'kept' if holds else 'BROKEN':8}{what}", flush=True)
         verdicts.append(holds)
 
-    judge = subprocess.run([kit.audit, "judge", users / "record", "--local", kit.undisturbed])
+    judge = subprocess.run([kit.audit, "judge", users / "record", "--local", *map(kit.undisturbed, kit.failing)])
     require(judge.returncode == 0, "every promise above")
     exits = diary.read(users / "exits.jsonl")[0]["statuses"]
     require(set(exits.values()) == {0}, f"{len(exits)} users had every answer")
-    # The clean campaign and the rollout passed no tap, so for them there is only this.
+    # The clean campaigns passed no tap, so for them there is only this.
     audits = diary.read(users / "audits.jsonl")
     require(audits and all(it["finished"] and not it["problems"] for it in audits),
             f"by the farm's own audit of {len(audits)} campaigns, each of"
             f" {sum(it['passed'] + it['failed'] for it in audits)} seeds has one result")
 
-    local, local_failing = map(json.loads, kit.undisturbed.read_text().splitlines())
-    whole = {hunt["campaign"]: failing for hunt, failing in hunts(users)
-             if all(hunt[it] == local[it] for it in ["build_id", "first_seed", "seeds_checked"])}
-    require(whole and all(it["failing"] == local_failing["failing"] for it in whole.values()),
-            f"{len(whole)} whole floods have the undisturbed {local['seeds_failed']} failing seeds"
-            f" of {local['seeds_checked']}")
+    whole = {}
+    for build in kit.failing:
+        local, local_failing = map(json.loads, kit.undisturbed(build).read_text().splitlines())
+        whole[build] = {hunt["campaign"]: failing for hunt, failing in hunts(users)
+                        if all(hunt[it] == local[it] for it in ["build_id", "first_seed", "seeds_checked"])}
+        require(whole[build] and all(it["failing"] == local_failing["failing"] for it in whole[build].values()),
+                f"{len(whole[build])} whole hunts of `{build.name}` have the undisturbed {local['seeds_failed']}"
+                f" failing seeds of {local['seeds_checked']}")
+    whole = whole[kit.flood]
 
     findings = [it for it in json.loads((users / "findings.json").read_text()) if it["finding"]["shrunk"]]
     here = replay_all(kit, findings)
@@ -91,7 +95,7 @@ def check(args):
             it["bugs"] += [bug.name] if run["violation"] else []
     for bug in sorted(it.name for it in kit.bugs.iterdir()):
         own = {it["campaign"] for it in flooded if it["bugs"] == [bug]}
-        require(own and own == set(whole), f"{len(own)} of them have a shrunk finding that only {bug} fails")
+        require(own and own == set(whole), f"{len(own)} whole floods have a shrunk finding that only {bug} fails")
     for it in flooded:
         finding = it["finding"]
         print(f"          {it['campaign']:9}{finding['id']}{finding['seeds']:7} seeds, {finding['faults_before']} faults"

@@ -91,50 +91,61 @@ class Conductor:
 
     def fresh(self, count):
         self.next_seed += count
-        return f"{self.next_seed - count}..{self.next_seed}"
+        return f"--seeds {self.next_seed - count}..{self.next_seed}"
 
-    def hunt(self, user, build, ranges, addresses, until):
-        """Has a user hunt each range in turn, with the real command."""
+    def access(self, addresses):
+        farm = {"REPRISE_FARM": urls(addresses), "REPRISE_TOKEN": self.farm.token, "REPRISE_FARM_CA": self.kit.authority}
+        return os.environ | farm
+
+    def hunt(self, user, build, goals, addresses, until):
+        """Has a user hunt for each goal in turn, with the real command."""
         plan = self.args.data / f"{user}.plan"
-        plan.write_text("".join(f"{user} --build {build} --seeds {seeds}\n" for seeds in ranges))
+        plan.write_text("".join(f"{user} --build {build} {goal}\n" for goal in goals))
         command = [self.kit.audit, "users", plan, "--reprise", self.kit.program, "--results", self.out / "results",
                    "--state", self.args.data / "users", "--until", self.args.data / until]
-        farm = {"REPRISE_FARM": urls(addresses), "REPRISE_TOKEN": self.farm.token, "REPRISE_FARM_CA": self.kit.authority}
-        self.processes.append((user, subprocess.Popen(command, env=os.environ | farm)))
+        self.processes.append((user, subprocess.Popen(command, env=self.access(addresses))))
 
     def stop(self, until):
         (self.args.data / until).touch()
 
+    def living(self):
+        return [it for it in self.farm.ask("/overview")["workers"] if it["alive"]]
+
     def gather(self, suffix):
         """Waits for all workers, or for most of them and then a while."""
         def count():
-            return sum(it["alive"] and it["name"].endswith(suffix) for it in self.farm.ask("/overview")["workers"])
+            return sum(it["name"].endswith(suffix) for it in self.living())
 
         wait_for(lambda: count() > 0, 600)
         wait_for(lambda: count() >= 0.9 * self.args.workers, 3 * STRAGGLERS)
         wait_for(lambda: count() >= self.args.workers, STRAGGLERS)
 
-    def clean(self):
-        self.hunt("clean", self.kit.clean, [self.fresh(400_000_000)], self.args.coordinators, "clean-over")
-        self.gather("")
-        self.photograph("clean")
-        time.sleep(self.args.clean)
+    def trials(self, size):
+        args = self.args
+        wait_for(lambda: sum(it["cores"] for it in self.living()) >= size, 1800)
+        for label, options in [("shared", []), ("isolated", ["--isolated"])][:1 + (size in args.isolated_at)]:
+            self.mark(f"{label}-{size}")
+            for builds in sorted(self.kit.trials.iterdir()):
+                command = [self.kit.xtask, "search-cost", "run", "--driver", self.kit.program, "--builds", builds,
+                           "--farm", urls(args.coordinators), "--label", label, "--out", self.out / "trials.jsonl",
+                           "--trials=3", f"--cap={args.cap}", "--properties=linearizability,liveness", "--", *options]
+                subprocess.run(command, env=self.access(args.coordinators), cwd=args.data, check=True)
+            self.mark(f"{label}-{size}-over")
 
-    def roll_out(self):
-        """The old campaign is cancelled, so that every worker wants the new build at once."""
-        build = self.build_of("rollout")
+    def clean(self):
+        args = self.args
+        self.mark("clean")
+        goals = {"clean-seeds": self.fresh(args.clean_seeds), "clean-guided": f"--guided --budget {args.clean_guided}"}
+        for user, goal in goals.items():
+            self.hunt(user, self.kit.clean, [goal], args.coordinators, "never")
+        for _, process in self.processes:
+            process.wait()
         self.photograph("clean-over")
-        self.stop("clean-over")
-        self.mark("rollout")
-        self.hunt("rollout", build, [self.fresh(400_000_000)], self.args.coordinators, "rollout-over")
-        time.sleep(self.args.rollout)
-        self.photograph("rollout-over")
 
     def open_tap(self):
         routes = [f"0.0.0.0:{tap.split(':')[1]}={to}" for tap, to in zip(taps(self.args), self.args.coordinators)]
         tap = subprocess.Popen([self.kit.audit, "tap", self.args.data / "record", *routes, "--tls", self.kit.tls])
         self.gather("/tapped")
-        self.stop("rollout-over")
         return tap
 
     def flood(self):
@@ -145,10 +156,13 @@ class Conductor:
             time.sleep(max(0, start + part * args.flood - time.time()))
 
         def whole_floods():
-            return sum(hunt["first_seed"] == "0" for hunt, _ in check.hunts(self.out))
+            return {hunt["build_id"] for hunt, _ in check.hunts(self.out) if hunt["first_seed"] == "0"}
 
-        for number in range(args.floods):
-            self.hunt(f"flood-{number}", self.kit.flood, [f"0..{args.flood_seeds}"] * 20, taps(args), "flood-over")
+        for build in self.kit.failing:
+            for number in range(args.floods):
+                goals = [f"--seeds 0..{args.flood_seeds}"] * 20
+                self.hunt(f"{build.name}-{number}", build, goals, taps(args), "flood-over")
+            self.hunt(f"{build.name}-search", build, ["--budget 100000000"], taps(args), "flood-over")
         for number in range(args.users):
             user, ranges = f"user-{number}", [self.fresh(SEEDS_EACH * args.workers) for _ in range(100)]
             build = self.build_of(user)
@@ -159,7 +173,7 @@ class Conductor:
         self.photograph("crowd-over")
         self.stop("crowd-over")
         reach(1)
-        wait_for(lambda: whole_floods() >= args.floods, 120)
+        wait_for(lambda: len(whole_floods()) == len(self.kit.failing), 120)
         self.photograph("flood-over")
         self.stop("flood-over")
 
@@ -175,7 +189,7 @@ class Conductor:
                 findings += [it | {"status": results["status"]} for it in results["findings"]
                              if it["campaign"] == hunt["campaign"]]
         for it in findings:
-            it["build"] = "flood" if it["status"]["owner"].startswith("flood") else "clean"
+            it["build"] = {"user": "clean"}.get(kind := it["status"]["owner"].split("-")[0], kind)
         for it, replay in zip(findings, check.replay_all(self.kit, findings)):
             it["replay"] = replay
         (self.out / "findings.json").write_text(json.dumps(findings))
@@ -198,8 +212,10 @@ def users(args):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     conductor = Conductor(args)
     conductor.mark("ready")
-    conductor.clean()
-    conductor.roll_out()
+    for size in args.sizes:
+        conductor.trials(size)
+    if args.clean_seeds:
+        conductor.clean()
     tap = conductor.open_tap()
     conductor.flood()
     conductor.finish()

@@ -1,7 +1,6 @@
 """How fast a run was, and what it cost. None of this is judged."""
 
 import collections
-import datetime
 import json
 import re
 import statistics
@@ -9,7 +8,7 @@ import statistics
 import diary
 from check import hunts, users_folder
 
-# The last workers to join are given this long to fetch the build.
+# Those who come last are given this long to begin.
 SETTLING = 10
 OWNER, CPU, CHECKED, FAILED = range(4)
 
@@ -21,7 +20,6 @@ class Run:
         self.campaigns = diary.read(self.users / "campaigns.jsonl")
         self.metrics = [diary.read(path) for path in sorted(self.users.glob("metrics-*.jsonl"))]
         self.machines = {it.parent: json.loads(it.read_text()) for it in sorted(folder.glob("*/machine.json"))}
-        self.alone = {it.parent: json.loads(it.read_text()) for it in folder.glob("*/alone.json")}
 
     def overview(self, mark):
         return json.loads((self.users / f"overview-{mark}.json").read_text())
@@ -47,61 +45,19 @@ def rates(series, start, end, width):
     return [(at, rate(series, at, at + width)) for at, _ in series if start <= at <= end - width]
 
 
-def spread(values, form=".2f"):
-    values = sorted(values)
-    return f"{values[0]:{form}} to {values[-1]:{form}}, median {statistics.median(values):{form}}"
-
-
 def clean(run):
-    start, end = run.marks["clean"] + SETTLING, run.marks["clean-over"]
-    before, after = ({it["name"]: it["seeds_checked"] for it in run.overview(mark)["workers"]}
-                     for mark in ["clean", "clean-over"])
-    kinds = collections.defaultdict(list)
-    for folder, hunt in run.alone.items():
-        farmed = (after.get(hunt["name"], 0) - before.get(hunt["name"], 0)) / (end - run.marks["clean"])
-        kinds[run.machines[folder]["kind"]].append((hunt["seeds_checked"] / hunt["elapsed_seconds"], farmed))
-    for kind, speeds in kinds.items():
-        print(f"{len(speeds)} of {kind}: alone {spread(it[0] for it in speeds)} seeds a second;"
-              f" on the farm {spread((100 * b / a for a, b in speeds), '.0f')}% of that")
-    alone = sum(it[0] for speeds in kinds.values() for it in speeds)
-    checked = run.series(CHECKED, "clean")
-    speed, stretches = rate(checked, start, end), [it[1] for it in rates(checked, start, end, 30)] or [0]
-    print(f"clean: {len(after)} workers recorded {speed:.1f} a second over {end - start:.0f} s, which is"
-          f" {speed * 0.0864:.1f} million a day, and {speed / alone:.1%} of the {alone:.1f} that {len(run.alone)} did alone")
-    print(f"  in 30 s: {spread(stretches, '.1f')}; {rate(run.series(CPU, 'clean'), start, end):.1f} cores busy")
-    flood_builds = {it["status"]["build_id"] for it in json.loads((run.users / "findings.json").read_text())
-                    if it["build"] == "flood"}
-    farmed = [it for it, _ in hunts(run.users) if it["build_id"] not in flood_builds]
-    first = [it for it in farmed if it["campaign"] == "farm-1"]
-    for what, them in [("the clean campaign", first), ("all clean campaigns", farmed), ("alone", run.alone.values())]:
-        slowest = max(them, key=lambda it: it["slowest_run_ms"])
-        print(f"  {what}: {sum(it['seeds_checked'] for it in them)} seeds, {sum(it['seeds_failed'] for it in them)} failed;"
-              f" slowest run {slowest['slowest_run_ms']:.0f} ms, seed {slowest['slowest_seed']};"
-              f" largest process {max(it['peak_memory_bytes'] for it in them) >> 20} MiB")
-    return {"workers": len(after), "alone": alone, "farm": speed, "worst": min(stretches), "best": max(stretches)}
-
-
-def rollout(run, speed):
-    start, end = run.marks["rollout"], run.marks["rollout-over"]
-    checked = run.series(CHECKED, "rollout")
-    first = next(at for at, count in checked if count)
-    full = next((at for at, now in rates(checked, start, end, 4) if now >= 0.9 * speed), float("inf"))
-    fetched = []
-    for folder in run.alone:
-        lines = (it for it in diary.read(folder / "worker.log") if it.get("message") == "fetched a build")
-        times = (datetime.datetime.fromisoformat(it["timestamp"]).timestamp() for it in lines)
-        fetched += [at - start for at in times if start < at < end][:1]
-    lost = (end - start) * (1 - rate(run.series(CHECKED), start, end) / speed)
-    print(f"rollout: first result after {first - start:.1f} s; 90% of full speed from {full - start:.1f} s;"
-          f" {lost:.1f} s of the farm's work lost\n  {len(fetched)} workers had the build after {spread(fetched, '.1f')} s")
+    owners = {name: it[OWNER] for line in run.campaigns for name, it in line.items() if name != "at"}
+    for hunt, _ in hunts(run.users):
+        if owners[hunt["campaign"]].startswith("clean"):
+            print(f"{owners[hunt['campaign']]}: {hunt['seeds_checked']} seeds and {hunt['guided_runs']} short runs in"
+                  f" {hunt['cpu_seconds'] / 3600:.1f} core-hours; {hunt['seeds_failed']} failed")
 
 
 def flood(run):
     start, end = run.marks["flood"], run.marks["flood-over"]
     failed = run.series(FAILED, "flood")
-    expired = run.overview("flood-over")["leases_expired"], run.overview("rollout-over")["leases_expired"]
     print(f"flood: {failed[-1][1]} failing seeds, at most {max(it[1] for it in rates(failed, start, end, 5)):.0f} a second;"
-          f" {expired[0] - expired[1]} leases expired in it, and {expired[1]} before")
+          f" {run.overview('flood-over')['leases_expired']} leases expired")
     start, end = run.marks["crowd"] + SETTLING, run.marks["crowd-over"]
     alive = [it["farm_workers"] for lines in run.metrics for it in lines if start < it["at"] < end and "farm_workers" in it]
     print(f"  among all the users, {rate(run.series(CPU), start, end):.1f} cores were busy,"
@@ -145,8 +101,10 @@ def figures(args):
     run = Run(args.run)
     servers = collections.Counter(it["kind"] for it in run.machines.values() if it["part"] != "worker")
     print("servers:", dict(servers))
-    speeds = clean(run)
-    rollout(run, speeds["farm"])
+    clean(run)
     flood(run)
-    for phase in ["clean", "rollout", "flood"]:
-        load(run, phase, run.marks[phase], run.marks[f"{phase}-over"])
+    for phase, start in run.marks.items():
+        if f"{phase}-over" in run.marks:
+            load(run, phase, start, run.marks[f"{phase}-over"])
+    for trials in run.users.glob("trials.jsonl"):
+        print(f"for the trials: cargo xtask search-cost waits {trials} --label shared")

@@ -15,8 +15,9 @@ class Kit:
     def __init__(self, folder):
         self.folder, self.tls, self.bugs = folder, folder / "tls", folder / "bugs"
         self.program, self.audit = folder / "reprise", folder / "farm-audit"
-        self.clean, self.flood = folder / "clean", folder / "flood"
-        self.secret, self.undisturbed = folder / "secret", folder / "undisturbed.json"
+        self.xtask, self.trials, self.secret = folder / "xtask", folder / "trials", folder / "secret"
+        self.clean, self.flood, self.executables = folder / "clean", folder / "flood", folder / "executables"
+        self.failing = [self.flood, self.executables]
         self.authority = self.tls / "authority.crt"
 
     def reprise(self, *words, **options):
@@ -27,6 +28,9 @@ class Kit:
             sys.exit(f"`reprise {words[0]}` failed: {done.stdout}")
         return json.loads(done.stdout.splitlines()[-1])
 
+    def undisturbed(self, build):
+        return self.folder / f"undisturbed-{build.name}.json"
+
     def database(self, address):
         return f"postgres://farm:{self.secret.read_text()}@{address}/postgres"
 
@@ -36,12 +40,15 @@ def pack(args):
     kit = args.kit
     for folder in [kit.tls, kit.bugs]:
         folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run("cargo build --quiet --release".split(), cwd=ROOT, check=True)
-    for program in [kit.program, kit.audit]:
+    for packages in ["", "--package xtask"]:
+        subprocess.run(f"cargo build --quiet --release {packages}".split(), cwd=ROOT, check=True)
+    for program in [kit.program, kit.audit, kit.xtask]:
         subprocess.run(["objcopy", "--strip-debug", ROOT / "target/release" / program.name, program], check=True)
-    builds = {kit.clean: [], kit.flood: args.bugs} | {kit.bugs / bug: [bug] for bug in args.bugs}
-    for path, bugs in builds.items():
-        built = kit.reprise("build", *(f"--patch=zoo/{bug}.patch" for bug in bugs), cwd=ROOT)
+    shutil.copytree(args.trials, kit.trials, dirs_exist_ok=True)
+    patches = {kit.bugs / bug: [f"--patch=zoo/{bug}.patch"] for bug in args.bugs}
+    builds = {kit.clean: ["--optimised"], kit.flood: sum(patches.values(), []), kit.executables: ["--system", args.system]}
+    for path, options in (builds | patches).items():
+        built = kit.reprise("build", *options, cwd=ROOT)
         path.unlink(missing_ok=True)
         shutil.copy(ROOT / built["path"], path)
         print(built["build_id"][:12], path.name)

@@ -1,6 +1,5 @@
 """What the database's machines, the coordinators and the workers do. Each goes on until killed."""
 
-import json
 import shutil
 import socket
 import subprocess
@@ -60,25 +59,20 @@ def coordinator(args):
 
 
 def worker(args):
-    """Hunt alone, then work for the coordinators, and then through the tap once that has opened"""
+    """Work for the coordinators, and then through the tap once that has opened"""
     diary.begin(args.out, "worker", 20)
     kit, log = args.kit, open(args.out / "worker.log", "a")
-    seeds = f"{args.first_seed}..{args.first_seed + 100_000}"
-    hunt = kit.reprise("hunt", "--build", kit.clean, "--seeds", seeds, "--seconds", args.alone, "--no-shrink",
-                       cwd=args.data, stderr=subprocess.DEVNULL)
-    del hunt["coverage"], hunt["stats"]
-    (args.out / "alone.json").write_text(json.dumps({"name": args.name, **hunt}))
 
     def work(name, farm):
         command = [kit.program, "farm", "work", "--name", name, "--machine", args.machine, "--token-file", kit.secret,
-                   "--farm-ca", kit.authority, "--farm", urls(farm)]
+                   "--farm-ca", kit.authority, "--farm", urls(farm), f"--jobs={args.jobs}"]
         # All the builds of the whole farm would swamp the tap's one link.
         command += ["--builds-from", urls(args.coordinators)] if farm != args.coordinators else []
         return subprocess.Popen(command, cwd=args.data, stdout=log, stderr=log)
 
     direct = work(args.name, args.coordinators)
     while not is_open(taps(args)[-1]):
-        time.sleep(5)
+        time.sleep(2)
         # Its token is refused until the users' machine has made that known.
         direct = work(args.name, args.coordinators) if direct.poll() == 2 else direct
     direct.terminate()

@@ -46,6 +46,9 @@ impl Profile {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Rules {
+    /// It changes no run. Each profile has its own corpus, so a new name starts an empty one.
+    #[serde(default, rename = "name")]
+    _name: String,
     pub duration: Span,
     pub calm: Span,
     pub only_faults: Option<Vec<FaultKind>>,

@@ -7,6 +7,7 @@ pub type Check = fn(&History, &mut Verdict);
 
 pub const ALL: &[(&str, Check)] = &[
     ("nothing-lost", |it, verdict| each(it, verdict, nothing_lost)),
+    ("short-runs-kept", |it, verdict| each(it, verdict, short_runs_kept)),
     ("never-reissued", |it, verdict| each(it, verdict, never_reissued)),
     ("one-result", |it, verdict| each(it, verdict, one_result)),
     ("nothing-invented", |it, verdict| each(it, verdict, nothing_invented)),
@@ -65,6 +66,16 @@ fn nothing_lost(campaign: &Campaign, verdict: &mut Verdict) {
     }
 }
 
+/// No seed can give a short run's failure again, so one that left a living worker is listed once.
+fn short_runs_kept(campaign: &Campaign, verdict: &mut Verdict) {
+    let mut times_listed = HashMap::<u64, u64>::new();
+    campaign.failing.iter().flatten().for_each(|&id| *times_listed.entry(id).or_default() += 1);
+    for id in campaign.short_runs_owed() {
+        let times = times_listed.get(&id).copied().unwrap_or(0);
+        require!(verdict, times == 1, "short run {id} is listed {times} times");
+    }
+}
+
 /// A farm that forgot a result would run the seed again, and the end would look right.
 fn never_reissued(campaign: &Campaign, verdict: &mut Verdict) {
     let mut recorded = HashMap::new();
@@ -98,9 +109,10 @@ fn one_result(campaign: &Campaign, verdict: &mut Verdict) {
         return require!(verdict, false, "the farm gave no final results");
     };
     let results = ranges.iter().map(|it| it.end - it.start).sum();
+    let distinct = listed.iter().collect::<BTreeSet<_>>().len();
     for (what, counts) in [
         ("checked", [status.checked, results, checked.len() as u64]),
-        ("failed", [status.failed, listed.len() as u64, failing.len() as u64]),
+        ("failed", [status.failed, listed.len() as u64, distinct as u64]),
     ] {
         require!(verdict, counts == [counts[0]; 3], "{what} (said, listed, distinct): {counts:?}");
     }

@@ -21,12 +21,17 @@ fn forge(promise: &str, history: &mut History) -> Option<()> {
     let campaign = campaigns.values_mut().find(|it| match promise {
         "cancelled" => it.cancelled.is_some() && it.last().checked > 0,
         "same-as-local" => is_compared(it),
+        "short-runs-kept" => it.short_runs_owed().next().is_some(),
         _ => failure(it).is_some(),
     })?;
     let seed = failure(campaign).unwrap_or_default();
     match promise {
         "nothing-lost" | "nothing-invented" | "same-as-local" => {
             campaign.failing.as_mut()?.retain(|&it| it != seed);
+        }
+        "short-runs-kept" => {
+            let id = campaign.short_runs_owed().next()?;
+            campaign.failing.as_mut()?.retain(|&it| it != id);
         }
         "never-reissued" => {
             let (_, grant) = campaign.grants.last_mut()?;

@@ -28,6 +28,12 @@ pub struct Campaign {
     pub announcements: Vec<(f64, Grant)>,
     /// Each sending of each piece.
     pub reports: Vec<Report>,
+    /// Each failing short run that was sent, and when its worker was first answered from then on.
+    /// A worker that died first was never answered.
+    pub short_runs: BTreeMap<u64, Option<f64>>,
+    /// When its cancellation, or else its list of failures, was asked for. A failure that arrives
+    /// after that need not be on the list.
+    pub closed: f64,
     /// What the farm said once the campaign was finished.
     pub failing: Option<Vec<u64>>,
     pub checked: Option<Vec<Range<u64>>>,
@@ -56,8 +62,16 @@ impl Campaign {
         self.checked.iter().flatten().cloned().flatten().collect()
     }
 
+    /// The listed failures, apart from the short runs that some worker sent.
     pub fn failing(&self) -> BTreeSet<u64> {
-        self.failing.iter().flatten().copied().collect()
+        let listed = self.failing.iter().flatten().copied();
+        listed.filter(|id| !self.short_runs.contains_key(id)).collect()
+    }
+
+    /// The failing short runs that must be on the list.
+    pub fn short_runs_owed(&self) -> impl Iterator<Item = u64> {
+        let is_owed = |answered: Option<f64>| answered.is_some_and(|at| at < self.closed);
+        self.short_runs.iter().filter(move |it| is_owed(*it.1)).map(|it| *it.0)
     }
 
     fn was_finished(&self, at: f64) -> bool {
@@ -85,6 +99,8 @@ struct Reader {
     /// Each failure that was ever sent, as its campaign, seed and lease.
     failures: BTreeSet<(String, u64, u64)>,
     acknowledged: HashSet<(u64, u64)>,
+    /// For each worker's key, the short runs that it has sent since it was last answered.
+    unanswered: HashMap<u64, Vec<(String, u64)>>,
     /// When a campaign's cancellation was first asked for.
     cancelling: HashMap<String, f64>,
 }
@@ -121,6 +137,7 @@ impl Reader {
                     let orders = orders.as_ref().filter(|_| holding.contains(lease));
                     orders.is_some_and(|orders| !orders.withdrawn.contains(lease))
                 };
+                self.short_runs(key, &pieces, orders.is_some().then_some(answered));
                 for piece in pieces {
                     let open = orders.is_some().then(|| is_open(&piece.lease));
                     self.report(&worker, sent..answered, piece, open);
@@ -134,7 +151,9 @@ impl Reader {
                 return;
             }
             Call::Failing { campaign, seeds } => {
+                let cancelling = self.cancelling.get(&campaign).copied();
                 let campaign = self.campaign(&campaign);
+                campaign.closed = cancelling.unwrap_or(sent).min(sent);
                 return campaign.failing = campaign.was_finished(sent).then_some(seeds);
             }
             Call::Audit { campaign, checked, problems } => {
@@ -154,6 +173,22 @@ impl Reader {
             Call::Status(status) => status,
         };
         self.campaign(&status.campaign).statuses.push((sent..answered, status));
+    }
+
+    /// A worker sends a failure until it is answered, so any later answer covers it too.
+    fn short_runs(&mut self, key: u64, pieces: &[Piece], answered: Option<f64>) {
+        let mut sent = self.unanswered.remove(&key).unwrap_or_default();
+        for piece in pieces {
+            let Some(Grant { campaign, .. }) = self.grants.get(&piece.lease) else { continue };
+            sent.extend(piece.short_runs.iter().map(|&id| (campaign.clone(), id)));
+        }
+        for (campaign, id) in &sent {
+            let first = self.campaign(campaign).short_runs.entry(*id).or_default();
+            *first = first.or(answered);
+        }
+        if answered.is_none() {
+            self.unanswered.insert(key, sent);
+        }
     }
 
     fn grant(&mut self, key: u64, during: Range<f64>, grant: Grant) {

@@ -57,6 +57,9 @@ pub struct Piece {
     pub number: u64,
     pub seeds: Range<u64>,
     pub failing: Vec<u64>,
+    /// The IDs of the guided search's failing short runs, which have plans instead of seeds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub short_runs: Vec<u64>,
     pub cpu: f64,
 }
 
@@ -120,11 +123,16 @@ impl Call {
 fn exchange(asked: &Value, answer: Option<Value>) -> Call {
     let piece = |it: &Value| {
         let cpu = &it["batch"]["tally"]["totals"]["cpu"];
+        let plans = &it["batch"]["plans"];
+        let failures = each(&it["batch"]["failures"], |failure| seed(&failure[0]));
+        let (short_runs, failing) =
+            failures.into_iter().partition(|id| plans.get(id.to_string()).is_some());
         Piece {
             lease: number(&it["lease"]),
             number: number(&it["number"]),
             seeds: each(&it["batch"]["checked"], range).pop().unwrap_or_default(),
-            failing: each(&it["batch"]["failures"], |failure| seed(&failure[0])),
+            failing,
+            short_runs,
             cpu: number(&cpu["secs"]) as f64 + number(&cpu["nanos"]) as f64 / 1e9,
         }
     };

@@ -1,5 +1,5 @@
 //! A whole farm under load and faults: three database members, two coordinators behind the
-//! recording proxy, three workers and three users. `farm-audit judge` checks the record.
+//! recording proxy, three workers and four users. `farm-audit judge` checks the record.
 
 use super::database::*;
 use crate::support::*;
@@ -41,7 +41,8 @@ struct Farm<'a> {
 }
 
 impl<'a> Farm<'a> {
-    /// Two of the users repeat a hunt so many times. The third hunts until it cancels.
+    /// Two of the users repeat a hunt so many times. The third checks seeds until it cancels. If
+    /// there are repeats, a fourth does the same with the guided search as well.
     fn open(t: &'a Case, repeats: usize) -> Farm<'a> {
         let tokens = ["admin", "worker"].map(|role| {
             let words = format!("farm token create {role} --role={role} --database={URL}");
@@ -58,7 +59,8 @@ impl<'a> Farm<'a> {
         let build = format!("--build={}", testbed(t));
         let repeated = format!("shrinking {build} {SEEDS}\nplain {build} {SEEDS} --no-shrink\n");
         let endless = format!("cancelling {build} --seeds=0..1000000000 --no-shrink");
-        t.file("plan", repeated.repeat(repeats) + &endless);
+        let searching = format!("searching {build} --budget=1000000 --no-shrink\n");
+        t.file("plan", repeated.repeat(repeats) + &searching.repeat(repeats.min(1)) + &endless);
         let access = format!("REPRISE_FARM={} REPRISE_TOKEN={}", urls("users"), farm.tokens[0]);
         let users = "farm-audit users plan --results=results --state=users --until=enough";
         farm.processes.insert("users", t.start(format!("{access} {users}")));
@@ -133,6 +135,18 @@ impl<'a> Farm<'a> {
         });
     }
 
+    fn await_failing_short_run(&self) {
+        let is_answered = |text: &str| match serde_json::from_str::<Line>(text).map(|it| it.call) {
+            Ok(Call::Exchange { pieces, orders: Some(_), .. }) => {
+                pieces.iter().any(|it| !it.short_runs.is_empty())
+            }
+            _ => false,
+        };
+        wait_until("a short run to fail", RECOVERY, || {
+            fs::read_to_string("record").unwrap().lines().any(is_answered)
+        });
+    }
+
     /// Spoils the code in the memory of a worker's builds, as a bad chip might. Gives the seeds
     /// that this makes fail, and that never will again, from the worker's spool.
     fn crash_a_run(&self, name: &str) -> BTreeSet<u64> {
@@ -196,6 +210,7 @@ fn survives(faults: impl FnOnce(&mut Farm, [&Member; 3])) {
         let members = Member::start_all(t);
         let primary_first = settle(&members);
         let mut farm = Farm::open(t, 1000);
+        farm.await_failing_short_run();
         faults(&mut farm, primary_first);
         farm.await_progress(&WORKERS);
         settle(&members);
