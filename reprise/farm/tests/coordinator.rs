@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 on_both_databases!(
     a_hunt_carries_on_through_another_coordinator,
     each_request_needs_the_right_token,
+    a_failure_found_under_a_revoked_token_is_recorded_under_the_new_one,
     a_dump_of_the_database_does_not_open_the_dashboard,
     a_database_of_another_version_is_refused_with_advice_and_left_unchanged,
     a_malformed_request_gets_a_clear_error_and_changes_nothing,
@@ -136,6 +137,21 @@ fn each_request_needs_the_right_token(database: TestDatabase) {
 
     client(&admin).revoke_token(1).unwrap();
     until(|| matches!(client(&user).status(id), Err(Error::Refused { status: 401, .. })));
+}
+
+fn a_failure_found_under_a_revoked_token_is_recorded_under_the_new_one(database: TestDatabase) {
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [old, new, admin] = [("old", Role::Worker), ("new", Role::Worker), ("ann", Role::Admin)]
+        .map(|(name, role)| Client::new(coordinator.url(), &token(&database, name, role), None))
+        .map(Result::unwrap);
+    let id = submit(&admin, "0..1");
+    let mut worker = fake_worker("worker");
+    worker.apply(old.exchange(&worker.exchange()).unwrap());
+    worker.work(1);
+
+    admin.revoke_token(1).unwrap();
+    new.exchange(&worker.exchange()).unwrap();
+    assert_eq!(admin.status(id).unwrap().seeds_failed, 1);
 }
 
 fn a_malformed_request_gets_a_clear_error_and_changes_nothing(database: TestDatabase) {

@@ -49,7 +49,7 @@ fn bearer(parts: &Parts) -> Result<&str, ApiError> {
 
 macro_rules! role_extractors {
     ($($name:ident: $roles:expr;)*) => {$(
-        pub(crate) struct $name(pub TokenInfo);
+        pub(crate) struct $name(#[allow(dead_code, reason = "a route may need only the role")] pub TokenInfo);
 
         impl FromRequestParts<Arc<App>> for $name {
             type Rejection = ApiError;

@@ -28,7 +28,6 @@ const EXCHANGES_MAX: usize = 1024;
 pub(crate) struct Batcher(Sender<Waiting>);
 
 struct Waiting {
-    token: u32,
     message: Message,
     answer: oneshot::Sender<Result<Served, ApiError>>,
 }
@@ -45,9 +44,9 @@ impl Batcher {
     }
 
     /// The answer comes only once the transaction has committed.
-    pub async fn exchange(&self, token: u32, message: Message) -> Result<Served, ApiError> {
+    pub async fn exchange(&self, message: Message) -> Result<Served, ApiError> {
         let (answer, answered) = oneshot::channel();
-        self.0.send(Waiting { token, message, answer }).expect("the thread lives");
+        self.0.send(Waiting { message, answer }).expect("the thread lives");
         in_time(async { answered.await.expect("everyone is answered") }).await
     }
 }
@@ -78,7 +77,7 @@ fn read(waiting: Waiting) -> Option<(Waiting, Exchange)> {
 
 /// Gives the pause that the workers were asked to make.
 fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
-    let exchanges: Vec<_> = all.iter().map(|(it, exchange)| (it.token, exchange)).collect();
+    let exchanges: Vec<_> = all.iter().map(|(_, exchange)| exchange).collect();
     let reply = catch_unwind(AssertUnwindSafe(|| db.exchange(&exchanges)));
     let broken = |_| Err(Error::Inconsistent("an exchange broke a rule".into()));
     let answers: Vec<_> = match reply.unwrap_or_else(broken) {

@@ -14,13 +14,13 @@ fn with_one_result_in_hand(db: &Database) -> FakeWorker {
     db.store_build("ann", &id, Cursor::new(packed)).unwrap();
     db.submit("ann", &fake::submission("old", "0..1")).unwrap();
     let mut worker = FakeWorker::new("worker", sevenths);
-    worker.apply(db.exchange(&[(1, &worker.exchange())]).unwrap().remove(0));
+    worker.apply(db.exchange(&[&worker.exchange()]).unwrap().remove(0));
     worker.work(1);
     worker
 }
 
 fn is_acknowledged(db: &Database, worker: &FakeWorker) -> bool {
-    match db.exchange(&[(1, &worker.exchange())]) {
+    match db.exchange(&[&worker.exchange()]) {
         Err(Error::Unavailable(_)) => false,
         reply => reply.map(|_| true).unwrap(),
     }
@@ -126,7 +126,7 @@ fn a_report_that_cannot_all_be_written_leaves_no_trace(database: TestDatabase) {
     let db = Database::open(&database.location()).unwrap();
     let worker = with_one_result_in_hand(&db);
     database.execute("ALTER TABLE tallies RENAME TO away");
-    assert!(db.exchange(&[(1, &worker.exchange())]).is_err());
+    assert!(db.exchange(&[&worker.exchange()]).is_err());
     assert_eq!(failures(&db), 0);
 
     database.execute("ALTER TABLE away RENAME TO tallies");

@@ -64,7 +64,7 @@ impl Farm {
     pub fn hear(&self, worker: &FakeWorker) -> ExchangeReply {
         let exchange = worker.exchange();
         exchange.check().unwrap();
-        self.db.exchange(&[(1, &exchange)]).unwrap().remove(0)
+        self.db.exchange(&[&exchange]).unwrap().remove(0)
     }
 
     pub fn talk(&self, worker: &mut FakeWorker) {
@@ -73,7 +73,7 @@ impl Farm {
 
     pub fn talk_to_all(&self, workers: &mut [FakeWorker]) {
         let exchanges: Vec<_> = workers.iter().map(FakeWorker::exchange).collect();
-        let exchanges: Vec<_> = exchanges.iter().map(|exchange| (1, exchange)).collect();
+        let exchanges: Vec<_> = exchanges.iter().collect();
         let reply = self.db.exchange(&exchanges).unwrap();
         workers.iter_mut().zip(reply).for_each(|(worker, reply)| worker.apply(reply));
     }

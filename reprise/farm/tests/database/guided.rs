@@ -48,8 +48,8 @@ fn finder(farm: &Farm, name: &str) -> FakeWorker {
 fn tell_twice(farm: &Farm, worker: &FakeWorker) {
     let exchange = Exchange { want: 0, ..worker.exchange() };
     exchange.check().unwrap();
-    farm.db.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
-    farm.db.exchange(&[(1, &exchange)]).unwrap();
+    farm.db.exchange(&[&exchange, &exchange]).unwrap();
+    farm.db.exchange(&[&exchange]).unwrap();
 }
 
 fn assert_recorded_once(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) {

@@ -30,8 +30,8 @@ fn with_an_untold_failure(database: TestDatabase) -> (Farm, FarmId, FakeWorker) 
 /// The report is made twice, by a worker that wants nothing more.
 fn tell(farm: &Farm, worker: &FakeWorker) {
     let exchange = reprise_farm::api::Exchange { want: 0, leaving: true, ..worker.exchange() };
-    farm.db.exchange(&[(1, &exchange), (1, &exchange)]).unwrap();
-    farm.db.exchange(&[(1, &exchange)]).unwrap();
+    farm.db.exchange(&[&exchange, &exchange]).unwrap();
+    farm.db.exchange(&[&exchange]).unwrap();
 }
 
 fn sole_failure(farm: &mut Farm, id: FarmId, workers: &mut [FakeWorker]) -> FailureKind {

@@ -85,8 +85,6 @@ fn a_worker_cannot_report_on_a_lease_of_another(database: TestDatabase) {
     thief.work(1);
     farm.talk(&mut thief);
     holder.work(1);
-    // Even the right key is no use with another token.
-    farm.db.exchange(&[(2, &holder.exchange())]).unwrap();
     assert_eq!(farm.status(id).seeds_checked, 0);
 
     farm.talk(&mut holder);

@@ -82,7 +82,7 @@ fn workers_keep_to_the_build_that_they_run_and_leases_stay_long_in_a_busy_farm(
         let exchanges: Vec<_> = (workers.iter().zip(&at_hand))
             .map(|(worker, builds)| Exchange { builds: builds.clone(), ..worker.exchange() })
             .collect();
-        let exchanges: Vec<_> = exchanges.iter().map(|exchange| (1, exchange)).collect();
+        let exchanges: Vec<_> = exchanges.iter().collect();
         let reply = farm.db.exchange(&exchanges).unwrap();
         (changes, seeds) = (0, 0);
         for ((worker, builds), reply) in workers.iter_mut().zip(&mut at_hand).zip(reply) {

@@ -59,10 +59,10 @@ fn no_such_request(status: StatusCode) -> ApiError {
 
 async fn exchange(
     State(app): Shared,
-    Worker(token): Worker,
+    Worker(_): Worker,
     message: Message,
 ) -> Answer<ExchangeReply> {
-    let (mut reply, offered) = app.batcher.exchange(token.id, message).await?;
+    let (mut reply, offered) = app.batcher.exchange(message).await?;
     reply.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
     offered.into_iter().for_each(|part| app.corpora.take(part));
     Ok(Json(reply))

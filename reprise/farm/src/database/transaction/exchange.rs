@@ -13,13 +13,13 @@ const OVERDUE: i64 = 15_000;
 const RENEWALS: i64 = 5;
 
 impl Database {
-    /// Records what workers report, and returns the reply to each. Each exchange comes with the
-    /// number of its token, and must have passed [`Exchange::check`].
-    pub fn exchange(&self, exchanges: &[(u32, &Exchange)]) -> Result<Vec<ExchangeReply>, Error> {
-        let identity =
-            |(token, it): &(u32, &Exchange)| digest(format!("{token} {}", it.key.0).as_bytes());
-        let ids: Vec<_> = exchanges.iter().map(identity).collect();
-        let callers = || ids.iter().copied().zip(exchanges.iter().map(|&(_, exchange)| exchange));
+    /// Records what workers report, and returns the reply to each. Each exchange must have
+    /// passed [`Exchange::check`].
+    pub fn exchange(&self, exchanges: &[&Exchange]) -> Result<Vec<ExchangeReply>, Error> {
+        // The secret key alone names a worker. Its spooled failures must still count when it
+        // restarts with a new token.
+        let ids: Vec<_> = exchanges.iter().map(|it| digest(it.key.0.as_bytes())).collect();
+        let callers = || ids.iter().copied().zip(exchanges.iter().copied());
         let ask = |sql: &mut Sql| Callers::ask(sql, &ids);
         let (answers, task_specs) = self.transaction_with_queries(ask, |tx, known| {
             tx.load_workers(known)?;
@@ -28,13 +28,13 @@ impl Database {
             // All results come first, since they may end a campaign or make new work.
             let workers: Vec<_> =
                 callers().map(|(id, exchange)| tx.record_exchange(id, exchange)).collect();
-            let updates = workers.iter().zip(exchanges).flat_map(|(worker, (_, exchange))| {
+            let updates = workers.iter().zip(exchanges).flat_map(|(worker, exchange)| {
                 exchange.updates.iter().map(move |update| (worker, update))
             });
             tx.take_late_failures(updates.clone(), &were_open)?;
             tx.take_guided_failures(updates, holders)?;
             let mut answers = Vec::new();
-            for (worker, (_, exchange)) in workers.iter().zip(exchanges) {
+            for (worker, exchange) in workers.iter().zip(exchanges) {
                 answers.push((tx.renew(worker, exchange), tx.supply(worker, exchange)));
             }
             let task_specs = tx.query_task_specs(answers.iter().flat_map(|(_, leases)| leases));
