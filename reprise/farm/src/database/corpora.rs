@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// How many corpora a coordinator holds, at about 15 MB each, and how many the database does.
-const IN_MEMORY_MAX: usize = 8;
-const IN_DATABASE_MAX: u64 = 64;
+/// How many corpora the database holds, and so a coordinator at most, at up to about 15 MB each.
+const CORPORA_MAX: usize = 64;
+/// A coordinator drops its copy once that is saved and has not been used for this long.
+const IDLE_MAX: Duration = Duration::from_secs(120);
 const MERGE_EVERY: Duration = Duration::from_secs(20);
 /// Once a campaign has been sent its corpus this many times over, its leases carry fewer plans.
 const ROUNDS_AT_FULL_RATE: usize = 8;
@@ -93,6 +94,7 @@ impl Corpora {
 
     /// Loads, sorts and saves what needs it. Call it a few times a second.
     pub fn step(&self) -> Result<(), Error> {
+        self.copies().retain(|_, copy| copy.is_unsaved || copy.used.elapsed() < IDLE_MAX);
         let names: Vec<_> = self.copies().keys().cloned().collect();
         names.iter().try_for_each(|name| self.process(name))
     }
@@ -152,7 +154,7 @@ impl Corpora {
             sql.change(
                 "DELETE FROM corpora
                  WHERE name NOT IN (SELECT name FROM corpora ORDER BY saved DESC LIMIT $1)",
-                values![IN_DATABASE_MAX],
+                values![CORPORA_MAX],
             );
             Ok(())
         })
@@ -165,7 +167,7 @@ impl Corpora {
     /// Acts on a copy, which is made if need be, in place of the least recently used.
     fn with<T>(&self, name: &str, act: impl FnOnce(&mut Copy) -> T) -> T {
         let mut copies = self.copies();
-        if copies.len() >= IN_MEMORY_MAX && !copies.contains_key(name) {
+        if copies.len() >= CORPORA_MAX && !copies.contains_key(name) {
             let oldest = copies.iter().min_by_key(|(_, copy)| copy.used).map(|it| it.0.clone());
             copies.remove(&oldest.expect("there are some"));
         }

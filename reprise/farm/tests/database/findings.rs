@@ -196,9 +196,9 @@ fn a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes(
 
 fn a_build_cannot_invent_failure_types_without_end(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let id = farm.submit_with("ann", "0..300", |it| it.goal.shrink = false);
+    let id = farm.submit_with("ann", "0..400", |it| it.goal.shrink = false);
     let status = farm.finish(id, &mut fake_workers(8, |seed| Some(format!("<b>\0{seed}"))));
-    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (300, 101, 101));
+    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (400, 251, 251));
 }
 
 fn the_canary_tells_whether_failures_get_through(database: TestDatabase) {

@@ -14,7 +14,9 @@ on_both_databases!(
     a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan,
     a_failure_that_two_workers_find_and_repeat_is_recorded_once,
     a_failure_that_is_told_late_reopens_a_finished_campaign,
+    a_failure_that_is_told_after_its_campaign_was_cancelled_is_kept,
     a_failure_counts_only_from_the_worker_that_had_the_lease,
+    forty_corpora_that_are_in_use_at_once_are_all_saved,
     a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans,
 );
 
@@ -96,6 +98,16 @@ fn a_failure_that_is_told_late_reopens_a_finished_campaign(database: TestDatabas
     assert_recorded_once(&mut farm, id, &mut others);
 }
 
+fn a_failure_that_is_told_after_its_campaign_was_cancelled_is_kept(database: TestDatabase) {
+    let (mut farm, id) = mixed(database, false);
+    let sleeper = finder(&farm, "sleeper");
+    farm.db.cancel(&user("ann"), id).unwrap();
+    assert_eq!(farm.finish(id, &mut []).seeds_failed, 0);
+    tell_twice(&farm, &sleeper);
+    assert_eq!(farm.finish(id, &mut []).findings, 1);
+    assert_eq!(farm.failing(id), [the_failure().0]);
+}
+
 fn a_failure_counts_only_from_the_worker_that_had_the_lease(database: TestDatabase) {
     let (mut farm, id) = mixed(database, false);
     let mut forger = FakeWorker::new("finder", never);
@@ -106,15 +118,34 @@ fn a_failure_counts_only_from_the_worker_that_had_the_lease(database: TestDataba
     assert_eq!(farm.finish(id, &mut fake_workers(2, never)).seeds_failed, 0);
 }
 
+fn entry(number: u64) -> Entry {
+    let entry = json!({
+        "plan": fake::plan(Seed(number)), "features": [number / 2], "events": 100,
+        "build": fake::build("old").0, "trace_hash": "00", "fingerprint": "",
+        "change": "not_compared", "confirmed": true,
+    });
+    serde_json::from_str(&entry.to_string()).unwrap()
+}
+
+fn forty_corpora_that_are_in_use_at_once_are_all_saved(database: TestDatabase) {
+    let (farm, _) = mixed(database, false);
+    let mut assignment = farm.hear(&fake_workers(1, never)[0]).assignments.remove(0);
+    let (corpora, names) =
+        (Corpora::new(farm.db.clone()), (0..40).map(|it| format!("system-{it}")));
+    for name in names.clone() {
+        assignment.corpus = Some(CorpusPart::new(name));
+        corpora.supply(&mut assignment);
+    }
+    for name in names.clone() {
+        corpora.take(CorpusPart { entries: vec![entry(1)], ..CorpusPart::new(name) });
+    }
+    corpora.step().unwrap();
+
+    let other = Corpora::new(farm.db.clone());
+    assert!(names.into_iter().all(|name| other.download(&name).unwrap().entries.len() == 1));
+}
+
 fn a_corpus_reaches_another_coordinator_and_each_lease_gets_other_plans(database: TestDatabase) {
-    let entry = |number: u64| -> Entry {
-        let entry = json!({
-            "plan": fake::plan(Seed(number)), "features": [number / 2], "events": 100,
-            "build": fake::build("old").0, "trace_hash": "00", "fingerprint": "",
-            "change": "not_compared", "confirmed": true,
-        });
-        serde_json::from_str(&entry.to_string()).unwrap()
-    };
     let (farm, _) = mixed(database, false);
     let part =
         CorpusPart { entries: (0..40).map(entry).collect(), ..CorpusPart::new("pretend".into()) };

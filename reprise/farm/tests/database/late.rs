@@ -14,6 +14,7 @@ on_both_databases!(
     it_leaves_the_statistics_of_an_undisturbed_campaign,
     it_counts_once_when_two_workers_tell_it_late,
     it_is_kept_by_a_campaign_that_ends_before_its_seed_is_run_again,
+    it_is_kept_by_a_campaign_that_was_cancelled_while_it_had_the_lease,
 );
 
 /// A campaign of five seeds, and a worker that saw seed 0 fail but lost its lease before telling.
@@ -116,4 +117,17 @@ fn it_is_kept_by_a_campaign_that_ends_before_its_seed_is_run_again(database: Tes
     farm.db.cancel(&user("ann"), id).unwrap();
     let status = farm.finish(id, &mut []);
     assert_eq!((status.seeds_checked, status.findings, farm.failing(id)), (1, 1, vec![0]));
+}
+
+fn it_is_kept_by_a_campaign_that_was_cancelled_while_it_had_the_lease(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit("ann", "0..5");
+    let mut worker = FakeWorker::new("finder", sevenths);
+    farm.talk(&mut worker);
+    worker.work(1);
+    farm.db.cancel(&user("ann"), id).unwrap();
+    tell(&farm, &worker);
+    let status = farm.finish(id, &mut []);
+    assert_eq!((status.ending, status.seeds_checked), (Some(Ending::Cancelled), 1));
+    assert_eq!(farm.failing(id), [0]);
 }

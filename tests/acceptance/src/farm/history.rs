@@ -31,9 +31,8 @@ pub struct Campaign {
     /// Each failing short run that was sent, and when its worker was first answered from then on.
     /// A worker that died first was never answered.
     pub short_runs: BTreeMap<u64, Option<f64>>,
-    /// When its cancellation, or else its list of failures, was asked for. A failure that arrives
-    /// after that need not be on the list.
-    pub closed: f64,
+    /// When its list of failures was last asked for. A failure that arrives later need not be on it.
+    pub listed_at: f64,
     /// What the farm said once the campaign was finished.
     pub failing: Option<Vec<u64>>,
     pub checked: Option<Vec<Range<u64>>>,
@@ -70,7 +69,7 @@ impl Campaign {
 
     /// The failing short runs that must be on the list.
     pub fn short_runs_owed(&self) -> impl Iterator<Item = u64> {
-        let is_owed = |answered: Option<f64>| answered.is_some_and(|at| at < self.closed);
+        let is_owed = |answered: Option<f64>| answered.is_some_and(|at| at < self.listed_at);
         self.short_runs.iter().filter(move |it| is_owed(*it.1)).map(|it| *it.0)
     }
 
@@ -110,7 +109,7 @@ impl Reader {
         self.history.campaigns.entry(name.into()).or_default()
     }
 
-    /// Notes what may have closed a lease before its time, whenever that was answered.
+    /// Notes what may have listed_at a lease before its time, whenever that was answered.
     fn look_ahead(&mut self, line: &Line) {
         match &line.call {
             Call::Cancel { campaign, .. } => {
@@ -151,9 +150,8 @@ impl Reader {
                 return;
             }
             Call::Failing { campaign, seeds } => {
-                let cancelling = self.cancelling.get(&campaign).copied();
                 let campaign = self.campaign(&campaign);
-                campaign.closed = cancelling.unwrap_or(sent).min(sent);
+                campaign.listed_at = sent;
                 return campaign.failing = campaign.was_finished(sent).then_some(seeds);
             }
             Call::Audit { campaign, checked, problems } => {

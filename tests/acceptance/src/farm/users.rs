@@ -71,9 +71,7 @@ impl<'a> User<'a> {
             }
             follower.join().expect("a follower does not panic")
         });
-        // These two put the final results on the proxy's record.
-        let failing = self.insist(&format!("seeds {name}"))?;
-        self.insist(&format!("farm audit {name}"))?;
+        let failing = self.record_final_results(&name)?;
         let summary = summary.or_else(|error| {
             // With nothing found, a hunt that was cancelled has no verdict.
             ensure!(self.args.until.exists(), error);
@@ -81,6 +79,21 @@ impl<'a> User<'a> {
         })?;
         let file = self.args.results.join(format!("{name}.json"));
         Ok(fs::write(file, format!("{summary}\n{failing}\n"))?)
+    }
+
+    /// Puts the failing seeds and the farm's audit on the proxy's record. A late failure can arrive
+    /// between the two calls, so they describe one state only if the list has not grown afterwards.
+    fn record_final_results(&self, name: &str) -> Result<Value> {
+        let mut before = self.insist(&format!("seeds {name}"))?;
+        loop {
+            self.insist(&format!("farm audit {name}"))?;
+            let after = self.insist(&format!("seeds {name}"))?;
+            let count = |it: &Value| it["failing"].as_array().map(Vec::len);
+            if count(&after) <= count(&before) {
+                return Ok(after);
+            }
+            before = after;
+        }
     }
 
     /// A command gives up after 30 seconds on a farm that has never answered it.

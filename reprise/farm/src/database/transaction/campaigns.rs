@@ -128,11 +128,12 @@ impl Transaction<'_> {
         RecheckTask::new(finding, goal.profile, seeds, guided_plan)
     }
 
-    /// Stops a campaign at once. Its results so far are kept, and grouped one last time.
+    /// Stops a campaign at once. Its results so far are kept, and grouped one last time. Its
+    /// leases expire, so that failures which workers have yet to report are kept too.
     pub(super) fn abandon(&mut self, id: FarmId, ending: Ending) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE campaign = $1";
         for lease in self.load_leases(query, values![id])? {
-            self.close(lease);
+            self.expire_lease(lease);
         }
         let jobs = self.jobs.values().filter(|job| job.campaign == id);
         for kind in jobs.map(|job| job.kind.clone()).collect::<Vec<_>>() {

@@ -48,7 +48,8 @@ impl Transaction<'_> {
     }
 
     fn record_guided(&mut self, campaign: FarmId, updates: &[&LeaseUpdate]) -> Result<(), Error> {
-        if !self.takes_failures(campaign)? || self.campaigns[&campaign].goal.mode == Mode::Blind {
+        self.load_campaign(campaign)?;
+        if self.campaigns[&campaign].goal.mode == Mode::Blind {
             return Ok(());
         }
         let ids = updates.iter().flat_map(|update| update.batch.plans.keys());

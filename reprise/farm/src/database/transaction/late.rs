@@ -75,9 +75,7 @@ impl Transaction<'_> {
 
     fn take_late(&mut self, campaign: FarmId, late: &[Late<'_>]) -> Result<(), Error> {
         let Some(since) = late.iter().map(|it| it.failures_before).min() else { return Ok(()) };
-        if !self.takes_failures(campaign)? {
-            return Ok(());
-        }
+        self.load_campaign(campaign)?;
         self.save_failures();
         let seeds: Vec<_> = late.iter().map(|it| it.seed.0.cast_signed()).collect();
         let query =
@@ -128,12 +126,12 @@ impl Transaction<'_> {
         progress.reopen(self.now);
     }
 
-    /// Whether a campaign, which may have finished meanwhile, still wants to hear of failures.
-    pub(super) fn takes_failures(&mut self, campaign: FarmId) -> Result<bool, Error> {
+    /// A transaction starts with the unfinished campaigns, and a late failure may be of any.
+    pub(super) fn load_campaign(&mut self, campaign: FarmId) -> Result<(), Error> {
         let Json(progress) =
             self.sql.one("SELECT state FROM progress WHERE campaign = $1", values![campaign])?;
         self.campaigns.load([(campaign, progress)]);
-        Ok(!self.campaigns[&campaign].is_abandoned())
+        Ok(())
     }
 
     /// Counts as checked the seeds that failed late, and that no one will now run again.

@@ -13,8 +13,11 @@ const SPOT_CHECK_EVERY: u64 = 200;
 /// How many of a campaign's may be under way at once, and one more for so many of the farm's cores.
 const COMPARISONS_MAX: u64 = 8;
 const CORES_A_COMPARISON: u64 = 16;
-/// Beyond this many failure types, a campaign's failures share one for each kind.
-const FAILURE_TYPES_MAX: usize = 100;
+/// Every transaction reads a campaign's failure types, and a build can make up any number. Beyond
+/// the first limit, new symptoms share one type for each property, so that a noisy assertion cannot
+/// bury a violation. Beyond the second, they share one for each kind.
+const SYMPTOMS_MAX: usize = 250;
+const FAILURE_TYPES_MAX: usize = 300;
 
 fn failure_type_digest(failure_type: &FailureType) -> i64 {
     digest(&serde_json::to_vec(failure_type).expect("a failure type is plain data"))
@@ -170,9 +173,11 @@ impl Transaction<'_> {
             return number;
         }
         let mut example = example.clone();
-        if failure_types.len() >= FAILURE_TYPES_MAX {
-            example.failure.property = "various".into();
+        if failure_types.len() >= SYMPTOMS_MAX {
             example.failure.symptom = "too many ways of failing to tell apart".into();
+        }
+        if failure_types.len() >= FAILURE_TYPES_MAX && find(failure_types, &example).is_none() {
+            example.failure.property = "various".into();
         }
         find(failure_types, &example).unwrap_or_else(|| {
             let (number, failure_type) = (failure_types.len(), FailureType::of(&example.failure));
