@@ -230,9 +230,11 @@ impl Searcher {
                 let plan = self.with_whole_calm(runner, parse(&plan)?, batch)?;
                 return self.check_failure(runner, plan, *failure, batch);
             }
-            // Only a failure that other processes repeat is the system's fault.
+            // Only a failure that other processes repeat is the system's fault, and a system need
+            // not recover within a shortened calm.
             StepEnd::Vanished | StepEnd::Unsupported => {
-                return self.check(runner, parse(&plan)?, None, batch);
+                let calm_for = self.reference_plan(runner)?.calm_for;
+                return self.check(runner, Plan { calm_for, ..parse(&plan)? }, None, batch);
             }
         };
         batch.tally.add_guided_coverage(&run);

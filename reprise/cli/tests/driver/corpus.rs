@@ -1,8 +1,11 @@
 //! The corpus, from one hunt to the next.
 
-use crate::workdir::{Workdir, number};
+use crate::workdir::{Workdir, number, wait_until};
+use nix::sys::signal::{Signal::SIGKILL, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use std::path::PathBuf;
+use std::time::Duration;
 
 const SEARCH: &str = "hunt --guided --no-shrink --jobs 1 --corpus kept --seeds";
 
@@ -77,6 +80,31 @@ fn a_saved_plan_that_now_needs_more_of_the_calm_is_not_a_finding() {
     // Short runs are saved with a shortened calm, in which an edited system may not recover.
     edit_plans(&file, |plan| plan["calm_for"] = "1us".into());
     workdir.json(0, &format!("{SEARCH} 100..106 --build CLEAN"));
+}
+
+#[test]
+fn a_short_run_that_is_killed_from_outside_is_not_judged_by_its_shortened_calm() {
+    let (workdir, file) = with_a_corpus();
+    edit_plans(&file, |plan| plan["calm_for"] = "1us".into());
+    let hunt = workdir.start(&format!("{SEARCH} 100..112 --build CLEAN --json"));
+    let threads = format!("/proc/{}/task", hunt.0.as_ref().unwrap().id());
+    let builds = || {
+        let threads = std::fs::read_dir(&threads).unwrap().flatten();
+        let lists =
+            threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok());
+        lists
+            .collect::<String>()
+            .split_whitespace()
+            .map(|it| it.parse().unwrap())
+            .collect::<Vec<_>>()
+    };
+    wait_until(|| builds().len() > 1);
+    // Eight kills in a row could end the hunt with an error. Not every kill meets a short run.
+    for _ in 0..7 {
+        std::thread::sleep(Duration::from_millis(50));
+        builds().into_iter().for_each(|build| _ = kill(Pid::from_raw(build), SIGKILL));
+    }
+    hunt.finish().json(0);
 }
 
 #[test]
