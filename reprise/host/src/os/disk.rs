@@ -5,11 +5,12 @@ use crate::{Disk, DiskError, File};
 use rustix::fs::{Advice, fadvise};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-/// A directory that no other process can lock while this value lives.
+/// A directory that no other process can lock while this value lives. Only their owner can read
+/// the files and directories that it makes.
 pub struct Directory {
     path: PathBuf,
     /// The lock is on the directory itself, so there is no lock file to list or to go stale.
@@ -33,7 +34,8 @@ impl Directory {
 
     fn open_file(&self, name: &str, create: bool) -> Result<Arc<dyn File>, DiskError> {
         let mut options = fs::File::options();
-        let file = options.read(true).write(true).create_new(create).open(self.path.join(name));
+        options.read(true).write(true).create_new(create).mode(0o600);
+        let file = options.open(self.path.join(name));
         Ok(Arc::new(RealFile { file: file.map_err(disk_error)?, synced: Mutex::new(Ok(())) }))
     }
 }
@@ -41,7 +43,7 @@ impl Directory {
 fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
-    fs::create_dir_all(path)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     fs::File::open(parent)?.sync_all()
 }
 
