@@ -7,7 +7,7 @@ use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::protocol::{Protocol, TICK};
 use crate::storage::{self, Store};
-use crate::{BootId, CheckEvent, Config, Member, Message, Role};
+use crate::{BootId, CheckEvent, Config, Member, Message, Position, Role};
 use alloc::string::String;
 use reprise_host::{DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
 
@@ -59,6 +59,12 @@ impl Replica {
     /// Whether that is done, so that the process should end.
     pub fn has_stopped(&self) -> bool {
         self.gateway.has_stopped()
+    }
+
+    /// Where the durable log ends, if the node has been in a chain since it booted. Up to there, the
+    /// log holds every write that was acknowledged before the node last left a chain.
+    pub fn trusted_position(&self) -> Option<Position> {
+        self.protocol.trusted_position()
     }
 
     /// Any storage error ends the process. After a failed write or sync, what memory believes about

@@ -3,16 +3,17 @@
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::is_data_file;
+use super::directory::{STATE, is_data_file};
 use super::offline::recover;
+use super::{recorded_stop, sealed};
 use crate::engine::StorageError;
-use crate::{Config, Position, codec};
+use crate::{Config, Position};
+use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use alloc::{format, vec};
 use reprise_host::{Disk, DiskError, File};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 /// Written last, so a backup that has one is complete.
 const MANIFEST: &str = "manifest";
@@ -32,6 +33,14 @@ pub enum BackupError {
     /// Its data may be older than what was acknowledged, or only a part of it.
     #[error("the replica has not been in a chain since its disk was new or damaged")]
     Blank,
+    /// The end of the log was lost or damaged after a planned stop.
+    #[error("the log ends at {found:?}, but had reached {recorded:?} when the node stopped")]
+    Short {
+        /// Where the copy's log ends.
+        found: Position,
+        /// What the node recorded as it stopped.
+        recorded: Position,
+    },
     /// The data is damaged or another node's, or a disk failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -44,7 +53,7 @@ impl From<DiskError> for BackupError {
 }
 
 /// Copies a stopped replica's directory into an empty one, reads every key of the copy, and gives
-/// the position at which its log ends.
+/// the position at which its log ends. That must not be before the one recorded at a planned stop.
 pub fn back_up(
     data: &dyn Disk,
     backup: Arc<dyn Disk>,
@@ -56,35 +65,47 @@ pub fn back_up(
     }
     // Recovery may write, so the checksums are taken after it.
     let position = verify(backup.clone(), config)?;
+    if let Some(recorded) = recorded_stop(&*backup)?.filter(|&recorded| position < recorded) {
+        return Err(BackupError::Short { found: position, recorded });
+    }
     let mut manifest = Manifest::new();
     for name in backup.list()? {
         let sum = checksum(&*backup.open(&name)?, None)?;
         manifest.push((name.into(), sum));
     }
-    let mut bytes = Vec::new();
-    codec::encode(&manifest, &mut bytes);
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
     let file = backup.create(MANIFEST)?;
-    file.write(0, &bytes)?;
+    sealed::write(&*file, &manifest)?;
     file.sync()?;
     backup.sync()?;
     Ok(position)
 }
 
 /// Copies a backup into an empty data directory, and gives the position at which its log ends. If
-/// the backup is damaged or another node's, the directory is left empty.
+/// the backup is damaged or another node's, the directory is left empty. What an interrupted
+/// restore left there is replaced.
 pub fn restore(
     backup: &dyn Disk,
     data: Arc<dyn Disk>,
     config: &Config,
 ) -> Result<Position, BackupError> {
+    let is_leftover = |name: &String| name.starts_with(UNFINISHED) || is_data_file(name);
+    if is_half_restored(&*data)? && data.list()?.iter().all(is_leftover) {
+        remove_all(&*data)?;
+    }
     ensure_empty(&*data)?;
     let restored = copy_back(backup, &*data).and_then(|()| verify(data.clone(), config));
     if restored.is_err() {
-        data.list()?.iter().try_for_each(|name| data.remove(name))?;
+        remove_all(&*data)?;
     }
     data.sync()?;
     restored
+}
+
+/// Whether a restore into this directory was interrupted. A boot would take it for a blank disk.
+pub fn is_half_restored(data: &dyn Disk) -> Result<bool, DiskError> {
+    let names = data.list()?;
+    let has_state = names.iter().any(|name| name == STATE);
+    Ok(!has_state && names.iter().any(|name| name.starts_with(UNFINISHED)))
 }
 
 fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
@@ -92,11 +113,7 @@ fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
         Err(DiskError::NotFound) => Err(damaged(name, "is missing")),
         opened => Ok(opened?),
     };
-    let file = open(MANIFEST)?;
-    let mut bytes = vec![0; file.size()?.min(BUFFER_BYTES) as usize];
-    file.read(0, &mut bytes)?;
-    let body = bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-    let manifest: Option<Manifest> = body.and_then(|(body, _)| codec::decode(body));
+    let manifest: Option<Manifest> = sealed::read(&*open(MANIFEST)?)?;
     let manifest = manifest.ok_or_else(|| damaged(MANIFEST, "is unreadable"))?;
 
     let names = || manifest.iter().map(|(name, _)| String::from_utf8_lossy(name));
@@ -132,6 +149,10 @@ fn checksum(file: &dyn File, copy: Option<&dyn File>) -> Result<u64, DiskError> 
         copy.map_or(Ok(()), |copy| copy.write(offset, &buffer))?;
     }
     copy.map_or(Ok(()), File::sync).map(|()| hasher.digest())
+}
+
+fn remove_all(disk: &dyn Disk) -> Result<(), DiskError> {
+    disk.list()?.iter().try_for_each(|name| disk.remove(name))
 }
 
 fn ensure_empty(disk: &dyn Disk) -> Result<(), BackupError> {

@@ -12,11 +12,13 @@ use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File, Host, Instruments, sometimes};
 
 /// The engine's file.
-const STATE: &str = "state";
+pub(super) const STATE: &str = "state";
 /// An engine file that is still being filled.
 const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
+/// Where the log ended when the last process made a planned stop.
+pub(super) const PLANNED_STOP: &str = "planned-stop";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
 const ASIDE: &str = "aside.";
 
@@ -133,7 +135,7 @@ pub(crate) fn remove_set_aside(host: &mut dyn Host) {
     }
 }
 
-/// Whether a boot would take this file into account.
+/// Whether this file belongs in a backup.
 pub(super) fn is_data_file(name: &str) -> bool {
-    name == STATE || name == DAMAGED || segment_number(name).is_some()
+    [STATE, DAMAGED, PLANNED_STOP].contains(&name) || segment_number(name).is_some()
 }

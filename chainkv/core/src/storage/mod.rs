@@ -15,11 +15,13 @@ mod offline;
 mod outgoing;
 mod prefetch;
 mod scan;
+mod sealed;
 mod segments;
+mod stop_record;
 mod summary;
 mod table;
 
-pub use backup::{BackupError, back_up, restore};
+pub use backup::{BackupError, back_up, is_half_restored, restore};
 pub use batch::{Batch, segment_number};
 pub(crate) use directory::{mark_damaged, remove_set_aside};
 pub use entry::{Entry, RequestId};
@@ -28,6 +30,7 @@ pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
 pub use outgoing::{Chunk, Cursor};
 pub(crate) use segments::Segment;
+pub use stop_record::{forget_stop, record_stop, recorded_stop};
 pub(crate) use table::{Opened, Staging};
 
 use crate::engine::{StorageError, View};

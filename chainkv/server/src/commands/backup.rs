@@ -26,6 +26,13 @@ pub fn back_up(Arguments { file, backup }: &Arguments) -> Result<ExitCode> {
         setup.node.0,
         backup.display()
     );
+    if chainkv_core::recorded_stop(&data)?.is_none() {
+        eprintln!(
+            "warning: this backup MAY LACK acknowledged writes. The node recorded no planned stop, so\n\
+             an old disk or a log that has lost its end would go unnoticed. If the cluster is serving,\n\
+             let the node rejoin the chain, stop it with SIGTERM, and back it up again."
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 

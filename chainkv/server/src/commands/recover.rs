@@ -15,7 +15,8 @@ const CONFIRMATION: &str = "recover";
 ///
 /// Nodes wait rather than guess when one of them is missing after a total outage, or when three
 /// or more disks are blank. This command tells those that answer, three at least, to go on from
-/// the best of their own disks. It shows what they hold, and asks first.
+/// the best of their own disks. It shows what they hold, and asks first. It starts a cluster
+/// with no data only if all five answer.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -60,6 +61,11 @@ fn check(present: &[Status]) -> Result<()> {
         !(present.iter().all(is_empty) && present.iter().any(|node| node.is("damage_found"))),
         "the only data was found damaged; restore another backup, or empty that node's directory to \
          start with no data"
+    );
+    // An absent node that came back with data would replace what the new cluster had acknowledged.
+    ensure!(
+        present.len() == NODES || !present.iter().all(is_empty),
+        "all of these disks are blank, and an absent node may hold the data; start all {NODES} nodes"
     );
     let works = |node: &Status| node.is("serving") && admin::can_read(&node.address);
     ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");

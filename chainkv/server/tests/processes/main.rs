@@ -1,5 +1,6 @@
 //! The real program, in real processes, used through the real `redis-cli`.
 
+mod backups;
 mod full_disk;
 mod harness;
 mod killing;

@@ -14,7 +14,7 @@ pub fn on_ports(subcommand: &str, port: u16, input: &str) -> Output {
 }
 
 #[track_caller]
-fn assert_unable(output: &Output, reason: &str) {
+pub fn assert_unable(output: &Output, reason: &str) {
     assert!(output.status.code() == Some(2) && text(output).contains(reason), "{}", text(output));
 }
 
@@ -67,7 +67,11 @@ fn nodes_started_one_by_one_wait_for_a_confirmed_first_boot() {
 fn status_succeeds_only_once_all_five_are_in_the_chain() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
-    let mut nodes = Vec::from([0, 1, 2].map(start));
+    let mut nodes = Vec::from([0, 1, 2, 3, 4].map(start));
+    await_answers(port..port + 5);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    nodes.clear();
+    nodes.extend([0, 1, 2].map(start));
     await_answers(port..port + 3);
     assert!(on_ports("recover", port, "recover\n").status.success());
     let three = [0, 1, 2].map(|node| format!("127.0.0.1:{}", port + node));
