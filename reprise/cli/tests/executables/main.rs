@@ -132,6 +132,15 @@ fn crashes_panics_and_broken_assertions_are_findings() {
 }
 
 #[test]
+fn a_program_that_takes_too_much_memory_is_named_by_its_node_and_not_by_the_simulators_code() {
+    let workdir = workdir_with("env.BUG = \"memory\"");
+    let hunt = run(&workdir, 1, "hunt --seeds 0..200 --jobs 1 --blind --first --no-shrink");
+    let finding = &hunt["findings"][0];
+    assert!(text(&finding["symptom"]).starts_with("took too much memory in node"), "{finding:#}");
+    assert!(text(&finding["summary"]).contains("n0's handler"), "{finding:#}");
+}
+
+#[test]
 fn an_endless_loop_at_the_start_does_not_hang_the_build() {
     run(&workdir_with("env.BUG = \"endless_loop\""), 0, "build");
 }

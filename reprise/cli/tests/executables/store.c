@@ -32,6 +32,11 @@ static unsigned run_generated(const char *code, size_t bytes) {
     return ((unsigned (*)(void))memcpy(page, code, bytes))();
 }
 
+static void fill(size_t bytes) {
+    volatile char *memory = malloc(bytes);
+    for (size_t at = 0; at < bytes; at += 4096) memory[at] = 1;
+}
+
 // The file holds the format's number and the value.
 static void recover(void) {
     char saved[18] = "?nil";
@@ -54,6 +59,7 @@ static void recover(void) {
     }
     if (!is_restart) return;
     if (has_bug("segfault")) *(volatile int *)8 = 1;
+    if (has_bug("memory")) for (;;) fill(64 << 20);
     if (has_bug("panic")) fprintf(stderr, "thread 'main' panicked at src/store.rs:7:1:\noops\n");
     if (has_bug("logged_panic")) puts("{\"msg\":\"panicked at src/store.rs:7:1:\\noops\"}");
     if (has_bug("wrong_read_then_unsupported")) puts("history: 1 read " KEY "\nhistory: 1 ok invented");

@@ -23,6 +23,8 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     let frames = backtrace(symbols.frames(&crash.frames));
     let site = match cause {
         Cause::StackOverflow => commonest(&frames),
+        // An executable's own frames are not known, and the simulator's would only mislead.
+        Cause::Memory => innermost(&frames).filter(|frame| !is_of_tester(&frame.file)),
         _ => innermost(&frames),
     };
     // The compiler merges calls that panic, and a backtrace then has no line for them.
