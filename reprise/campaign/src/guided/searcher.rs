@@ -423,6 +423,13 @@ impl Searcher {
         let mut run = runner.check(&Input::Plan(&plan))?;
         batch.tally.totals.cpu += run.cpu;
         batch.tally.totals.guided.second_runs += 1;
+        // The search shortens the calm, and a correct system may need all of it to recover. It
+        // retries such a run itself, unless its process was killed first.
+        let calm_for = self.reference_plan(runner)?.calm_for;
+        let has_violation = run.outcome.as_ref().is_some_and(|it| it.violation.is_some());
+        if has_violation && plan.calm_for < calm_for {
+            return self.check(runner, Plan { calm_for, ..plan }, otherwise, batch);
+        }
         if run.failure.is_none() {
             (run.failure, run.outcome, run.replayed) = (otherwise, None, false);
         }

@@ -92,3 +92,24 @@ fn a_paused_hunt_does_not_keep_its_report_from_being_read() {
     hunt.signal(SIGSTOP);
     assert!(number(&workdir.json(0, "report")["seeds_checked"]) >= seen);
 }
+
+#[test]
+fn killing_a_guided_searchs_processes_blames_no_correct_system() {
+    let workdir = Workdir::new();
+    // Recovery is slow, so it often misses a shortened calm.
+    workdir.write("slow.toml", "[settings]\nsync_latency_us = 20000\n");
+    let mut hunt =
+        workdir.start("hunt --guided --build CLEAN --profile slow.toml --seconds 8 -j2 --json");
+    let driver = hunt.0.as_mut().unwrap();
+    while driver.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let threads = std::fs::read_dir(format!("/proc/{}/task", driver.id())).unwrap().flatten();
+        let lists =
+            threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok());
+        for child in lists.collect::<String>().split_whitespace() {
+            let _ =
+                nix::sys::signal::kill(nix::unistd::Pid::from_raw(child.parse().unwrap()), SIGKILL);
+        }
+    }
+    assert_eq!(workdir.json(0, "report")["seeds_failed"], 0);
+}
