@@ -135,6 +135,7 @@ class Conductor:
     def clean(self):
         args = self.args
         self.mark("clean")
+        wait_for(lambda: len(self.living()) >= args.workers, 3 * STRAGGLERS)
         goals = {"clean-seeds": self.fresh(args.clean_seeds), "clean-guided": f"--guided --budget {args.clean_guided}"}
         for user, goal in goals.items():
             self.hunt(user, self.kit.clean, [goal], args.coordinators, "never")
@@ -216,6 +217,8 @@ def users(args):
         conductor.trials(size)
     if args.clean_seeds:
         conductor.clean()
+    if not args.flood:
+        return conductor.finish()
     tap = conductor.open_tap()
     conductor.flood()
     conductor.finish()

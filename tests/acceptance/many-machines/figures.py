@@ -102,7 +102,8 @@ def figures(args):
     servers = collections.Counter(it["kind"] for it in run.machines.values() if it["part"] != "worker")
     print("servers:", dict(servers))
     clean(run)
-    flood(run)
+    if "flood-over" in run.marks:
+        flood(run)
     for phase, start in run.marks.items():
         if f"{phase}-over" in run.marks:
             load(run, phase, start, run.marks[f"{phase}-over"])
