@@ -109,7 +109,7 @@ impl Reader {
         self.history.campaigns.entry(name.into()).or_default()
     }
 
-    /// Notes what may have listed_at a lease before its time, whenever that was answered.
+    /// Notes what may have closed a lease before its time, whenever that was answered.
     fn look_ahead(&mut self, line: &Line) {
         match &line.call {
             Call::Cancel { campaign, .. } => {

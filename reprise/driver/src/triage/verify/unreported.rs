@@ -30,12 +30,15 @@ pub(super) fn compare(
     seen.cpu += old.cpu + new.cpu;
 
     let (old_counts, new_counts) = (count(&old), count(&new));
+    // No run gets past a crash, so what follows it in the new build may have been there all along.
+    let is_comparable = !old_counts.contains_key(&FailureType::of(original));
     for (plan, run) in plans.into_iter().zip(new.runs) {
         let Some(failure) = run.and_then(|run| run.failure) else { continue };
         let failure_type = FailureType::of(&failure);
         let old_count = old_counts.get(&failure_type).copied().unwrap_or(0);
         if has_become_common(old_count, new_counts[&failure_type]) {
-            seen.verdict = if old_count == 0 { Verdict::NotFixed } else { Verdict::Inconclusive };
+            let is_new = old_count == 0 && is_comparable;
+            seen.verdict = if is_new { Verdict::NotFixed } else { Verdict::Inconclusive };
             seen.counterexample =
                 Some(Counterexample { plan, failure, source: Source::Unreported });
             if seen.verdict == Verdict::NotFixed {

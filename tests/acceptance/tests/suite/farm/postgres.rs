@@ -135,15 +135,17 @@ impl<'a> Farm<'a> {
         });
     }
 
+    /// Waits until a failing short run that was sent from now on has been acknowledged.
     fn await_failing_short_run(&self) {
-        let is_answered = |text: &str| match serde_json::from_str::<Line>(text).map(|it| it.call) {
-            Ok(Call::Exchange { pieces, orders: Some(_), .. }) => {
-                pieces.iter().any(|it| !it.short_runs.is_empty())
+        let since = now();
+        let is_answered = |text: &str| match serde_json::from_str(text) {
+            Ok(Line { sent, call: Call::Exchange { pieces, orders: Some(_), .. }, .. }) => {
+                sent > since && pieces.iter().any(|it| !it.short_runs.is_empty())
             }
             _ => false,
         };
         wait_until("a short run to fail", RECOVERY, || {
-            fs::read_to_string("record").unwrap().lines().any(is_answered)
+            fs::read_to_string("record").unwrap().lines().rev().any(is_answered)
         });
     }
 
@@ -230,6 +232,7 @@ fn workers_and_coordinators_fail() {
         farm.work("east");
         farm.work("west");
         farm.await_progress(&WORKERS);
+        farm.await_failing_short_run();
 
         farm.processes["east"].signal(Signal::STOP);
         farm.cut("west", "sport");
