@@ -82,6 +82,8 @@ enum Reason {
     Joining(NodeId),
     #[error("{0} is ahead of the log that it was to confirm")]
     MemberAhead(NodeId),
+    #[error("{0} was lost before it confirmed")]
+    Unconfirmed(NodeId),
     #[error("no chain is serving")]
     NoChain,
     #[error("an operator forced recovery")]
