@@ -146,8 +146,6 @@ impl Protocol {
         let now = io.host.now();
         self.ticks += 1;
         let was_slow = self.health.slow();
-        // Others wait for this node to confirm a silence that they have noticed too.
-        let has_lost_peer = self.health.peers.has_lost_one(now, now.since(self.health.ticked_at()));
         self.tick_health(io, now);
         self.tick_replication(io);
         self.tick_reads(io);
@@ -155,8 +153,7 @@ impl Protocol {
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
         let is_due = self.ticks.is_multiple_of(2)
             || Span::millis(self.settings.silence_ms) < SHORT_SILENCE
-            || self.health.slow() != was_slow
-            || has_lost_peer;
+            || self.health.slow() != was_slow;
         if is_due && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }

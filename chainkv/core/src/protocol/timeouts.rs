@@ -12,10 +12,6 @@ pub(crate) const TICK: Span = Span::millis(250);
 /// one late heartbeat does not make a node seem dead.
 pub(super) const SHORT_SILENCE: Span = Span::secs(1);
 
-/// A node that alone finds a peer silent leaves proposing to the others for this long. It would
-/// become the head, and the bad links may be its own.
-pub(super) const UNCONFIRMED_SILENCE: Span = Span::millis(1_500);
-
 /// A node counts as slow once it has been so for `stall_ms`, and at least this long. That outlasts
 /// a few unlucky syncs, and leaves time to drop the node within five seconds.
 pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);

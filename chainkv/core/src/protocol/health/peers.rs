@@ -2,7 +2,6 @@
 //! it depends on what a heartbeat said, not on when it came.
 
 use crate::chain::all_nodes;
-use crate::protocol::timeouts::UNCONFIRMED_SILENCE;
 use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -84,25 +83,6 @@ impl Peers {
         all_nodes().filter_map(move |node| {
             let (status, at) = self.latest(node)?;
             (now.since(at) < self.silence).then_some((node, status))
-        })
-    }
-
-    /// Whether a peer has fallen silent within the last `span`.
-    pub(in crate::protocol) fn has_lost_one(&self, now: Instant, span: Span) -> bool {
-        self.lost(now, span).next().is_some()
-    }
-
-    /// Whether a peer has just fallen silent for this node alone, which suggests that this node's
-    /// own links are bad.
-    pub(in crate::protocol) fn has_unconfirmed_silence(&self, now: Instant) -> bool {
-        let mut lost = self.lost(now, UNCONFIRMED_SILENCE);
-        lost.any(|node| self.heard(now).all(|(_, peer)| peer.hears.contains(node)))
-    }
-
-    fn lost(&self, now: Instant, span: Span) -> impl Iterator<Item = NodeId> {
-        let just_silent = self.silence..self.silence + span;
-        all_nodes().filter(move |&node| {
-            self.latest(node).is_some_and(|(_, at)| just_silent.contains(&now.since(at)))
         })
     }
 

@@ -3,10 +3,9 @@
 
 use crate::io::{Io, info};
 use crate::protocol::Protocol;
-use crate::protocol::health::Verdict;
 use crate::protocol::replication::Membership;
 use crate::{Chain, Epoch, Member, Message, Position};
-use reprise_host::{Instant, NodeId, buggify, sometimes};
+use reprise_host::{NodeId, buggify, sometimes};
 
 /// The reply that a node has yet to send to the proposer of the epoch that it has promised.
 pub(super) enum PendingReply {
@@ -41,10 +40,6 @@ impl Protocol {
             sometimes!(io.host, epoch < promised, "seal.too_low");
             return;
         }
-        if epoch > promised && self.is_content_without(from, io.host.now()) {
-            sometimes!(io.host, "seal.from_outside_a_sound_chain");
-            return;
-        }
         if epoch > promised {
             sometimes!(io.host, "seal.promised");
             sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");
@@ -54,14 +49,6 @@ impl Protocol {
             self.health.peers.note_proposer(from);
             self.reconfiguration.pending_reply = Some(PendingReply::Report { proposer: from });
         }
-    }
-
-    /// Whether this node is in a chain without `node`, and finds no fault with that chain. A node
-    /// that was left out for its bad links may not know of the chain, and must not break it up. Its
-    /// seal is repeated, so it is accepted as soon as the chain does fail.
-    fn is_content_without(&self, node: NodeId, now: Instant) -> bool {
-        self.membership.as_ref().is_some_and(|it| it.chain.nodes().all(|member| member != node))
-            && matches!(self.health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded))
     }
 
     /// A confirmation shows that the process which reported is still running and still sealed.

@@ -82,8 +82,6 @@ enum Reason {
     Joining(NodeId),
     #[error("{0} is ahead of the log that it was to confirm")]
     MemberAhead(NodeId),
-    #[error("{0} was lost before it confirmed")]
-    Unconfirmed(NodeId),
     #[error("no chain is serving")]
     NoChain,
     #[error("an operator forced recovery")]
@@ -207,10 +205,9 @@ impl Protocol {
             None => Reason::NoChain,
         };
         let has_rival = self.health.peers.heard(now).any(|(_, peer)| peer.proposing);
-        // The proposer becomes the head, so a node that is slow, or may have bad links, leaves
-        // proposing to others.
+        // The proposer becomes the head, so a slow node leaves proposing to others if they can do
+        // it.
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
-        let yields = yields || self.health.peers.has_unconfirmed_silence(now);
         let is_fit = !yields && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)

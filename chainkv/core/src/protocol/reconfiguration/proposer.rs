@@ -142,20 +142,9 @@ impl Protocol {
             sometimes!(io.host, "proposal.abandoned");
             info!(io.host, "gave up on {:?}", proposal.epoch);
             self.reconfiguration.proposal = None;
-        } else if let Some(node) = self.lost_before_confirming(proposal, now) {
-            self.reconfiguration.proposal = None;
-            self.propose(io, Reason::Unconfirmed(node));
         } else {
             proposal.ask(io);
         }
-    }
-
-    /// A node of the quorum whose confirmation is unlikely to come, if the others can do without it.
-    fn lost_before_confirming(&self, proposal: &Proposal, now: Instant) -> Option<NodeId> {
-        let peers = &self.health.peers;
-        let is_lost = |node| node != self.me.node && peers.reachable(now).all(|it| it.0 != node);
-        let lost = all_nodes().find(|&node| proposal.awaits(node) && is_lost(node))?;
-        (self.sees_quorum(now) && !peers.has_unconfirmed_silence(now)).then_some(lost)
     }
 
     pub(in crate::protocol) fn advance_proposal(&mut self, io: &mut Io<'_>) {
