@@ -120,3 +120,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Auditing the tester's new features from outside](auditing-the-tester-again.md)
 - [The store's fault check, after its last fix](store-fault-check.md)
 - [A proposer that waited, and heartbeats that came too late](stale-reports.md)
+
+## The frozen build
+
+- [Auditing the finished build](auditing-the-frozen-build.md)
+- [A node that loses packets](a-lossy-node.md), and three rules that did not help
+- [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)
