@@ -9,7 +9,7 @@ Simulation had not shown this, because its limit of 4 s does not cover a node th
 stalls by itself for 0.2 to 3 s, and then delivers everything.
 
 **Method.** Five real processes ran under load in network namespaces, and the tail lost 30% of its packets for 12 s, again and again. Each pair of
-rows below ran at the same time on one machine. The machine was overloaded in the second pair, and more so for the changed store.
+rows below ran at the same time on one machine. In the first two pairs the changed store shared its cores with a hunt, and in the second the whole machine was overloaded.
 
 | Store | Episodes | Stops over 4 s | Longest |
 |---|--:|--:|--:|
@@ -20,7 +20,7 @@ rows below ran at the same time on one machine. The machine was overloaded in th
 | 71bb675 | 160 | 3 | 4.7 s |
 | Both, and a proposer starts again when it loses a node that has yet to confirm (738850a) | 160 | 3 | 4.9 s |
 
-**Choice.** None of them was kept. Each rule removed the sequence that it was written for from the worst episodes, and other sequences took its place:
+**Choice.** None of them was kept. With each rule in place, the worst episodes that I read mostly had other sequences:
 the lossy node proposes because a peer no longer hears *it*, or it answers one proposal in time and is picked again. No answer was wrong in any episode.
 In the overloaded run of d56b47c, one reply also came 0.1 s after its limit.
 
