@@ -296,7 +296,10 @@ impl World<'_> {
         if self.machine(node).power != Power::Running || until == from {
             return None;
         }
-        if suspend && !self.suspend_clock(node, still_from, until) {
+        // The drive cuts off in advance a process that is never to wake. That cannot be taken back,
+        // and need not be: such a process reads no clock again, so it is merely paused.
+        let is_cut = self.machine(node).mount.drive().is_cut();
+        if suspend && !self.suspend_clock(node, still_from, until) && !is_cut {
             self.withhold(fault, node);
             return None;
         }
