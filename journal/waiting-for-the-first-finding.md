@@ -37,4 +37,4 @@ run users --sizes 256,1000 --isolated-at 256 --clean-seeds 2000000 --clean-guide
 cargo xtask search-cost waits trials.jsonl zoo/held-out/waits.jsonl --label shared --plot docs/waits.svg
 ```
 
-Two million seeds need about 280 core-hours at the speed measured here, and the guided search 100. The trials at 256 and 1,000 cores need roughly 25 and 60, mostly for starting the machines and for fixed delays.
+Two million seeds need about 260 core-hours at the speed measured here, and the guided search 100. The trials at 256 and 1,000 cores need roughly 25 and 60, mostly for starting the machines and for fixed delays.
