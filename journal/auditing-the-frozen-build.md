@@ -42,6 +42,11 @@ Apart from the lossy node, the documents now state each of these. The checks wer
 | `--ignore` counts every ignored symptom. | A run counts under its first one only. | It was not fixed in time. |
 | `--seeds` checks exactly those seeds. | With `--guided`, they seed the search instead. | It is how a guided hunt is repeated. |
 
+The tester's and the farm's audits ran once more after the simulator's fix in 057a22a. The same checks failed, and so did two more:
+
+- **`explain` refused one failing short run,** with "`prober` needs a trigger". Some edit to the plan probably drops a fault's trigger and keeps its target. It was not traced, and is not fixed.
+- A paused hunt passed seeds that should fail. Its stored profile is empty: the audit's script rewrites that file as it starts each hunt, and this hunt read it meanwhile. That check needs replacing.
+
 A fourth reviewer read the changes to the store's protocol and every changed test, and found no weakened check. The changes to backups, and the last few to the driver, came too late for that.
 Two of the tester's audit checks and four of the store's were corrected by their authors after failing through their own mistakes. A second reader found three of the store's as strict as before,
 and the fourth looser but true to the documented lease. Nobody has read the tester's two.
