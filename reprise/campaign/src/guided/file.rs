@@ -2,13 +2,15 @@
 //!
 //! Each line is a checksum and some JSON: first the specialists' shares, and then one entry a line.
 //! A line that is damaged is skipped, so damage costs only the time to find those plans again.
+//!
+//! The directory may be the user's. A file with no intact line is not ours, and is left alone.
 
 use super::corpus::{Corpus, Entry};
 use reprise_plan::Shares;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -34,7 +36,10 @@ type Version = (u64, SystemTime);
 impl CorpusFile {
     /// The file in `directory` for the corpus of this [name](crate::Goal::corpus_name).
     pub fn new(directory: &Path, name: &str) -> CorpusFile {
-        CorpusFile { path: directory.join(format!("{name}.{EXTENSION}")), known: None }
+        let names = std::iter::once(name.into()).chain((1..).map(|n| format!("{name}.{n}")));
+        let mut paths = names.map(|name: String| directory.join(format!("{name}.{EXTENSION}")));
+        let path = paths.find(|path| !path.exists() || is_corpus(path)).expect("there is no end");
+        CorpusFile { path, known: None }
     }
 
     /// Where it is.
@@ -70,7 +75,8 @@ impl CorpusFile {
         let _turn = wait_for_turn(directory)?;
         let (shares, entries) =
             merge(if self.version() == self.known { Vec::new() } else { self.read().1 });
-        let draft = directory.join("corpus.draft");
+        // The lock makes one name enough, so a hunt that is killed leaves no litter for long.
+        let draft = directory.join(".reprise-corpus-draft");
         let mut file = BufWriter::new(File::create(&draft)?);
         encode(&mut file, &shares)?;
         entries.iter().try_for_each(|entry| encode(&mut file, &**entry))?;
@@ -116,12 +122,24 @@ fn decode<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
     is_intact.then(|| serde_json::from_str(json).ok())?
 }
 
+fn is_corpus(path: &Path) -> bool {
+    let Some(file) = path.is_file().then(|| File::open(path).ok()).flatten() else { return false };
+    let mut lines = BufReader::new(file).split(b'\n').map_while(Result::ok);
+    lines.any(|line| decode::<IgnoredAny>(&line).is_some())
+}
+
+/// Whether the name ends in a profile's hash. A copy that the user has made of one does not.
+fn is_of_a_profile(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(EXTENSION));
+    let hash = name.and_then(|name| name.strip_suffix('.')?.rsplit_once('-'));
+    hash.is_some_and(|(_, hash)| hash.len() == 16 && u64::from_str_radix(hash, 16).is_ok())
+}
+
 fn delete_oldest(directory: &Path) -> io::Result<()> {
     let paths = fs::read_dir(directory)?.filter_map(|item| Some(item.ok()?.path()));
-    let mut files: Vec<_> = (paths
-        .filter(|path| path.extension().is_some_and(|it| it == EXTENSION)))
-    .filter_map(|path| Some((path.metadata().ok()?.modified().ok()?, path)))
-    .collect();
+    let ours = paths.filter(|path| is_of_a_profile(path) && is_corpus(path));
+    let mut files: Vec<_> =
+        ours.filter_map(|path| Some((path.metadata().ok()?.modified().ok()?, path))).collect();
     files.sort();
     files.iter().rev().skip(FILES_MAX).try_for_each(|(_, path)| fs::remove_file(path))
 }

@@ -6,6 +6,7 @@ use crate::subject::{Subject, SubjectChoice};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
+use reprise_driver::file;
 use reprise_driver::runner::{Input, Runner};
 use reprise_driver::triage::{Hardened, TriageError, harden, shrink};
 use reprise_plan::Plan;
@@ -108,7 +109,14 @@ pub(super) fn default_path(cx: &Context, subject: &Subject, plan: &Plan) -> Resu
 
 /// Writes a plan file, and any directories that it needs.
 pub(super) fn write_plan(path: &Path, plan: &Plan) -> Result<()> {
-    std::fs::create_dir_all(path.parent().unwrap_or(Path::new(".")))
-        .and_then(|()| std::fs::write(path, plan.to_json()))
-        .with_context(|| format!("cannot write {}", path.display()))
+    file::replace(path, plan.to_json().as_bytes()).with_context(|| cannot_write(path))
+}
+
+/// The same, but under another name if a different plan has this one. Returns the file's path.
+pub(super) fn add_plan(path: &Path, plan: &Plan) -> Result<PathBuf> {
+    file::add(path, plan.to_json().as_bytes()).with_context(|| cannot_write(path))
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
 }

@@ -1,6 +1,6 @@
 //! `reprise verify`
 
-use super::shrink::write_plan;
+use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
 use crate::show::{self, Table, counted, grouped, note, quoted};
@@ -16,7 +16,7 @@ use reprise_driver::triage::{
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 use serde_json::{Value, json};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -103,9 +103,12 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
     } else if let Some(path) = args.save {
-        let is_file = path.extension().is_some_and(|extension| extension == "json");
-        let path = if is_file { path } else { path.join(format!("{name}.json")) };
-        answer.text += &save(&path, plan, old)?;
+        let (plan, remark) = hardened(plan, old)?;
+        let path = match path.extension().is_some_and(|extension| extension == "json") {
+            true => write_plan(&path, &plan).map(|()| path)?,
+            false => add_plan(&path.join(format!("{name}.json")), &plan)?,
+        };
+        answer.text += &format!("  saved {}{remark}\n", quoted(&path));
         answer.json["saved"] = path.display().to_string().into();
     }
     let mut others = Vec::new();
@@ -130,7 +133,7 @@ fn keep(cx: &Context, stem: &str, plan: &Plan, build: &Build, text: &mut String)
     let (mut plan, mut runner) = (Plan { note: String::new(), ..plan.clone() }, Runner::new(build));
     let run = runner.check(&Input::Plan(&plan))?;
     runner.record(&mut plan, &run);
-    write_plan(&path, &plan)?;
+    let path = add_plan(&path, &plan)?;
     let explain = format!("explain {} --build {}", quoted(&path), build.id().short());
     *text += &format!("  {}\n", style(cx.command(explain)).cyan());
     Ok(path.display().to_string())
@@ -175,19 +178,19 @@ fn is_nondeterminism(failure: &Failure) -> bool {
     failure.kind == FailureKind::Nondeterminism
 }
 
-fn save(path: &Path, plan: &Plan, old: Option<&dyn Oracle>) -> Result<String> {
-    let Hardened { plan, failures } = match old.map(|old| harden(old, plan)) {
-        Some(Ok(hardened)) => hardened,
+/// The plan to keep as a regression, and what to say of it.
+fn hardened(plan: &Plan, old: Option<&dyn Oracle>) -> Result<(Plan, String)> {
+    match old.map(|old| harden(old, plan)) {
+        Some(Ok(Hardened { plan, failures })) => {
+            let lucks = Hardened::LUCKS;
+            Ok((plan, format!(", which catches the old build under {failures} of {lucks} lucks")))
+        }
         None | Some(Err(TriageError::Passes)) => {
             note("note: the plan is saved as it is, since no build that fails it is at hand");
-            write_plan(path, plan)?;
-            return Ok(format!("  saved {}\n", quoted(path)));
+            Ok((plan.clone(), String::new()))
         }
-        Some(Err(error)) => return Err(error.into()),
-    };
-    write_plan(path, &plan)?;
-    let (path, lucks) = (quoted(path), Hardened::LUCKS);
-    Ok(format!("  saved {path}, which catches the old build under {failures} of {lucks} lucks\n"))
+        Some(Err(error)) => Err(error.into()),
+    }
 }
 
 fn answer(named: &Named, before: Option<&Build>, after: &Build, seen: &Verification) -> Answer {

@@ -151,3 +151,22 @@ fn a_hunt_goes_on_without_a_corpus_that_stays_locked_and_empties_no_file_there()
     assert!(hunt.errors().contains("holds its lock"), "{}", hunt.errors());
     assert_eq!(workdir.read("lock"), "mine");
 }
+
+#[test]
+fn a_hunt_leaves_alone_the_files_that_it_did_not_write() {
+    let (workdir, file) = with_a_corpus();
+    let own = format!("kept/{}", file.file_name().unwrap().display());
+    let mut names: Vec<_> = (0..20).map(|n| format!("kept/fuzzer-{n:016x}.corpus")).collect();
+    names.extend(["kept/corpus.draft".into(), own]);
+    let saved = std::fs::read(&file).unwrap();
+    let outdated: Vec<_> =
+        (0..20).map(|n| workdir.path(&format!("kept/old-{n:016x}.corpus"))).collect();
+    names.iter().for_each(|name| workdir.write(name, "mine"));
+    outdated.iter().for_each(|path| std::fs::write(path, &saved).unwrap());
+
+    workdir.json(0, &format!("{SEARCH} 0..6 --build CLEAN"));
+    names.iter().for_each(|name| assert_eq!(workdir.read(name), "mine", "{name}"));
+    assert_eq!(outdated.iter().filter(|path| path.exists()).count(), 16);
+    let next = workdir.json(1, &format!("{SEARCH} 100..104 --build BUGGY"));
+    assert!(number(&next["corpus"]["compared"]) > 10, "{}", next["corpus"]);
+}

@@ -69,3 +69,21 @@ fn without_the_old_build_a_pass_is_inconclusive() {
     assert!(passed["verdict"] == "inconclusive" && passed["fixed"] == false, "{passed:#}");
     elsewhere.json(125, "verify plan.json --bisect");
 }
+
+#[test]
+fn saving_a_plan_destroys_no_other() {
+    let workdir = Workdir::new();
+    let plan = workdir.read(text(&first_finding(&workdir)["plan"]));
+    workdir.write("plan.json", &plan);
+    // A file that is written in place is lost if the disk is full, and shows by its other name.
+    std::fs::hard_link(workdir.path("plan.json"), workdir.path("former.json")).unwrap();
+    workdir.json(1, "shrink plan.json --build BUGGY --out plan.json --jobs 2");
+    assert!(workdir.read("plan.json") != plan && workdir.read("former.json") == plan);
+
+    std::fs::create_dir(workdir.path("regressions")).unwrap();
+    workdir.write("regressions/plan.json", "another bug's");
+    let fixed =
+        workdir.json(0, "verify plan.json --build CLEAN --jobs 2 --seeds 8 --save regressions");
+    assert_eq!(workdir.read("regressions/plan.json"), "another bug's");
+    workdir.json(1, &format!("replay {} --build BUGGY", text(&fixed["saved"])));
+}

@@ -42,7 +42,7 @@ impl Project {
         let path = directory.join(format!("{contents:08x}.json"));
         fs::create_dir_all(&directory)
             .and_then(|()| fs::write(directory.join(".gitignore"), "*\n"))
-            .and_then(|()| fs::write(&path, json))
+            .and_then(|()| crate::file::replace(&path, json.as_bytes()))
             .map_err(Error::at(&path))?;
         Ok(path)
     }

@@ -59,3 +59,13 @@ fn a_program_that_is_no_build_is_an_error_and_not_a_crash() {
     let result = Runner::new(&build).check(&Input::seed(Seed(1), None));
     assert!(matches!(result, Err(RunError::Process(_))), "{result:?}");
 }
+
+#[test]
+fn a_build_that_has_lost_its_permissions_runs_again() {
+    let state = tempfile::tempdir().unwrap();
+    let cache = BuildCache::new(state.path());
+    let build = cache.import(Path::new("/bin/true")).unwrap();
+    let unpacked = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    fs::set_permissions(build.path(), unpacked).unwrap();
+    assert_eq!(tree::printed(&cache.find(build.id().short()).unwrap()), "");
+}

@@ -1,10 +1,6 @@
 //! A build follows its sources' contents, whatever their dates.
 
-use reprise_driver::runner::{BuildCache, Source};
-use std::fs::{self, File};
-use std::process::Command;
-use std::time::{Duration, SystemTime};
-use tempfile::TempDir;
+use super::tree::Tree;
 
 const MAIN: &str = r#"fn main() {
     print!("{} {} {}", reprise::WORD, include_str!("../../a word"), env!("WORD"));
@@ -13,13 +9,10 @@ const SCRIPT: &str = r#"fn main() {
     println!("cargo::rustc-env=WORD={}", std::fs::read_to_string("words/last").unwrap());
 }"#;
 
-/// A program that prints a word from a dependency, an included file and a build script. It only
-/// passes for a simulation, so that it compiles in a moment.
-struct Tree(TempDir);
-
 impl Tree {
+    /// A program that prints a word from a dependency, an included file and a build script.
     fn new(script: &str) -> Tree {
-        let tree = Tree(TempDir::with_prefix("with a space").unwrap());
+        let tree = Tree::empty();
         let package = |name| format!("[package]\nname = '{name}'\nedition = '2024'\n");
         let dependency = "[dependencies]\nreprise.path = '../library'";
         tree.restore("Cargo.toml", "[workspace]\nmembers = ['program']\nresolver = '3'");
@@ -33,24 +26,9 @@ impl Tree {
         tree
     }
 
-    /// Writes a file, and gives it the same old date as all the others.
-    fn restore(&self, name: &str, text: &str) {
-        let path = self.0.path().join(name);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(&path, text).unwrap();
-        let long_ago = SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 30);
-        File::open(path).unwrap().set_modified(long_ago).unwrap();
-    }
-
     /// What its build prints, unless it does not compile.
     fn prints(&self) -> Option<String> {
-        let state = TempDir::new().unwrap();
-        let source = Source { package: Some("program".into()), ..Source::new(self.0.path()) };
-        let build = BuildCache::new(state.path()).make(&source).ok()?;
-        // Another test's child may hold the new file open for a moment, as it starts.
-        let printed = std::iter::repeat_with(|| Command::new(build.path()).output())
-            .find(|it| !matches!(it, Err(e) if e.kind() == std::io::ErrorKind::ExecutableFileBusy));
-        String::from_utf8(printed?.unwrap().stdout).ok()
+        self.run("", &[]).ok()
     }
 }
 
@@ -90,4 +68,66 @@ fn a_build_script_runs_again_when_what_it_names_has_changed_and_only_then() {
     assert_eq!(tree.prints().unwrap(), "one TWO I");
     tree.restore("program/words/last", "THREE");
     assert_eq!(tree.prints().unwrap(), "one TWO II");
+}
+
+#[test]
+fn an_old_date_is_noticed_when_cargo_has_a_build_directory() {
+    let tree = Tree::new(SCRIPT);
+    tree.restore(".cargo/config.toml", "build.build-dir = 'target/intermediate'");
+    assert_eq!(tree.prints().unwrap(), "one two three");
+    tree.restore("library/src/lib.rs", "pub const WORD: &str = \"ONE\";");
+    assert_eq!(tree.prints().unwrap(), "ONE two three");
+}
+
+/// A program whose build script carries out `action` the first time that it runs.
+fn acting_once(action: &str) -> Tree {
+    Tree::new(&format!(
+        r#"fn main() {{
+            println!("cargo::rerun-if-changed=words\ncargo::rustc-env=WORD=three");
+            if std::fs::File::create_new("../acted").is_ok() {{ {action} }}
+        }}"#
+    ))
+}
+
+#[test]
+fn a_file_that_is_saved_during_a_compilation_is_compiled_again() {
+    let tree = Tree::new(SCRIPT);
+    // The linker runs after the library has been read, and before the compilation ends.
+    let (library, linker) = (tree.path("library/src/lib.rs"), tree.path("linker"));
+    let edit = format!("grep -q one {library:?} && sed -i s/one/ONE/ {library:?}");
+    let script = format!("#!/bin/sh\ncase \"$*\" in *reprise_stop*) {edit};; esac\nexec cc \"$@\"");
+    tree.restore("script", &script);
+    // A file that this process has written cannot run while another test's child has it open.
+    std::process::Command::new("install").arg(tree.path("script")).arg(&linker).status().unwrap();
+    let setting = format!("target.x86_64-unknown-linux-gnu.linker = {linker:?}");
+    tree.restore(".cargo/config.toml", &setting);
+    let build = tree.build("", &[]).unwrap();
+    assert!(build.sources()["library/src/lib.rs"].contains("ONE"));
+    assert_eq!(super::tree::printed(&build), "ONE two three");
+}
+
+#[test]
+fn a_build_script_may_write_the_same_source_file_each_time() {
+    let tree = Tree::new(
+        r#"fn main() { std::fs::write("src/made.rs", "fn main() { print!(\"made\") }").unwrap() }"#,
+    );
+    tree.restore("program/src/main.rs", "include!(\"made.rs\");");
+    assert_eq!(tree.prints().unwrap(), "made");
+    assert_eq!(tree.prints().unwrap(), "made");
+}
+
+#[test]
+fn what_outlives_a_killed_compilation_keeps_others_out_of_its_directory() {
+    let tree = acting_once(
+        r#"let cargo = std::os::unix::process::parent_id().to_string();
+        std::process::Command::new("sh").args(["-c", "kill -9 $0", &cargo]).status().unwrap();
+        while std::fs::exists("../acted").unwrap() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }"#,
+    );
+    assert_eq!(tree.prints(), None);
+    let lock = std::fs::File::open(tree.path("target/reprise/tree/lock")).unwrap();
+    assert!(lock.try_lock().is_err());
+    std::fs::remove_file(tree.path("acted")).unwrap();
+    lock.lock().unwrap();
 }

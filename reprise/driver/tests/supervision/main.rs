@@ -6,7 +6,9 @@ mod edits;
 mod logging;
 mod nondeterminism;
 mod os_shim;
+mod patches;
 mod replay;
+mod tree;
 
 use reprise_driver::runner::{Build, BuildCache, Failure, Input, Limits, Run, Runner, Source};
 use reprise_plan::{Plan, Seed, TraceEvent, TraceOptions};

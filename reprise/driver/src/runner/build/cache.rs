@@ -73,6 +73,10 @@ impl BuildCache {
         if BuildId::of(&fs::read(&path).at(&path)?) != id {
             return Err(BuildError::Damaged { id, path });
         }
+        // An archive may have dropped its permissions.
+        if fs::metadata(&path).at(&path)?.permissions().mode() & 0o100 == 0 {
+            fs::set_permissions(&path, Permissions::from_mode(0o755)).at(&path)?;
+        }
         Ok(Build::new(id, path))
     }
 

@@ -1,17 +1,15 @@
 //! Running cargo so that the same source gives the same executable in any directory.
-//!
-//! Compilation happens in slots under `target/reprise/`, each with its own lock and its own
-//! compiled dependencies: some for the working tree, and a few for patched copies.
 
 use super::error::At;
-use super::freshness::Watch;
+use super::freshness::{Edit, Watch};
+use super::patched::PatchedCopy;
+use super::slot::Slot;
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, generators, patched, sources};
 use cargo_config2::Config;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::process::{Command, Output, Stdio};
 
 /// A cargo profile: its name, and how it differs from the workspace's release profile. Cargo's
 /// environment variables can override these.
@@ -42,26 +40,82 @@ const EVERY_PROFILE: [&str; 5] = [
     "overflow-checks=true",
 ];
 
+/// How often a source that is edited meanwhile is compiled.
+const ATTEMPTS_MAX: usize = 4;
+
 /// Returns the executable's contents.
 pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
-    let workspace = Workspace::of(source)?;
-    let slot = Slot::take(&workspace, source)?;
-    let tree = match source.patches[..] {
-        [] => workspace.root.clone(),
-        _ => patched::copy(&workspace, &source.patches, &slot.directory)?,
-    };
+    let mut workspace = Workspace::of(source)?;
+    let mut slot = Slot::take(&workspace, source)?;
     let config = Config::load_with_cwd(&workspace.root).map_err(unreadable)?;
-    let names = folder_names(&config, &workspace, &tree, &slot.directory)?;
-    let flags = flags(&config, &names)?;
-    let Profile(profile, settings) = match source.mode {
-        Mode::Incremental => INCREMENTAL,
-        Mode::Optimised => OPTIMISED,
-        Mode::Debuggable => DEBUGGABLE,
-    };
+    let mut copy = None;
+    if !source.patches.is_empty() {
+        let copy = copy.insert(PatchedCopy::make(&workspace, &source.patches, &slot.directory)?);
+        workspace = workspace.copied_to(&copy.root)?;
+    }
+    let names = folder_names(&config, &workspace, &slot.directory)?;
     let output_directory = slot.directory.join("target");
+    let mut cargo = cargo(source, &workspace, &flags(&config, &names)?, &output_directory);
+    let Profile(profile, _) = Profile::of(source.mode);
+    let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
 
-    let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-    cargo.current_dir(&tree);
+    let mut attempt = 0;
+    let mut executable = loop {
+        attempt += 1;
+        let watch = Watch::begin(&workspace, &output_directory)?;
+        let output = slot.run(&mut cargo)?;
+        if !output.status.success() {
+            // If cargo was killed, its compilers may still be at work.
+            if output.status.code().is_some() {
+                watch.end()?;
+            }
+            return Err(does_not_compile(workspace.package, &output));
+        }
+        // Read while the slot is still ours, since the next build overwrites it.
+        let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
+        sources::append(&mut executable, &inputs, &names);
+        // A build script may write the same source each time, which a second attempt shows.
+        let is_unsettled = |(input, edit): &(PathBuf, Edit)| {
+            inputs.contains(input) && !input.is_dir() && (attempt == 1 || *edit == Edit::Changed)
+        };
+        let unsettled = watch.end()?.into_iter().find(is_unsettled);
+        if let Some(copy) = &copy {
+            copy.check_inputs(&[&workspace.local[..], &inputs].concat())?;
+        }
+        match unsettled {
+            None => break executable,
+            Some((input, _)) if attempt == ATTEMPTS_MAX => {
+                return Err(BuildError::Unsettled(input));
+            }
+            Some(_) => {}
+        }
+    };
+    generators::record(&mut executable, &workspace.generators)?;
+    Ok(executable)
+}
+
+impl Profile {
+    fn of(mode: Mode) -> Profile {
+        match mode {
+            Mode::Incremental => INCREMENTAL,
+            Mode::Optimised => OPTIMISED,
+            Mode::Debuggable => DEBUGGABLE,
+        }
+    }
+}
+
+fn cargo(
+    source: &Source,
+    workspace: &Workspace,
+    flags: &[String],
+    output_directory: &Path,
+) -> Command {
+    let Profile(profile, settings) = Profile::of(source.mode);
+    let mut cargo = Slot::command(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.current_dir(&workspace.root);
+    // The user's configuration may send intermediate files to where no `Watch` would see them.
+    cargo.env("CARGO_BUILD_BUILD_DIR", output_directory);
+    cargo.env("CARGO_BUILD_DEP_INFO_BASEDIR", output_directory.join("no-input-is-here"));
     // This variable overrides the profile, for every package.
     match source.mode {
         Mode::Incremental => cargo.env_remove("CARGO_INCREMENTAL"),
@@ -69,7 +123,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     };
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
-    cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(&output_directory);
+    cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(output_directory);
     let is_left_to_us = |setting: &&&str| {
         let key = setting.split('=').next().unwrap_or_default();
         let variable = format!("CARGO_PROFILE_{profile}_{key}").to_uppercase().replace('-', "_");
@@ -85,24 +139,14 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     if source.show_progress {
         cargo.stderr(Stdio::inherit());
     }
+    cargo
+}
 
-    let watch = Watch::begin(&workspace, &tree, &output_directory)?;
-    let output = cargo.output().at("cargo")?;
-    watch.end()?;
-    if !output.status.success() {
-        let messages = String::from_utf8_lossy(&output.stderr);
-        let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
-        let messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
-        let (package, messages) = (workspace.package, messages.join("\n"));
-        return Err(BuildError::Compile { package, messages });
-    }
-    // Read while the slot is still ours, since the next build overwrites it.
-    let executable = output_directory.join(TARGET).join(profile).join(&workspace.binary);
-    let dep_info = executable.with_extension("d");
-    let mut executable = fs::read(&executable).at(&executable)?;
-    sources::append(&mut executable, &dep_info, &names);
-    generators::record(&mut executable, &workspace.generators)?;
-    Ok(executable)
+fn does_not_compile(package: String, cargo: &Output) -> BuildError {
+    let messages = String::from_utf8_lossy(&cargo.stderr);
+    let is_progress = |line: &&str| line.trim_start().starts_with("Compiling ");
+    let messages: Vec<&str> = messages.lines().filter(|line| !is_progress(line)).collect();
+    BuildError::Compile { package, messages: messages.join("\n") }
 }
 
 fn unreadable(error: cargo_config2::Error) -> BuildError {
@@ -123,10 +167,9 @@ fn flags(config: &Config, names: &[(PathBuf, String)]) -> Result<Vec<String>, Bu
 fn folder_names(
     config: &Config,
     workspace: &Workspace,
-    tree: &Path,
     slot: &Path,
 ) -> Result<Vec<(PathBuf, String)>, BuildError> {
-    let mut names = vec![(tree.to_owned(), ".".to_owned())];
+    let mut names = vec![(workspace.root.clone(), ".".to_owned())];
     names.push((slot.join("target"), "/target".into()));
     names.extend(workspace.downloads.iter().map(|folder| (folder.clone(), "/deps".into())));
     for folder in &workspace.neighbours {
@@ -156,38 +199,4 @@ fn ask_rustc(config: &Config, workspace: &Workspace, question: &str) -> Result<S
     let mut rustc = Command::from(config.rustc());
     let answer = rustc.arg(question).current_dir(&workspace.root).output().at("rustc")?;
     Ok(String::from_utf8_lossy(&answer.stdout).into_owned())
-}
-
-/// A directory in which nobody else compiles until this is dropped.
-struct Slot {
-    directory: PathBuf,
-    _lock: File,
-}
-
-impl Slot {
-    /// Takes the first free slot, since that is the likeliest to have compiled dependencies.
-    fn take(workspace: &Workspace, source: &Source) -> Result<Slot, BuildError> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let names: Vec<String> = match source.patches[..] {
-            // It takes a minute on one core, for which an incremental build should not wait.
-            [] if source.mode == Mode::Optimised => {
-                vec![format!("optimised-{}", workspace.package)]
-            }
-            [] => vec!["tree".into()],
-            _ => (0..(cores / 4).clamp(1, 8)).map(|number| format!("patched-{number}")).collect(),
-        };
-        loop {
-            for name in &names {
-                let directory = workspace.target_directory.join("reprise").join(name);
-                fs::create_dir_all(&directory).at(&directory)?;
-                let lock = File::create(directory.join("lock")).at(&directory)?;
-                match lock.try_lock() {
-                    Ok(()) => return Ok(Slot { directory, _lock: lock }),
-                    Err(fs::TryLockError::WouldBlock) => {}
-                    Err(fs::TryLockError::Error(error)) => return Err(error).at(&directory),
-                }
-            }
-            std::thread::sleep(Duration::from_millis(50));
-        }
-    }
 }

@@ -47,6 +47,20 @@ pub enum BuildError {
         /// What git said.
         problem: String,
     },
+    /// A patch changes a file, but the compilation would read the unpatched one.
+    #[error("a patch changes {file}, but the build would not have that change: {reason}")]
+    Unpatched {
+        /// The file, from the workspace's root.
+        file: PathBuf,
+        /// Why, and what to do.
+        reason: &'static str,
+    },
+    /// A source file changed during each of several compilations.
+    #[error(
+        "{0} keeps changing while it is compiled; try again when the edits are over, or have the \
+         build script that writes it use OUT_DIR"
+    )]
+    Unsettled(PathBuf),
     /// The code does not compile.
     #[error("package `{package}` does not compile\n{messages}")]
     Compile {

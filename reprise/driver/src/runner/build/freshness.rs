@@ -19,29 +19,48 @@ type Digests = BTreeMap<String, String>;
 /// When a file was last written, renamed or given a date. Unlike that date, it cannot be set back.
 type ChangeTime = (i64, i64);
 
+const NEVER: ChangeTime = (i64::MAX, 0);
+
 /// A compilation in a slot, from before cargo starts until it has ended.
 pub struct Watch<'a> {
     workspace: &'a Workspace,
-    tree: &'a Path,
     output_directory: &'a Path,
     began: ChangeTime,
+    /// The inputs that were known at the start, as they were then.
+    at_start: Digests,
+}
+
+/// What became of an input while cargo ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edit {
+    /// It was written, and holds what it did before.
+    Rewritten,
+    /// It holds something else now, or may do.
+    Changed,
 }
 
 impl<'a> Watch<'a> {
     /// Deletes the outputs of every step whose inputs have changed.
     pub fn begin(
         workspace: &'a Workspace,
-        tree: &'a Path,
         output_directory: &'a Path,
     ) -> Result<Watch<'a>, BuildError> {
-        let watch = Watch { workspace, tree, output_directory, began: (i64::MAX, 0) };
-        let record = watch.record();
+        let mut watch =
+            Watch { workspace, output_directory, began: NEVER, at_start: Digests::new() };
+        let (record, marker) = (watch.record(), watch.marker());
         let former = fs::read(&record).ok().and_then(|json| serde_json::from_slice(&json).ok());
         let former: Digests = former.unwrap_or_default();
-        let steps = steps(workspace, tree, output_directory);
-        let present = watch.digests(&steps);
-        let has_changed = |input: &PathBuf| former.get(&name(input)) != present.get(&name(input));
-        let stale = steps.iter().filter(|step| step.inputs.iter().any(has_changed));
+        // Nobody saw a compilation end whose driver was killed, so any later edit may be in it.
+        let unwatched = fs::metadata(&marker).map_or(NEVER, |marker| change_time(&marker));
+        let steps = steps(workspace, output_directory);
+        let mut changed = BTreeSet::new();
+        for (input, digest, touched) in watch.inputs(&steps) {
+            if former.get(&name(input)) != Some(&digest) || touched > unwatched {
+                changed.insert(input);
+            }
+            watch.at_start.insert(name(input), digest);
+        }
+        let stale = steps.iter().filter(|step| step.inputs.iter().any(|it| changed.contains(it)));
         for output in stale.flat_map(|step| &step.outputs) {
             match fs::remove_file(output) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -49,17 +68,34 @@ impl<'a> Watch<'a> {
             }
         }
         // Now, since a compilation that is killed leaves some of its outputs behind.
-        watch.save(&present)?;
-        Ok(Watch { began: change_time(&fs::metadata(&record).at(&record)?), ..watch })
+        watch.save(&watch.at_start)?;
+        fs::write(&marker, "cargo may be running").at(&marker)?;
+        Ok(Watch { began: change_time(&fs::metadata(&marker).at(&marker)?), ..watch })
     }
 
-    /// Learns the inputs that are new, and forgets those that were touched while cargo ran.
-    pub fn end(self) -> Result<(), BuildError> {
-        self.save(&self.digests(&steps(self.workspace, self.tree, self.output_directory)))
+    /// Learns the inputs that are new. Forgets, and returns, those that were touched while cargo ran.
+    pub fn end(self) -> Result<BTreeMap<PathBuf, Edit>, BuildError> {
+        let (mut digests, mut edits) = (Digests::new(), BTreeMap::new());
+        for (input, digest, touched) in self.inputs(&steps(self.workspace, self.output_directory)) {
+            // Renaming a folder changes the contents of a path, but touches no file.
+            let is_same = self.at_start.get(&name(input)).map(|former| *former == digest);
+            match (is_same, touched > self.began) {
+                (Some(true) | None, false) => drop(digests.insert(name(input), digest)),
+                (Some(true), true) => drop(edits.insert(input.clone(), Edit::Rewritten)),
+                _ => drop(edits.insert(input.clone(), Edit::Changed)),
+            }
+        }
+        self.save(&digests)?;
+        fs::remove_file(self.marker()).at(self.marker())?;
+        Ok(edits)
     }
 
     fn record(&self) -> PathBuf {
         self.output_directory.with_file_name("inputs.json")
+    }
+
+    fn marker(&self) -> PathBuf {
+        self.output_directory.with_file_name("compiling")
     }
 
     fn save(&self, digests: &Digests) -> Result<(), BuildError> {
@@ -67,20 +103,18 @@ impl<'a> Watch<'a> {
         fs::write(self.record(), json).at(self.record())
     }
 
-    fn digests(&self, steps: &[Step]) -> Digests {
-        let inputs: BTreeSet<_> = steps.iter().flat_map(|it| &it.inputs).collect();
-        inputs.into_iter().filter_map(|input| Some((name(input), self.digest(input)?))).collect()
-    }
-
-    /// `None` if it has been touched since the watch began.
-    fn digest(&self, input: &Path) -> Option<String> {
-        let mut hasher = blake3::Hasher::new();
-        for file in self.files(input) {
-            let Ok(contents) = fs::read(&file) else { continue };
-            (change_time(&fs::metadata(&file).ok()?) <= self.began).then_some(())?;
-            hasher.update(blake3::hash(&contents).as_bytes()).update(name(&file).as_bytes());
-        }
-        Some(hasher.finalize().to_string())
+    /// Each input, with a digest of its contents and the last time that it was touched.
+    fn inputs<'s>(&self, steps: &'s [Step]) -> Vec<(&'s PathBuf, String, ChangeTime)> {
+        let read = |input: &'s PathBuf| {
+            let (mut hasher, mut touched) = (blake3::Hasher::new(), (i64::MIN, 0));
+            for file in self.files(input) {
+                let Ok(contents) = fs::read(&file) else { continue };
+                touched = touched.max(fs::metadata(&file).map_or(NEVER, |it| change_time(&it)));
+                hasher.update(blake3::hash(&contents).as_bytes()).update(name(&file).as_bytes());
+            }
+            (input, hasher.finalize().to_string(), touched)
+        };
+        BTreeSet::from_iter(steps.iter().flat_map(|it| &it.inputs)).into_iter().map(read).collect()
     }
 
     /// A folder stands for its files, but for those that are hidden, ignored or compiled.

@@ -8,6 +8,7 @@ mod freshness;
 mod generators;
 mod id;
 mod patched;
+mod slot;
 mod sources;
 mod steps;
 mod symbols;

@@ -11,25 +11,131 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-/// Brings the slot's copy up to date with the workspace and the patches, and returns its root.
+/// Cargo also reads these from the folders around the copy, which are the real ones.
+const CONFIGURATION: [&str; 4] =
+    [".cargo/config", ".cargo/config.toml", "rust-toolchain", "rust-toolchain.toml"];
+
+/// A workspace with patches applied.
+pub struct PatchedCopy {
+    pub root: PathBuf,
+    original: PathBuf,
+    /// The files that the patches add, change or delete, from either root.
+    changed: Vec<PathBuf>,
+}
+
+impl PatchedCopy {
+    /// Brings the slot's copy up to date with the workspace and the patches.
+    ///
+    /// The patches go onto a scratch copy first. Only files that then differ are written to the
+    /// lasting one, so cargo recompiles no more than it must.
+    pub fn make(
+        workspace: &Workspace,
+        patches: &[PathBuf],
+        slot: &Path,
+    ) -> Result<PatchedCopy, BuildError> {
+        let original = workspace.root.canonicalize().at(&workspace.root)?;
+        let (scratch, root) = (slot.join("scratch"), mirror(slot, &workspace.root));
+        make_folder(&scratch).at(&scratch)?;
+        clear_the_way(&slot.join("mirror"), &root).at(&root)?;
+        synchronise(&workspace.root, &sources(workspace), &scratch)?;
+        let unpatched = digests(&scratch);
+        for patch in patches {
+            apply(patch, &scratch, &[])?;
+        }
+        let patched = digests(&scratch);
+        let changed = unpatched.symmetric_difference(&patched).map(|(file, _)| file.clone());
+        let copy = PatchedCopy { root, original, changed: changed.collect() };
+        let is_configuration =
+            |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
+        if let Some(file) = copy.changed.iter().find(is_configuration) {
+            let reason = "cargo is configured by the real tree; make that change there";
+            return Err(BuildError::Unpatched { file: file.clone(), reason });
+        }
+        copy.redirect_links(&scratch).at(&scratch)?;
+        synchronise(&scratch, &all_files(&scratch), &copy.root)?;
+        for neighbour in &workspace.neighbours {
+            link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
+        }
+        Ok(copy)
+    }
+
+    /// Refuses a compilation that reads the original of a patched file. `inputs` are files, and
+    /// folders that count as a whole.
+    pub fn check_inputs(&self, inputs: &[PathBuf]) -> Result<(), BuildError> {
+        for input in inputs.iter().filter_map(|input| input.canonicalize().ok()) {
+            let Ok(input) = input.strip_prefix(&self.original) else { continue };
+            if let Some(file) = self.changed.iter().find(|file| file.starts_with(input)) {
+                let reason = "a path leads from the copy back to the real tree; name that file, \
+                              or its package, by a relative path within the workspace";
+                return Err(BuildError::Unpatched { file: file.clone(), reason });
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes links that lead into the real tree lead into the copy.
+    fn redirect_links(&self, scratch: &Path) -> io::Result<()> {
+        for file in all_files(scratch) {
+            let link = scratch.join(&file);
+            let Ok(target) = fs::read_link(&link) else { continue };
+            let real = target.canonicalize().ok().filter(|_| target.is_absolute());
+            if file == Path::new("Cargo.lock") {
+                // Cargo writes to this one, wherever it leads.
+                let contents = fs::read(self.original.join(&file))?;
+                fs::remove_file(&link).and_then(|()| fs::write(&link, contents))?;
+            } else if let Some(rest) =
+                real.as_ref().and_then(|it| it.strip_prefix(&self.original).ok())
+                && scratch.join(rest).exists()
+            {
+                fs::remove_file(&link).and_then(|()| symlink(self.root.join(rest), &link))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Leaves nothing in `mirror` but real folders down to `tree`, and what `tree` holds.
 ///
-/// The patches go onto a scratch copy first. Only files that then differ are written to the
-/// lasting one, so cargo recompiles no more than it must.
-pub fn copy(
-    workspace: &Workspace,
-    patches: &[PathBuf],
-    slot: &Path,
-) -> Result<PathBuf, BuildError> {
-    let (scratch, tree) = (slot.join("scratch"), mirror(slot, &workspace.root));
-    synchronise(&workspace.root, &sources(workspace), &scratch)?;
-    for patch in patches {
-        apply(patch, &scratch, &[])?;
+/// The slot may last have served a workspace at another path. A link to a neighbour of that one
+/// would lead our writes into the user's files, and its copy could pass for a neighbour of ours.
+fn clear_the_way(mirror: &Path, tree: &Path) -> io::Result<()> {
+    let mut folder = mirror.to_owned();
+    make_folder(&folder)?;
+    for next in tree.strip_prefix(mirror).expect("the copy is in the mirror") {
+        for entry in fs::read_dir(&folder)? {
+            let entry = entry?;
+            if entry.file_name() != next {
+                remove(&entry.path())?;
+            }
+        }
+        folder.push(next);
+        make_folder(&folder)?;
     }
-    synchronise(&scratch, &all_files(&scratch), &tree)?;
-    for neighbour in &workspace.neighbours {
-        link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
+    Ok(())
+}
+
+/// Puts a real folder in place of anything else.
+fn make_folder(path: &Path) -> io::Result<()> {
+    match path.symlink_metadata() {
+        Ok(found) if found.is_dir() => Ok(()),
+        Ok(_) => fs::remove_file(path).and_then(|()| fs::create_dir(path)),
+        Err(_) => fs::create_dir(path),
     }
-    Ok(tree)
+}
+
+/// Neither call follows a link.
+fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|_| fs::remove_dir_all(path))
+}
+
+/// Each file under `root`, with a digest of its contents or of where it leads.
+fn digests(root: &Path) -> BTreeSet<(PathBuf, u64)> {
+    let contents = |path: PathBuf| match fs::read_link(&path) {
+        Ok(target) => target.into_os_string().into_encoded_bytes(),
+        Err(_) => fs::read(path).unwrap_or_default(),
+    };
+    let digest = |file: &Path| xxhash_rust::xxh3::xxh3_64(&contents(root.join(file)));
+    all_files(root).iter().map(|file| (file.clone(), digest(file))).collect()
 }
 
 /// Where a slot keeps its counterpart of an absolute path. The whole path is repeated, so that a
@@ -59,7 +165,8 @@ fn files(walk: &WalkBuilder, root: &Path) -> BTreeSet<PathBuf> {
     files.filter_map(|entry| Some(entry.path().strip_prefix(root).ok()?.into())).collect()
 }
 
-/// Makes `to` hold exactly `files`, leaving alone those that are right already.
+/// Makes `to` hold exactly `files`, leaving alone those that are right already. A link where a
+/// folder should be is not among `files`, so it goes before anything is written through it.
 fn synchronise(from: &Path, files: &BTreeSet<PathBuf>, to: &Path) -> Result<(), BuildError> {
     for stale in all_files(to).difference(files) {
         fs::remove_file(to.join(stale)).at(to.join(stale))?;
@@ -93,7 +200,7 @@ fn update(from: &Path, to: &Path) -> io::Result<()> {
         return Ok(());
     }
     // Whatever is in the way goes. If it stays, that shows as an error below.
-    let _ = fs::remove_file(to).or_else(|_| fs::remove_dir_all(to));
+    let _ = remove(to);
     fs::create_dir_all(to.with_file_name(""))?;
     match link {
         Some(link) => symlink(link, to),

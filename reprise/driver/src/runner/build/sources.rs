@@ -3,6 +3,8 @@
 //!
 //! They follow the executable's own bytes: a JSON map from name to text, its length, and a tag.
 
+use super::BuildError;
+use super::error::At;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -21,20 +23,25 @@ pub fn is_of_tester(file: &str) -> bool {
         })
 }
 
-/// Appends the Rust files that cargo's `dep_info` file lists. `names` maps each folder to the name
-/// that the compiler was told to give it, the innermost last.
-pub fn append(executable: &mut Vec<u8>, dep_info: &Path, names: &[(PathBuf, String)]) {
-    let rule = std::fs::read_to_string(dep_info).unwrap_or_default().replace("\\ ", "\0");
+/// The files and folders that an executable was made from, by cargo's list beside it.
+pub fn inputs(executable: &Path) -> Result<Vec<PathBuf>, BuildError> {
+    let list = executable.with_extension("d");
+    let rule = std::fs::read_to_string(&list).at(&list)?.replace("\\ ", "\0");
     let inputs = rule.split_once(": ").unwrap_or_default().1.split_whitespace();
-    let read = |input: &str| {
-        let path = PathBuf::from(input.replace('\0', " "));
+    Ok(inputs.map(|input| input.replace('\0', " ").into()).collect())
+}
+
+/// Appends the Rust files among `inputs`. `names` maps each folder to the name that the compiler
+/// was told to give it, the innermost last.
+pub fn append(executable: &mut Vec<u8>, inputs: &[PathBuf], names: &[(PathBuf, String)]) {
+    let read = |path: &PathBuf| {
         let (folder, name) = names.iter().rfind(|(folder, _)| path.starts_with(folder))?;
         let name = Path::new(name).join(path.strip_prefix(folder).ok()?);
         let name = name.to_str()?.trim_start_matches("./").to_owned();
         (name.ends_with(".rs") && !is_of_tester(&name)).then_some(())?;
         Some((name, std::fs::read_to_string(path).ok()?))
     };
-    let files: BTreeMap<String, String> = inputs.filter_map(read).collect();
+    let files: BTreeMap<String, String> = inputs.iter().filter_map(read).collect();
     let json = serde_json::to_vec(&files).expect("it holds only strings");
     executable.extend([&json[..], &(json.len() as u64).to_le_bytes(), TAG].concat());
 }

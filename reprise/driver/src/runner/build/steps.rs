@@ -14,15 +14,15 @@ pub struct Step {
     pub outputs: Vec<PathBuf>,
 }
 
-/// Every step that has left its outputs in `output_directory`, when cargo was run in `tree`.
+/// Every step that has left its outputs in `output_directory`.
 /// Downloaded sources never change, and generated ones follow from the rest, so both are left out.
-pub fn steps(workspace: &Workspace, tree: &Path, output_directory: &Path) -> Vec<Step> {
+pub fn steps(workspace: &Workspace, output_directory: &Path) -> Vec<Step> {
     let mut walk = ignore::WalkBuilder::new(output_directory);
     // A build script's `out` folder may hold `.d` files that are not the compiler's.
     walk.standard_filters(false).filter_entry(|entry| entry.file_name() != "out");
     let step = |file: &Path| match file.extension() {
-        Some(extension) if extension == "d" => compilation(file, tree),
-        None if file.ends_with("output") => script_run(file, workspace, tree),
+        Some(extension) if extension == "d" => compilation(file, &workspace.root),
+        None if file.ends_with("output") => script_run(file, workspace),
         _ => None,
     };
     let mut steps: Vec<Step> = walk.build().flatten().filter_map(|it| step(it.path())).collect();
@@ -50,10 +50,9 @@ fn compilation(list: &Path, tree: &Path) -> Option<Step> {
 }
 
 /// A script that names nothing depends on its whole package.
-fn script_run(printed: &Path, workspace: &Workspace, tree: &Path) -> Option<Step> {
+fn script_run(printed: &Path, workspace: &Workspace) -> Option<Step> {
     let (package, _hash) = printed.parent()?.file_name()?.to_str()?.rsplit_once('-')?;
     let folder = workspace.scripted.get(package)?;
-    let folder = tree.join(folder.strip_prefix(&workspace.root).unwrap_or(folder));
     let text = String::from_utf8_lossy(&fs::read(printed).ok()?).into_owned();
     let directives = text.lines().filter_map(|line| line.strip_prefix("cargo:"));
     let conditions: Vec<&str> =

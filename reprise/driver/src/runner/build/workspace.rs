@@ -23,6 +23,8 @@ pub struct Workspace {
     pub downloads: BTreeSet<PathBuf>,
     /// The folders of path dependencies that lie outside the workspace.
     pub neighbours: Vec<PathBuf>,
+    /// The folders of all the packages that are not downloaded.
+    pub local: Vec<PathBuf>,
     /// The folders of the local packages that have a build script, by name.
     pub scripted: BTreeMap<String, PathBuf>,
 }
@@ -62,9 +64,18 @@ impl Workspace {
             wrapped: wrapped(&metadata),
             generators: strings(package, "/reprise/generators"),
             downloads: downloads.collect(),
-            neighbours: local.into_iter().map(folder).filter(|f| !f.starts_with(&root)).collect(),
+            neighbours: local.iter().map(|p| folder(p)).filter(|f| !f.starts_with(&root)).collect(),
+            local: local.into_iter().map(folder).collect(),
             root,
         })
+    }
+
+    /// The same package in a copy of this workspace, whose manifests may differ.
+    pub fn copied_to(&self, root: &Path) -> Result<Workspace, BuildError> {
+        let source = Source { package: Some(self.package.clone()), ..Source::new(root) };
+        let (target_directory, neighbours) =
+            (self.target_directory.clone(), self.neighbours.clone());
+        Ok(Workspace { root: root.into(), target_directory, neighbours, ..Workspace::of(&source)? })
     }
 }
 

@@ -1,0 +1,21 @@
+# tester-43: the state that CI uploads did not replay
+
+## How it showed
+
+After a round trip through a zip file, `replay` exited with 2: "Permission denied".
+
+## Cause
+
+The cache checked a build's contents, and not its mode.
+
+## Fix
+
+A build whose hash matches is made executable again.
+
+## Test
+
+`driver/tests/supervision/builds.rs`: `a_build_that_has_lost_its_permissions_runs_again`.
+
+## Cost
+
+None.

@@ -1,0 +1,106 @@
+//! A patch changes only a copy, and the build is made from that copy or refused.
+
+use super::tree::Tree;
+use reprise_driver::runner::BuildError;
+use std::fs;
+
+const MAIN: &str = "fn main() { print!(\"clean {}\", reprise::WORD) }";
+const PLANTED: &str = "fn main() { print!(\"planted {}\", reprise::WORD) }";
+const WORD: &str = "pub const WORD: &str = \"one\";";
+
+/// Writes a program that is a workspace of its own, and the library that it depends on.
+fn project(tree: &Tree, program: &str, library: &str) {
+    let library = tree.path(library);
+    tree.restore(library.join("Cargo.toml"), "[package]\nname = 'reprise'\nedition = '2024'");
+    tree.restore(library.join("src/lib.rs"), WORD);
+    let manifest = "[workspace]\n[package]\nname = 'program'\nedition = '2024'\n[dependencies]";
+    tree.restore(
+        format!("{program}/Cargo.toml"),
+        &format!("{manifest}\nreprise.path = {library:?}"),
+    );
+    tree.restore(format!("{program}/src/main.rs"), MAIN);
+    tree.restore(format!("{program}/.gitignore"), "/target\nsecret");
+    tree.restore(format!("{program}/secret"), "in no commit");
+}
+
+#[test]
+fn a_project_that_is_moved_beside_its_dependency_is_not_harmed() {
+    let tree = Tree::empty();
+    project(&tree, "scratch/program", "src/library");
+    let patch = [tree.patch("src/main.rs", MAIN, PLANTED)];
+    assert_eq!(tree.run("scratch/program", &patch).unwrap(), "planted one");
+    fs::rename(tree.path("scratch/program"), tree.path("src/program")).unwrap();
+    assert_eq!(tree.run("src/program", &patch).unwrap(), "planted one");
+    assert!(tree.path("src/program/secret").exists());
+    assert_eq!(tree.run("src/program", &[]).unwrap(), "clean one");
+}
+
+#[test]
+fn the_patched_copy_of_one_workspace_is_no_dependency_of_another() {
+    let tree = Tree::empty();
+    tree.restore(".cargo/config.toml", "build.target-dir = 'target'");
+    project(&tree, "first", "first/library");
+    tree.edit("first/Cargo.toml", &format!("{:?}", tree.path("first/library")), "'library'");
+    project(&tree, "second", "first/library");
+    tree.edit(
+        "second/Cargo.toml",
+        &format!("{:?}", tree.path("first/library")),
+        "'../first/library'",
+    );
+    let patch = tree.patch("library/src/lib.rs", WORD, &WORD.replace("one", "two"));
+    assert_eq!(tree.run("first", &[patch]).unwrap(), "clean two");
+    assert_eq!(
+        tree.run("second", &[tree.patch("src/main.rs", MAIN, PLANTED)]).unwrap(),
+        "planted one"
+    );
+}
+
+#[test]
+fn a_patch_that_would_not_reach_the_compiler_is_refused() {
+    let tree = Tree::empty();
+    project(&tree, "program", "program/library");
+    let refuses = |file: &str, old: &str, new: &str| {
+        let result = tree.run("program", &[tree.patch(file, old, new)]);
+        assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{file}: {result:?}");
+    };
+    refuses("library/src/lib.rs", WORD, &WORD.replace("one", "two"));
+    assert_eq!(
+        tree.run("program", &[tree.patch("src/main.rs", MAIN, PLANTED)]).unwrap(),
+        "planted one"
+    );
+
+    tree.restore("program/included.rs", MAIN);
+    let include = format!("include!({:?});", tree.path("program/included.rs"));
+    tree.restore("program/src/main.rs", &include);
+    refuses("included.rs", MAIN, PLANTED);
+
+    tree.restore("program/.cargo/config.toml", "build.rustflags = []");
+    refuses(".cargo/config.toml", "build.rustflags = []", "build.rustflags = ['--cfg=planted']");
+}
+
+#[test]
+fn an_absolute_link_into_the_workspace_leads_to_the_patched_file() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let (link, file) = (tree.path("program/src/main.rs"), tree.path("program/linked.rs"));
+    fs::rename(&link, &file).unwrap();
+    std::os::unix::fs::symlink(file, link).unwrap();
+    assert_eq!(
+        tree.run("program", &[tree.patch("linked.rs", MAIN, PLANTED)]).unwrap(),
+        "planted one"
+    );
+}
+
+#[test]
+fn the_manifest_is_read_from_the_patched_copy() {
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let old = "bin = [{ name = 'old', path = 'src/main.rs' }]";
+    let manifest = format!(
+        "--- a/Cargo.toml\n+++ b/Cargo.toml\n@@ -1,2 +1,2 @@\n-{old}\n+{}\n [workspace]\n",
+        old.replace("old", "new")
+    );
+    tree.edit("program/Cargo.toml", "[workspace]", &format!("{old}\n[workspace]"));
+    tree.restore("manifest.patch", &manifest);
+    assert_eq!(tree.run("program", &[tree.path("manifest.patch")]).unwrap(), "clean one");
+}
