@@ -12,11 +12,13 @@ pub enum Timer {
     Tick,
     /// Ends a proposer's backoff, or its wait for stragglers or for the old lease.
     Proposer,
+    /// Gives clients with long pipelines their next turn.
+    Resume,
 }
 
 impl Timer {
     /// Every timer, indexed by its [`TimerId`].
-    pub const ALL: [Timer; 2] = [Timer::Tick, Timer::Proposer];
+    pub const ALL: [Timer; 3] = [Timer::Tick, Timer::Proposer, Timer::Resume];
 }
 
 /// The part of [`Io`] that is kept between handlers.

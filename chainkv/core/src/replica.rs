@@ -107,6 +107,7 @@ impl Replica {
                     gateway.tick(io, protocol);
                 }
                 Timer::Proposer => protocol.proposer_timer(io),
+                Timer::Resume => gateway.resume(io, protocol),
             },
             Event::Synced { result, .. } => {
                 sometimes!(io.host, result.is_err(), "log.sync_failed");

@@ -113,6 +113,7 @@ impl Rig {
         if !text.is_empty() {
             self.send(conn, text.as_bytes());
         }
+        self.wait(Span::ZERO);
         String::from_utf8_lossy(&self.hear(conn)).into()
     }
 

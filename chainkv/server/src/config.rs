@@ -175,6 +175,11 @@ impl NodeFile {
             peer_listen.ip().is_loopback() || self.tls.is_some(),
             "`peer_listen` is beyond loopback, which needs `[tls]`; {HOW_TO_SECURE}"
         );
+        ensure!(
+            self.tls.is_some()
+                || self.password_file.is_none() && self.operator_password_file.is_none(),
+            "a password needs `[tls]`, or any local process could pose as a peer; {HOW_TO_SECURE}"
+        );
         let tls = self.tls.as_ref().map(|TlsFiles { authority, certificate, key }| {
             let [authority, certificate, key] =
                 [authority, certificate, key].map(|name| folder.join(name));

@@ -224,6 +224,7 @@ impl System for ChainKv {
         match Timer::ALL[usize::from(timer.0)] {
             Timer::Tick => "tick",
             Timer::Proposer => "proposer",
+            Timer::Resume => "resume",
         }
     }
 

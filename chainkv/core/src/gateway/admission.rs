@@ -2,13 +2,20 @@
 
 use super::Gateway;
 use super::connection::Connection;
-use crate::io::Io;
+use crate::io::{Io, Timer};
 use crate::protocol::Protocol;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span};
 
 /// How long a client may take to log in, or to finish sending a request.
 const REQUEST_ARRIVAL_TIMEOUT: Span = Span::secs(30);
+
+/// The most connections that have yet to log in. This bounds their memory, which is left out of
+/// `client_bytes` so that they cannot take it from clients.
+const ANONYMOUS_MAX: usize = 4096;
+
+/// How many connections that used up their turn get another in one handler.
+const RESUMED_MAX: usize = 16;
 
 /// Why a client is disconnected. It gets this as the answer to its next command.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -25,12 +32,23 @@ impl Gateway {
     /// Whether another connection fits. If need be, the oldest connection that has not logged in is
     /// closed, so that idle unauthenticated connections cannot lock clients out.
     pub(super) fn make_room(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) -> bool {
-        if (self.connections.len() as u64) < self.settings.connections_max {
+        let has_room = (self.connections.len() as u64) < self.settings.connections_max;
+        if has_room && self.anonymous.len() < ANONYMOUS_MAX {
             return true;
         }
-        let anonymous = self.connections.iter().find(|(_, connection)| connection.is_anonymous());
-        let anonymous = anonymous.map(|(&conn, _)| conn);
-        anonymous.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+        let oldest = self.anonymous.first().copied();
+        oldest.map(|conn| self.evict(io, protocol, conn, Eviction::Full)).is_some()
+    }
+
+    /// Gives another turn to the connections that have waited longest for one.
+    pub(crate) fn resume(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
+        for _ in 0..self.deferred.len().min(RESUMED_MAX) {
+            let conn = self.deferred.pop_front().expect("they were counted");
+            self.serve(io, protocol, conn, |connection, _| connection.is_deferred = false);
+        }
+        if !self.deferred.is_empty() {
+            io.set_timer(Timer::Resume, Span::ZERO);
+        }
     }
 
     /// Whether to stop reading from clients that have unanswered commands. That is usually enough

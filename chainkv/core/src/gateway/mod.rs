@@ -20,14 +20,14 @@ mod transaction;
 pub use access::Secrets;
 
 use crate::command::LONG_BYTES;
-use crate::io::Io;
+use crate::io::{Io, Timer};
 use crate::protocol::Protocol;
 use crate::{
     BootId, CheckEvent, Command, Config, Entry, Member, Message, ReadId, Refusal, Reply, RequestId,
     Route, Settings, codec,
 };
 use admission::Eviction;
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use connection::{Connection, Context};
 use lanes::{InFlight, Lanes, Path, Source, time_left_ms};
@@ -68,6 +68,10 @@ pub(crate) struct Gateway {
     settings: Settings,
     secrets: Secrets,
     connections: BTreeMap<ConnId, Connection>,
+    /// Those of them that have yet to log in.
+    anonymous: BTreeSet<ConnId>,
+    /// Those that used up a turn, in the order in which they get their next.
+    deferred: VecDeque<ConnId>,
     /// Indexed by [`Path::index`].
     paths: [Lanes; Path::ALL.len()],
     throttle: Throttle,
@@ -89,6 +93,8 @@ impl Gateway {
             settings,
             secrets: config.secrets.clone(),
             connections: BTreeMap::new(),
+            anonymous: BTreeSet::new(),
+            deferred: VecDeque::new(),
             paths: Path::ALL.map(|_| Lanes::new(settings.lanes)),
             throttle: Throttle::default(),
             cursors: Cursors::default(),
@@ -109,7 +115,9 @@ impl Gateway {
         } else if self.is_draining() || buggify!(io.host, "client.refuse") {
             io.host.close(conn);
         } else {
-            self.connections.insert(conn, Connection::new(conn, &self.secrets));
+            let connection = Connection::new(conn, &self.secrets);
+            self.anonymous.extend(connection.is_anonymous().then_some(conn));
+            self.connections.insert(conn, connection);
             self.metrics.connections += 1;
         }
     }
@@ -137,6 +145,7 @@ impl Gateway {
 
     fn forget(&mut self, conn: ConnId) -> Option<Connection> {
         let connection = self.connections.remove(&conn)?;
+        self.anonymous.remove(&conn);
         self.metrics.connections -= 1;
         self.metrics.held_bytes -= connection.held_bytes();
         Some(connection)
@@ -157,7 +166,9 @@ impl Gateway {
         output.clear();
         update(connection, output);
         let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
+        let was_deferred = connection.is_deferred;
         if connection.waiting.is_none()
+            && !was_deferred
             && !connection.check_clogged(io)
             && let Some(batch) = connection.next_batch(io, context, output)
         {
@@ -169,9 +180,20 @@ impl Gateway {
         if !output.is_empty() {
             io.host.write(conn, output);
         }
+        if connection.is_deferred && !was_deferred {
+            if self.deferred.is_empty() {
+                io.set_timer(Timer::Resume, Span::ZERO);
+            }
+            self.deferred.push_back(conn);
+        }
+        if !connection.is_anonymous() {
+            self.anonymous.remove(&conn);
+        }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         connection.push_back(io, is_low_on_memory);
-        if connection.finished || (is_draining && connection.waiting.is_none()) {
+        if connection.finished
+            || (is_draining && connection.waiting.is_none() && !connection.is_deferred)
+        {
             self.forget(conn);
             io.host.close(conn);
         }

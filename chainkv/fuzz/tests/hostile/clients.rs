@@ -24,6 +24,37 @@ fn an_unauthenticated_client_gets_few_guesses_and_little_room() {
 }
 
 #[test]
+fn strangers_take_no_memory_from_clients() {
+    let mut rig = Rig::serving(Settings { client_bytes: 8 << 20, ..Settings::default() });
+    let blanks = rig.connect();
+    assert!(rig.ask(blanks, &" \n".repeat(2_500)).starts_with("-NOAUTH") && rig.is_closed(blanks));
+    for _ in 0..3_000 {
+        let stranger = rig.connect();
+        rig.send(stranger, &[b' '; 4_000]);
+    }
+    let (client, request) = (rig.log_in(), set("k", 60_000));
+    let (first, second) = request.split_at(30_000);
+    assert_eq!(rig.ask(client, first) + &rig.ask(client, second), "+OK\r\n");
+}
+
+#[test]
+fn a_long_pipeline_of_local_commands_takes_turns_and_is_answered_in_order() {
+    let mut rig = usual();
+    let (flooder, bystander) = (rig.log_in(), rig.log_in());
+    let echoes: String = (10_000..15_000).map(|n| format!("INFO\nECHO {n}\n")).collect();
+    rig.send(flooder, format!("INCR n\n{echoes}INCR n\n").as_bytes());
+    let mut heard = rig.hear(flooder);
+    assert!(heard.len() < 100_000, "one handler wrote {} bytes", heard.len());
+    rig.send(bystander, b"PING\n");
+    assert_eq!(rig.hear(bystander), b"+PONG\r\n");
+
+    heard.extend(rig.ask(flooder, "").bytes());
+    let heard = String::from_utf8(heard).unwrap();
+    assert!(heard.lines().filter_map(|line| line.parse::<u32>().ok()).eq(10_000..15_000));
+    assert!(heard.starts_with(":1\r\n") && heard.ends_with(":2\r\n"));
+}
+
+#[test]
 fn the_slow_are_sent_away_and_the_idle_are_not() {
     let mut rig = usual();
     let [silent, trickler, idle, busy] = [rig.connect(), rig.log_in(), rig.log_in(), rig.log_in()];

@@ -39,8 +39,13 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
-    let (setup, config) = NodeFile::load(&arguments.file)?;
+    let (setup, mut config) = NodeFile::load(&arguments.file)?;
     let log = Log(setup.node);
+    let clients_max = reprise_host::os::clients_max() as u64;
+    if clients_max < config.settings.connections_max {
+        config.settings.connections_max = clients_max;
+        log.warn(format_args!("the limit on open files lowers `connections_max` to {clients_max}"));
+    }
     std::panic::set_hook(Box::new(move |panic| {
         let backtrace = std::backtrace::Backtrace::force_capture().to_string();
         log.record(Level::Warn, format_args!("{panic}"), &[("backtrace", &backtrace)]);
@@ -87,9 +92,9 @@ struct Server {
 
 impl Node for Server {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
-        // Asked only at timers, by when the last replies have been handed to the kernel.
-        if matches!(event, Event::Timer(_)) && self.is_terminated.load(Ordering::Relaxed) {
-            if self.replica.has_stopped() {
+        if self.is_terminated.load(Ordering::Relaxed) {
+            // Asked only at timers, by when the last replies have been handed to the kernel.
+            if matches!(event, Event::Timer(_)) && self.replica.has_stopped() {
                 if let Some(position) = self.replica.trusted_position() {
                     record_for_backup(host, position);
                 }

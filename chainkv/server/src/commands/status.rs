@@ -5,11 +5,13 @@ use crate::report;
 use anyhow::Result;
 use chainkv_core::NODES;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 /// Show each node's state
 ///
-/// The exit status is 0 if all five nodes are serving in one chain, and 1 if not.
+/// The exit status is 0 if all five nodes are serving in one chain and none is stopping or slow,
+/// so that one may be taken down. Otherwise it is 1.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -22,13 +24,16 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let addresses = arguments.nodes.addresses()?;
     let statuses = Status::of_each(&addresses);
-    let answered: Vec<&Status> = statuses.iter().flatten().collect();
+    // Several addresses may lead to one process.
+    let mut processes = BTreeSet::new();
+    let answered = statuses.iter().flatten().filter(|it| processes.insert(it.field("boot_id")));
+    let answered: Vec<&Status> = answered.collect();
     // A node takes a second or two to notice that its chain has broken.
-    let has_chain = answered.iter().any(|status| is_whole(status.field("chain"), &answered));
+    let has_chain = answered.iter().any(|status| is_in_whole_chain(status, &answered));
     let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
     // A node that is still catching up serves too, but no other may be taken down meanwhile.
     let voters = answered.iter().filter(|status| status.is("voter"));
-    let members = voters.filter(|status| is_whole(status.field("chain"), &answered)).count();
+    let members = voters.filter(|status| is_in_whole_chain(status, &answered)).count();
     if arguments.json {
         let nodes = addresses.iter().zip(&statuses).map(|(address, status)| match status {
             Ok(status) => json!({ "address": address.to_string(), "status": status.fields }),
@@ -44,11 +49,21 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
             .iter()
             .for_each(|line| println!("\n{line}"));
     }
-    Ok(ExitCode::from(u8::from(serving < addresses.len() || members < NODES)))
+    let is_steady = |it: &Status| {
+        it.is("serving") && it.field("slow") == "no" && it.field("slow_nodes").is_empty()
+    };
+    let are_all_steady = statuses.iter().all(|status| status.as_ref().is_ok_and(is_steady));
+    Ok(ExitCode::from(u8::from(!are_all_steady || members < NODES)))
 }
 
-/// Whether every member of `chain`, which is written like `n2>n0>n1`, says that it is in it.
-fn is_whole(chain: &str, answered: &[&Status]) -> bool {
-    let members = answered.iter().filter(|status| status.field("chain") == chain).count();
-    chain != "none" && members == chain.split('>').count()
+/// Whether every member of this node's chain, which is written like `n2>n0>n1`, says that it is in
+/// that very chain.
+fn is_in_whole_chain(status: &Status, answered: &[&Status]) -> bool {
+    let agrees = |other: &Status| {
+        ["cluster", "promised", "chain"].iter().all(|name| other.field(name) == status.field(name))
+    };
+    status.field("chain").split('>').all(|member| {
+        let node = member.trim_start_matches('n');
+        answered.iter().any(|other| other.field("node") == node && agrees(other))
+    })
 }

@@ -7,4 +7,5 @@ mod killing;
 mod operating;
 mod secured;
 mod serving;
+mod strangers;
 mod stuck_log;

@@ -86,6 +86,30 @@ fn status_succeeds_only_once_all_five_are_in_the_chain() {
 }
 
 #[test]
+fn status_fails_from_the_moment_that_a_node_is_told_to_stop() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());
+    let mut nodes = [0, 1, 2, 3, 4].map(start);
+    await_answers(port..port + 5);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    for node in 0..4 {
+        eventually("all five are members", || on_ports("status", port, "").status.success());
+        let one_address = vec![format!("127.0.0.1:{}", port + node); 5];
+        assert_eq!(feed(chainkv().arg("status").args(one_address), "").status.code(), Some(1));
+
+        let process = &mut nodes[usize::from(node)];
+        match node % 2 {
+            0 => signal(process.0.id(), Signal::TERM),
+            _ => assert_eq!(redis(port + node, "CHAINKV RESTART"), "OK"),
+        }
+        let status = on_ports("status", port, "");
+        assert_eq!(status.status.code(), Some(1), "{}", text(&status));
+        process.0.wait().unwrap();
+        *process = start(node);
+    }
+}
+
+#[test]
 fn survivors_stop_saying_that_they_serve_and_can_be_recovered_without_a_restart() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     let start = |node| Process(serve(folder.path(), "orders", node, port).spawn().unwrap());

@@ -12,7 +12,7 @@ pub struct Secured {
 }
 
 impl Secured {
-    fn written(ports: [u16; 5]) -> Secured {
+    pub fn written(ports: [u16; 5]) -> Secured {
         let dir = TempDir::new().unwrap();
         let cluster = Secured { nodes: Vec::new(), ports, dir };
         let init = feed(&mut cluster.init(), "");
@@ -31,12 +31,17 @@ impl Secured {
         let first = free_ports(10);
         let mut cluster = Secured::written([0, 2, 4, 6, 8].map(|offset| first + offset));
         cluster.nodes = (0..5).map(|node| cluster.start(node)).collect();
-        for node in 0..5 {
-            eventually("the node answers", || cluster.redis(node, "PING") == "PONG");
-        }
-        let recovery = cluster.operate(&["recover", "--yes"]);
-        assert!(recovery.status.success(), "{}", text(&recovery));
+        cluster.found();
         cluster
+    }
+
+    /// Forms the first chain.
+    pub fn found(&self) {
+        for node in 0..5 {
+            eventually("the node answers", || self.redis(node, "PING") == "PONG");
+        }
+        let recovery = self.operate(&["recover", "--yes"]);
+        assert!(recovery.status.success(), "{}", text(&recovery));
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -53,7 +58,7 @@ impl Secured {
         serve
     }
 
-    fn start(&self, node: usize) -> Process {
+    pub fn start(&self, node: usize) -> Process {
         let log = std::fs::File::create(self.path(&format!("{node}.log"))).unwrap();
         Process(self.serve(node).stderr(log).spawn().unwrap())
     }
@@ -81,7 +86,7 @@ impl Secured {
         ["head", "middle", "tail"].iter().any(|role| status.contains(&format!("role:{role}")))
     }
 
-    fn await_logged(&self, node: usize, words: &str) {
+    pub fn await_logged(&self, node: usize, words: &str) {
         eventually(words, || self.file(&format!("{node}.log")).contains(words));
     }
 }
@@ -165,5 +170,19 @@ fn keys_are_never_overwritten_or_mixed_up() {
     for node in [0, 2] {
         let refusal = feed(&mut cluster.serve(node), "");
         assert!(refusal.status.code() == Some(2) && text(&refusal).contains("node.crt for TLS"));
+    }
+}
+
+#[test]
+fn a_password_without_tls_is_refused() {
+    let cluster = Secured::written([2, 4, 6, 8, 10]);
+    let whole = cluster.file("node0/node.toml");
+    let without_tls = whole.split("[tls]").next().unwrap();
+    for dropped in ["password_file", "operator_password_file"] {
+        let lines: Vec<_> = without_tls.lines().filter(|it| !it.starts_with(dropped)).collect();
+        std::fs::write(cluster.path("node0/node.toml"), lines.join("\n")).unwrap();
+        let mut node = cluster.start(0);
+        cluster.await_logged(0, "a password needs `[tls]`");
+        assert_eq!(node.0.wait().unwrap().code(), Some(2));
     }
 }

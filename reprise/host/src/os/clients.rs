@@ -1,6 +1,7 @@
 //! Connections with clients, and streams opened with `Host::connect`. Buffers and timeouts bound
 //! the memory that a peer or client which does not read can use.
 
+use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::peers::{Outbound, PeerStream};
 use crate::os::socket::{Listener, Source, Stream};
@@ -8,7 +9,6 @@ use crate::os::{HostError, Setup, Tls, clock};
 use crate::{ConnId, Event, Instant, NodeId, Span};
 use bytes::BytesMut;
 use mio::{Interest, Registry};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,10 +23,10 @@ const STALL: Span = Span::secs(30);
 /// How long the input of a closed connection is drained. Closing a socket that has unread input
 /// resets it, and the client could lose the last reply.
 const LINGER: Span = Span::secs(2);
+/// Beyond this many connections that are being drained, each newcomer displaces one.
+const LINGERING_MAX: usize = 4096;
 /// The silence after which the kernel checks that a client's machine is still there.
 const KEEPALIVE: Duration = Duration::from_secs(60);
-/// File descriptors that clients must leave for files and peers.
-const SPARE_DESCRIPTORS: u64 = 256;
 
 struct Client {
     stream: Stream,
@@ -68,6 +68,8 @@ pub struct Clients {
     to_flush: BTreeSet<ConnId>,
     /// Connections that broke, of which the node has yet to hear.
     broken: BTreeSet<ConnId>,
+    /// Closed connections with nothing left to send.
+    lingering: BTreeSet<ConnId>,
     output_bytes: usize,
 }
 
@@ -78,12 +80,13 @@ impl Clients {
             log,
             tls: setup.tls.clone(),
             open: BTreeMap::new(),
-            open_max: raise_descriptor_limit().saturating_sub(SPARE_DESCRIPTORS).max(16) as usize,
+            open_max: Descriptors::share_out().client_sockets,
             next: ConnId(0),
             to_read: BTreeSet::new(),
             round: BTreeSet::new(),
             to_flush: BTreeSet::new(),
             broken: BTreeSet::new(),
+            lingering: BTreeSet::new(),
             output_bytes: 0,
         })
     }
@@ -102,9 +105,14 @@ impl Clients {
         !self.to_read.is_empty() || !self.round.is_empty() || !self.broken.is_empty()
     }
 
+    /// Accepts nobody in the middle of a round. Otherwise a flood of newcomers could displace a
+    /// client before its login had been read.
     pub fn accept(&mut self, registry: &Registry) -> Option<ConnId> {
-        if self.open.len() >= self.open_max {
+        if !self.listener.ready || !self.round.is_empty() {
             return None;
+        }
+        if self.open.len() >= self.open_max || self.lingering.len() >= LINGERING_MAX {
+            self.remove(*self.lingering.first()?);
         }
         let conn = self.next;
         let mut stream = self.listener.accept(registry, Source::Client(conn.0))?;
@@ -247,6 +255,7 @@ impl Clients {
             let is_hopeless = client.input_ended && client.stream.is_handshaking();
             if finished {
                 client.stream.shut_down();
+                self.lingering.insert(conn);
             }
             if sent.is_err() || is_hopeless || (finished && client.input_ended) {
                 self.remove(conn);
@@ -293,15 +302,9 @@ impl Clients {
     fn remove(&mut self, conn: ConnId) {
         let client = self.open.remove(&conn).expect("only open connections are removed");
         self.output_bytes -= client.output.len();
+        self.lingering.remove(&conn);
         if !client.closed {
             self.broken.insert(conn);
         }
     }
-}
-
-/// Takes all the file descriptors that the process is allowed, and answers with their number.
-fn raise_descriptor_limit() -> u64 {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    if raised.is_ok() { maximum } else { current }.unwrap_or(u64::MAX)
 }

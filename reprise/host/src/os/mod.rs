@@ -6,6 +6,7 @@
 
 mod clients;
 mod clock;
+mod descriptors;
 mod disk;
 mod event_loop;
 mod host;
@@ -13,8 +14,10 @@ mod log;
 mod peers;
 mod socket;
 mod tls;
+mod verifier;
 mod workers;
 
+pub use descriptors::clients_max;
 pub use disk::Directory;
 pub use event_loop::run;
 pub use log::Log;

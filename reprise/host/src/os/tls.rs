@@ -3,8 +3,9 @@
 
 use crate::NodeId;
 use crate::os::HostError;
+use crate::os::verifier::{ShortChains, check_length};
 use bytes::{Buf, BytesMut};
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -55,16 +56,19 @@ impl Tls {
             let names = names.iter().map(|name| ServerName::try_from(name.clone()));
             let names = names.collect::<Result<Vec<_>, _>>()?;
             verify_server_name(&ParsedCertificate::try_from(&chain[0])?, &names[me.index()])?;
+            check_length(&chain[1..])?;
             let for_clients = modern(ServerConfig::builder_with_provider)
                 .with_no_client_auth()
                 .with_single_cert(chain.clone(), key.clone_key())?;
             let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
             let mut from_peers = modern(ServerConfig::builder_with_provider)
-                .with_client_cert_verifier(verifier.build()?)
+                .with_client_cert_verifier(Arc::new(ShortChains(verifier.build()?)))
                 .with_single_cert(chain.clone(), key.clone_key())?;
             from_peers.send_tls13_tickets = 0;
+            let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider());
             let mut to_peers = modern(ClientConfig::builder_with_provider)
-                .with_root_certificates(roots)
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(ShortChains(verifier.build()?)))
                 .with_client_auth_cert(chain, key)?;
             to_peers.resumption = Resumption::disabled();
             Ok(Tls {

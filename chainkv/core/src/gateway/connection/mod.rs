@@ -18,9 +18,13 @@ use crate::{Command, ReadMode, Reply, Settings};
 use alloc::vec::Vec;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 
-/// Before it has logged in, a client may send this many commands, and leave this much unfinished.
+/// Before it has logged in, a client may send this many commands, and this many bytes.
 const ANONYMOUS_COMMANDS_MAX: u64 = 16;
 const ANONYMOUS_BYTES_MAX: usize = 4 << 10;
+
+/// A connection's turn ends once the commands that need no chain, and their replies, come to this
+/// much. Otherwise a long pipeline of them would hold up the event loop.
+const TURN_BYTES: usize = 32 << 10;
 
 /// A few bytes can ask for a long value, so commands wait while this much output does. The limit
 /// is generous because some clients send a whole pipeline before they read any of it.
@@ -48,6 +52,7 @@ pub(super) struct Connection {
     input: Vec<u8>,
     /// How much of `input` has been dealt with.
     consumed: usize,
+    bytes_received: usize,
     commands_taken: u64,
     rights: Rights,
     read_mode: ReadMode,
@@ -57,6 +62,8 @@ pub(super) struct Connection {
     reading: bool,
     /// Its next commands wait until it has read more of its replies.
     pub(super) has_unread_replies: bool,
+    /// Its next commands wait for another turn.
+    pub(super) is_deferred: bool,
     /// Whether its last reply was long.
     pub(super) heard_long_answer: bool,
     transaction: Option<Transaction>,
@@ -83,6 +90,7 @@ impl Connection {
             id,
             input: Vec::new(),
             consumed: 0,
+            bytes_received: 0,
             commands_taken: 0,
             rights: secrets.initial_rights(),
             read_mode: ReadMode::Auto,
@@ -90,6 +98,7 @@ impl Connection {
             waiting: None,
             reading: true,
             has_unread_replies: false,
+            is_deferred: false,
             heard_long_answer: false,
             transaction: None,
             idle_since: None,
@@ -103,6 +112,7 @@ impl Connection {
             self.input.drain(..self.consumed);
             self.consumed = 0;
         }
+        self.bytes_received = self.bytes_received.saturating_add(bytes.len());
         if self.eviction.is_none() {
             self.input.extend_from_slice(bytes);
         }
@@ -117,9 +127,10 @@ impl Connection {
         self.input.len() - self.consumed
     }
 
-    /// The memory that an eviction would free.
+    /// The part of `client_bytes` that an eviction would free.
     pub(super) fn input_bytes(&self) -> usize {
-        let input = if self.backlog() > 0 { self.input.capacity() } else { 0 };
+        let is_charged = self.backlog() > 0 && !self.is_anonymous();
+        let input = if is_charged { self.input.capacity() } else { 0 };
         input + self.transaction.as_ref().map_or(0, Transaction::bytes)
     }
 
@@ -128,7 +139,7 @@ impl Connection {
     }
 
     fn is_held_up(&self) -> bool {
-        self.waiting.is_some() || self.has_unread_replies
+        self.waiting.is_some() || self.has_unread_replies || self.is_deferred
     }
 
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
@@ -175,18 +186,19 @@ impl Connection {
         let (input, settings) = (core::mem::take(&mut self.input), context.settings);
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut is_transaction = false;
+        let turn_ends = self.consumed + output.len() + TURN_BYTES;
+        let mut batched_bytes = 0;
         while !self.finished && !is_transaction && self.consumed < input.len() {
+            if self.consumed + output.len() >= turn_ends + batched_bytes {
+                self.is_deferred = batch.is_none();
+                break;
+            }
             let (mut writer, rest) =
                 (Writer { output, dialect: self.dialect }, &input[self.consumed..]);
             let size = match resp::parse(rest, &mut words) {
                 Ok(Some(size)) => size,
                 Err(malformed) if batch.is_none() => {
                     writer.error(malformed);
-                    self.finished = true;
-                    break;
-                }
-                Ok(None) if self.is_anonymous() && rest.len() > ANONYMOUS_BYTES_MAX => {
-                    writer.error(Denied::Anonymous);
                     self.finished = true;
                     break;
                 }
@@ -229,6 +241,7 @@ impl Connection {
                     let batch = batch.get_or_insert_with(|| self.begin_batch(io, settings, path));
                     batch.load.commands.reserve(size);
                     batch.add(&command);
+                    batched_bytes += size;
                 }
                 // Its answer has to wait for those of the batch.
                 _ if batch.is_some() => break,
@@ -257,6 +270,10 @@ impl Connection {
             self.idle_since.take_if(|_| self.rights != Rights::None);
         }
         drop(words);
+        if self.is_anonymous() && !self.finished && self.bytes_received > ANONYMOUS_BYTES_MAX {
+            Writer { output, dialect: self.dialect }.error(Denied::Anonymous);
+            self.finished = true;
+        }
         if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
             self.input = input;
         } else {

@@ -1,17 +1,20 @@
 //! The connections on which this node receives.
 
 use super::{Hello, QUEUE_BYTES, Rejection};
+use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::socket::{Listener, Source, Stream};
-use crate::os::{HostError, Setup, Tls};
+use crate::os::{HostError, Setup, Tls, clock};
 use crate::{Instant, NodeId, Span};
 use bytes::{Buf, BytesMut};
 use mio::Registry;
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 
-/// Beyond this many connections that have not said hello, the oldest is dropped.
-const UNIDENTIFIED_MAX: usize = 256;
-const ACCEPTS_MAX: u64 = 32;
+/// The most time spent in one turn on connections that have not said hello.
+const UNIDENTIFIED_SHARE: Span = Span::millis(2);
+/// How long such a connection is safe from being displaced by a newer one.
+const GRACE: Span = Span::millis(50);
 /// The least time between two warnings about rejected connections, which may be retried at once.
 const WARNING_GAP: Span = Span::secs(10);
 
@@ -20,12 +23,16 @@ pub struct Inbound {
     setup: Setup,
     /// In order of arrival.
     links: BTreeMap<u64, Link>,
+    unidentified_max: usize,
     next: u64,
     warned_at: Option<Instant>,
 }
 
 struct Link {
     stream: Stream,
+    accepted_at: Instant,
+    /// Whether it comes from the address of some peer, which proves nothing.
+    is_from_known_host: bool,
     from: Option<NodeId>,
     /// The beginning of a hello or a message.
     input: BytesMut,
@@ -46,6 +53,7 @@ impl Inbound {
             listener: Listener::bind(setup.peer_listen, registry, Source::PeerListener)?,
             setup: setup.clone(),
             links: BTreeMap::new(),
+            unidentified_max: Descriptors::share_out().unidentified_peers,
             next: 0,
             warned_at: None,
         })
@@ -71,13 +79,18 @@ impl Inbound {
         buffer: &mut [u8],
         mut deliver: impl FnMut(NodeId, &[u8]),
     ) -> Vec<PeerStream> {
-        let mut greeted = false;
+        let (mut greeted, mut spent) = (false, Span::ZERO);
         self.links.retain(|_, link| {
-            if !link.stream.readable {
+            if !link.stream.readable || (link.from.is_none() && spent >= UNIDENTIFIED_SHARE) {
                 return true;
             }
-            greeted |= link.from.is_none();
-            let rejection = match link.receive(&self.setup, buffer, &mut deliver) {
+            let began = link.from.is_none().then(clock::now);
+            let outcome = link.receive(&self.setup, buffer, &mut deliver);
+            if let Some(began) = began {
+                greeted |= link.from.is_some();
+                spent += clock::now().since(began);
+            }
+            let rejection = match outcome {
                 Ok(is_open) => return is_open,
                 Err(rejection) => rejection,
             };
@@ -95,35 +108,52 @@ impl Inbound {
                 Some(PeerStream { stream, from: from?, input })
             })
             .collect();
-        let first_new = self.next;
-        while let Some(mut stream) = self.listener.accept(registry, Source::Inbound(self.next)) {
-            stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
-            self.links.insert(
-                self.next,
-                Link { stream, from: None, input: BytesMut::new(), is_stream: false },
-            );
-            self.next += 1;
-            if self.next - first_new == ACCEPTS_MAX {
-                break;
-            }
-        }
-        if greeted || self.next > first_new {
+        if greeted {
             self.drop_superseded();
+        }
+        // Newcomers wait until those before them have been heard.
+        if self.listener.ready && spent < UNIDENTIFIED_SHARE {
+            self.accept(registry, now);
         }
         streams
     }
 
-    /// A peer sends only on its newest connection. The end of an older one may never be reported.
-    fn drop_superseded(&mut self) {
-        let mut newer = BTreeMap::<Option<NodeId>, usize>::new();
-        for number in self.links.keys().rev().copied().collect::<Vec<_>>() {
-            let from = self.links[&number].from;
-            let count = newer.entry(from).or_default();
-            *count += 1;
-            if *count > if from.is_some() { 1 } else { UNIDENTIFIED_MAX } {
+    fn accept(&mut self, registry: &Registry, now: Instant) {
+        let unidentified = self.links.iter().filter(|(_, link)| link.from.is_none());
+        let room = self.unidentified_max.saturating_sub(unidentified.clone().count());
+        // The oldest make way, and those from unknown hosts before any that may be a peer.
+        let mut displaceable: Vec<_> = unidentified
+            .map(|(&number, link)| (link.is_from_known_host, number, now.since(link.accepted_at)))
+            .collect();
+        displaceable.sort_unstable();
+        let displaceable = displaceable.into_iter().take_while(|&(.., age)| age >= GRACE);
+        let places = repeat_n(None, room).chain(displaceable.map(|(_, number, _)| Some(number)));
+        for occupant in places {
+            let source = Source::Inbound(self.next);
+            let Some(mut stream) = self.listener.accept(registry, source) else { return };
+            if let Some(number) = occupant {
                 self.links.remove(&number);
             }
+            stream.tls = self.setup.tls.as_ref().map(Tls::for_inbound);
+            let address = stream.socket.peer_addr();
+            let link = Link {
+                stream,
+                accepted_at: now,
+                is_from_known_host: address.is_ok_and(|it| self.setup.peers.has_host(it.ip())),
+                from: None,
+                input: BytesMut::new(),
+                is_stream: false,
+            };
+            self.links.insert(self.next, link);
+            self.next += 1;
         }
+    }
+
+    /// A peer sends only on its newest connection. The end of an older one may never be reported.
+    fn drop_superseded(&mut self) {
+        let identified = self.links.iter().filter_map(|(&number, link)| Some((link.from?, number)));
+        let newest: BTreeMap<NodeId, u64> = identified.collect();
+        self.links.retain(|number, link| link.from.is_none_or(|from| newest[&from] == *number));
     }
 }
 

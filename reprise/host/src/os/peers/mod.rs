@@ -14,7 +14,7 @@ pub use inbound::{Inbound, PeerStream};
 pub use outbound::Outbound;
 
 use crate::NodeId;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The most that may wait for one peer, and so the size of the largest message.
@@ -98,6 +98,10 @@ impl Addresses {
 
     pub(crate) fn get(&self, node: NodeId) -> Option<SocketAddr> {
         self.list()[node.index()]
+    }
+
+    pub(crate) fn has_host(&self, host: IpAddr) -> bool {
+        self.list().iter().flatten().any(|address| address.ip() == host.to_canonical())
     }
 
     pub(crate) fn count(&self) -> usize {

@@ -1,0 +1,21 @@
+# operator-17: a password without TLS kept no local process out
+
+## How it showed
+
+On loopback, with passwords and no TLS, a process that knew no password took a stopped node's peer address, and read and overwrote a key.
+
+## Cause
+
+Only TLS proves who a peer is, and that configuration was accepted.
+
+## Fix
+
+`password_file` and `operator_password_file` need `[tls]`.
+
+## Test
+
+`secured::a_password_without_tls_is_refused`. The audit's script holds.
+
+## Cost
+
+A node with such a file exits with 2. Add certificates from `chainkv init`, or remove the passwords.

@@ -1,0 +1,26 @@
+# operator-5: silent connections locked clients out and ended the process
+
+## How it showed
+
+Under a limit of 4,096 open files, 4,000 silent connections left a client with the password unanswered. With 300 more on the peer port,
+the node exited at its next log file.
+
+## Cause
+
+The host stopped accepting below `connections_max`, so the gateway never closed a stranger to make room. Strangers on the peer port could
+hold every descriptor that was meant to be spare.
+
+## Fix
+
+One budget (`os/descriptors.rs`) reserves descriptors for files and peers, and `serve` lowers `connections_max` to what is left. When
+the host is full, it drops a closed connection that it was still draining. It accepts clients only between rounds of reads, so a flood cannot
+displace a client whose login is waiting to be read. On the peer port a new connection is safe for 50 ms, and those from hosts that are not
+in `peers` are displaced first.
+
+## Test
+
+`strangers::silent_connections_keep_out_no_client_or_peer_and_leave_descriptors_for_files`. The audit's script holds.
+
+## Cost
+
+Under a limit of 4,096 open files, a node takes 3,328 clients, where it took 3,840. It says so as it starts.
