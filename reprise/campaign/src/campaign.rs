@@ -3,7 +3,7 @@
 use crate::{IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, Plan, Seed};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan, Reporting, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
@@ -53,6 +53,12 @@ impl Profile {
     /// The text to hand to a build, which is none for the reference profile.
     pub fn text(profile: &Option<Profile>) -> Option<&str> {
         profile.as_ref().map(|profile| profile.toml.as_str())
+    }
+
+    /// Its `[report]` table, into which `--properties` and `--ignore` are written.
+    pub fn reporting(profile: &Option<Profile>) -> Reporting {
+        let table = Profile::text(profile).and_then(|text| text.parse::<toml::Table>().ok());
+        table.and_then(|mut it| it.remove("report")?.try_into().ok()).unwrap_or_default()
     }
 }
 
@@ -138,6 +144,13 @@ impl Goal {
         self.ignore.iter().any(|finding| finding.failure_type == *failure_type)
     }
 
+    /// Whether a failure is one that the campaign was asked to report, as a run would judge it.
+    pub fn selects(&self, failure: &Failure) -> bool {
+        let violation = Violation::new(&failure.property, &failure.symptom, "");
+        failure.kind != FailureKind::Violation
+            || Profile::reporting(&self.profile).selects(&violation)
+    }
+
     /// Whether failures of this type end a search for the first bug.
     pub fn looks_for(&self, failure_type: &FailureType) -> bool {
         failure_type.kind.is_bug() && !self.ignores(failure_type)
@@ -163,6 +176,13 @@ impl Goal {
                 &format!("-{:016x}", xxhash_rust::xxh3::xxh3_64(profile.to_string().as_bytes()));
         }
         (self.mode != Mode::Blind && !self.isolated).then_some(name)
+    }
+
+    /// Whether a search that has used this much must stop. Rechecks are no part of either figure, or
+    /// a long list of earlier findings could leave a short hunt with no seeds.
+    pub fn is_spent(&self, cpu: Duration, elapsed: Duration) -> bool {
+        self.budget.is_some_and(|budget| cpu >= budget)
+            || self.time_limit.is_some_and(|limit| elapsed >= limit)
     }
 
     /// How near the nearest limit is, from 0 to 1.

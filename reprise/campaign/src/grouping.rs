@@ -38,9 +38,7 @@ pub enum Notice {
 /// and a farm alike.
 pub struct Grouping {
     build: BuildId,
-    ignore: Vec<IgnoredFinding>,
-    /// Whether only the first bug that is not ignored is wanted.
-    first_only: bool,
+    goal: Goal,
     /// Whether a finding's plan must come from its lowest seeds, and not the first to be recorded.
     lowest_only: bool,
     /// The latest first.
@@ -72,8 +70,7 @@ impl Grouping {
     pub fn new(build: BuildId, goal: &Goal, earlier: Vec<EarlierFinding>) -> Grouping {
         Grouping {
             build,
-            ignore: goal.ignore.clone(),
-            first_only: goal.first,
+            goal: goal.clone(),
             lowest_only: false,
             earlier,
             rechecks: BTreeMap::new(),
@@ -100,7 +97,7 @@ impl Grouping {
             let symptom =
                 self.symptoms.get_mut(&signature.failure_type).expect("it has an example");
             let is_spare = symptom.failures.len() >= IGNORED_WITH_FEATURES_MAX
-                && self.ignore.iter().any(|it| it.failure_type == signature.failure_type);
+                && self.goal.ignores(&signature.failure_type);
             symptom.failures.insert(seed, (!is_spare).then_some(signature.features));
         }
         for analysis in analyses {
@@ -151,12 +148,12 @@ impl Grouping {
     /// is a recheck's, and so is not among the campaign's own.
     pub fn next_to_shrink(&mut self) -> Option<(Seed, Option<Plan>)> {
         let is_started = |attempt: &Attempt| !matches!(attempt, Attempt::GivenUp);
-        if self.first_only && self.attempts.values().any(is_started) {
+        if self.goal.first && self.attempts.values().any(is_started) {
             return None;
         }
         let mut waiting: Vec<_> = (self.symptoms.iter())
             .filter(|(failure_type, _)| failure_type.kind != FailureKind::Nondeterminism)
-            .filter(|(failure_type, _)| !self.first_only || self.is_looked_for(failure_type))
+            .filter(|(failure_type, _)| !self.goal.first || self.is_looked_for(failure_type))
             .filter(|(_, symptom)| self.needs_shrinking(symptom))
             .collect();
         waiting.sort_by_key(|(failure_type, _)| self.is_ignored(failure_type));
@@ -202,7 +199,7 @@ impl Grouping {
     /// A symptom is no longer ignored once the bug that was known to cause it has gone.
     fn is_ignored(&self, failure_type: &FailureType) -> bool {
         let stands = |it: &IgnoredFinding| self.presence(&it.id) != Presence::Absent;
-        self.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
+        self.goal.ignore.iter().any(|it| it.failure_type == *failure_type && stands(it))
     }
 
     fn is_looked_for(&self, failure_type: &FailureType) -> bool {

@@ -22,6 +22,7 @@ mod report;
 mod state;
 mod tally;
 mod throttle;
+mod verdict;
 
 pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
@@ -36,3 +37,4 @@ pub use report::{Coverage, HitCount, Report, Stat};
 pub use state::{Import, Origin, State};
 pub use tally::{Count, GuidedTotals, Tally, Totals};
 pub use throttle::Throttle;
+pub use verdict::Verdict;

@@ -43,6 +43,9 @@ pub struct Recheck {
     pub passed: u64,
     /// The others, by the symptom that they have now.
     pub remaining: Vec<Remaining>,
+    /// Why a farm's workers could not make it, if they could not.
+    #[serde(default)]
+    pub error: Option<String>,
 }
 
 /// Whether a build has a finding's bug.
@@ -75,6 +78,12 @@ impl Recheck {
     pub const MAX: usize = 64;
     /// The most symptoms in [`Recheck::remaining`].
     pub const SYMPTOMS_MAX: usize = 8;
+
+    /// A recheck that could not be made.
+    pub fn given_up(id: FindingId, why: &str) -> Recheck {
+        let (presence, error) = (Presence::Unknown, Some(why.into()));
+        Recheck { id, presence, rerun: 0, passed: 0, remaining: Vec::new(), error }
+    }
 
     /// The finding's label according to this recheck alone.
     pub fn label(&self) -> Option<Label> {
@@ -146,7 +155,8 @@ impl RecheckTask {
     ) -> Result<Recheck, RunError> {
         let mut runs = Runs { task: self, runner, charge, cpu: Duration::ZERO, stopped: false };
         let (id, presence) = (self.finding.id.clone(), runs.look_for_the_bug()?);
-        let mut recheck = Recheck { id, presence, rerun: 0, passed: 0, remaining: Vec::new() };
+        let mut recheck =
+            Recheck { id, presence, rerun: 0, passed: 0, remaining: Vec::new(), error: None };
         runs.rerun_failures(&mut recheck)?;
 
         let is_own = |it: &Remaining| FailureType::of(&it.failure) == self.finding.failure_type;

@@ -1,6 +1,9 @@
 //! What a campaign has found and done, read from the database alone.
 
-use crate::{Campaign, CampaignId, Count, Error, Recheck, State, StoredFinding, Tally, Totals};
+use crate::{
+    Campaign, CampaignId, CampaignStatus, Count, Error, Origin, Recheck, State, StoredFinding,
+    Tally, Totals,
+};
 use reprise_plan::{Catalog, FaultKind, SiteInfo};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -10,11 +13,17 @@ use std::collections::BTreeMap;
 pub struct Report {
     /// The campaign.
     pub campaign: Campaign,
+    /// Whether it is still being worked on.
+    pub status: CampaignStatus,
+    /// Where it came from, unless it was run here.
+    pub origin: Option<Origin>,
     /// Its sums.
     pub totals: Totals,
     /// What its seeds found, the most important first.
     pub findings: Vec<StoredFinding>,
-    /// What became of other builds' findings, each with its last occurrence before this campaign.
+    /// What became of other builds' findings.
+    pub rechecks: Vec<Recheck>,
+    /// Those that this state directory knows, each with its last occurrence before this campaign.
     pub earlier: Vec<(Recheck, StoredFinding)>,
     /// The work done, by the stat's name.
     pub stats: BTreeMap<String, Stat>,
@@ -69,6 +78,9 @@ impl Report {
             let (campaign, tally) = (state.campaign(id)?, state.tally(id)?);
             let findings = state.findings(id)?;
             Ok(Report {
+                status: state.status(&campaign),
+                origin: state.origin(id),
+                rechecks: state.rechecks(id)?,
                 earlier: earlier(state, id)?,
                 stats: stats(&tally),
                 coverage: Coverage::of(&campaign.catalog, &tally.totals),

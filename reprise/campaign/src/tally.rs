@@ -32,6 +32,12 @@ pub struct Totals {
     pub shrink_cpu: Duration,
     /// Real time spent.
     pub elapsed: Duration,
+    /// The part of the CPU time that went on rechecks.
+    #[serde(default)]
+    pub recheck_cpu: Duration,
+    /// The part of the real time that passed before the last recheck was done.
+    #[serde(default)]
+    pub recheck_elapsed: Duration,
     /// The CPU time of the slowest single run, and its seed.
     pub slowest_run: Option<(Duration, Seed)>,
     /// The most memory that one of the build's processes held, in bytes.
@@ -224,6 +230,8 @@ impl Totals {
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
+        self.recheck_cpu = self.recheck_cpu.saturating_add(other.recheck_cpu);
+        self.recheck_elapsed = self.recheck_elapsed.saturating_add(other.recheck_elapsed);
         self.guided.add(&other.guided);
         self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());
         self.slowest_run = self.slowest_run.max(other.slowest_run);

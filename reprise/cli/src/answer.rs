@@ -1,5 +1,6 @@
 //! The result of a command, from which `main` makes the output and the exit status.
 
+use reprise_campaign::Verdict;
 use reprise_driver::runner::Run;
 use reprise_plan::{Failure, FailureKind};
 
@@ -25,7 +26,7 @@ impl Answer {
     }
 }
 
-/// What a command that did its job has concluded.
+/// What a command has concluded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     /// Nothing was found.
@@ -35,11 +36,34 @@ pub enum Exit {
     /// The only failures are runs that the simulator could not finish. Those are neither passes
     /// nor bugs.
     Unsupported,
+    /// Nothing was found, but not all of the job was done.
+    Incomplete,
     /// `verify` could not tell.
     Inconclusive,
 }
 
 impl Exit {
+    /// The exit status. `git bisect run` takes any from 1 to 124 for a bad commit, and 125 for one
+    /// that cannot be judged.
+    pub fn status(self, is_bisecting: bool) -> u8 {
+        match self {
+            Exit::Clean => 0,
+            Exit::Found => 1,
+            _ if is_bisecting => 125,
+            Exit::Unsupported | Exit::Incomplete => 2,
+            Exit::Inconclusive => 3,
+        }
+    }
+
+    pub fn for_verdict(verdict: &Verdict) -> Exit {
+        match verdict {
+            Verdict::Passed => Exit::Clean,
+            Verdict::Failed => Exit::Found,
+            Verdict::Unsupported => Exit::Unsupported,
+            Verdict::Incomplete(_) => Exit::Incomplete,
+        }
+    }
+
     /// For a command that has found something, of which these failures are the part to be shown.
     pub fn for_failures<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> Exit {
         let mut kinds = failures.into_iter().map(|failure| failure.kind).peekable();

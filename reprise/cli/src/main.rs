@@ -39,44 +39,33 @@ struct Arguments {
     context: Context,
 }
 
-const FOUND: u8 = 1;
-const COULD_NOT: u8 = 2;
-const INCONCLUSIVE: u8 = 3;
-/// What tells `git bisect run` that a commit cannot be judged.
-const BISECT_SKIP: u8 = 125;
-
 fn main() -> ExitCode {
     reprise_farm::worker::run_helper_if_asked();
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return reject_arguments(&error),
     };
-    exit_on_panic(context.json);
+    exit_on_panic(context.json, context.bisect);
     allow_more_open_files();
-    match command.run(&context) {
-        Ok(answer) if answer.json.is_null() => ExitCode::SUCCESS,
+    let exit = match command.run(&context) {
+        Ok(answer) if answer.json.is_null() => Exit::Clean,
         Ok(answer) => {
             let text = if context.json { format!("{}\n", answer.json) } else { answer.text };
             match std::io::stdout().write_all(text.as_bytes()) {
                 // Whoever closed the pipe has read all that they want.
                 Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
                     print_error(&format!("cannot write the answer: {error}"), false);
-                    COULD_NOT.into()
+                    Exit::Incomplete
                 }
-                _ => match answer.exit {
-                    Exit::Clean => ExitCode::SUCCESS,
-                    Exit::Found => FOUND.into(),
-                    Exit::Unsupported => COULD_NOT.into(),
-                    Exit::Inconclusive if context.bisect => BISECT_SKIP.into(),
-                    Exit::Inconclusive => INCONCLUSIVE.into(),
-                },
+                _ => answer.exit,
             }
         }
         Err(error) => {
             print_error(&format!("{error:#}"), context.json);
-            if context.bisect { BISECT_SKIP.into() } else { COULD_NOT.into() }
+            Exit::Incomplete
         }
-    }
+    };
+    exit.status(context.bisect).into()
 }
 
 fn reject_arguments(error: &clap::Error) -> ExitCode {
@@ -84,11 +73,12 @@ fn reject_arguments(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() {
         return ExitCode::SUCCESS;
     }
-    if std::env::args_os().any(|argument| argument == "--json") {
+    let has = |option: &str| std::env::args_os().any(|argument| argument == option);
+    if has("--json") {
         let text = error.render().to_string();
         print_json_error(text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: "));
     }
-    COULD_NOT.into()
+    Exit::Incomplete.status(has("--bisect")).into()
 }
 
 /// Each core has several processes, so a large machine needs more than the customary 1,024.
@@ -99,12 +89,12 @@ fn allow_more_open_files() {
 }
 
 /// A bug in the driver, on any thread, must not look like a pass or a finding.
-fn exit_on_panic(json: bool) {
+fn exit_on_panic(json: bool, bisect: bool) {
     let describe = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         describe(panic);
         print_error("reprise itself has a bug; the results recorded so far are kept", json);
-        std::process::exit(COULD_NOT.into());
+        std::process::exit(Exit::Incomplete.status(bisect).into());
     }));
 }
 

@@ -186,9 +186,7 @@ impl Hunt<'_> {
     fn record(&mut self) -> Result<Vec<Notice>, Error> {
         let (elapsed, own_cpu) = (self.meter.elapsed(), self.meter.own_cpu());
         let mut pool_state = self.pool.pool_state();
-        pool_state.charge(own_cpu);
-        pool_state.search.totals.elapsed += elapsed;
-        pool_state.batch.tally.totals.elapsed = elapsed;
+        pool_state.pass_time(elapsed, own_cpu);
         let batch = std::mem::take(&mut pool_state.batch);
         drop(pool_state);
         self.state.record(self.pool.campaign.id, &batch)?;

@@ -27,6 +27,8 @@ pub(super) struct PoolState {
     pub search: Search,
     /// Other builds' findings that are still to be run on this one.
     pub to_recheck: Vec<RecheckTask>,
+    /// How many of those are waiting or under way, or have ended since the clock was last read.
+    rechecking: usize,
     /// Results that are not yet in the database.
     pub batch: Batch,
     pub searchers: usize,
@@ -46,6 +48,28 @@ impl PoolState {
         self.batch.tally.totals.cpu += cpu;
     }
 
+    /// Counts real time, and the driver's own CPU time in it. It is called before each batch is taken.
+    pub fn pass_time(&mut self, elapsed: Duration, own_cpu: Duration) {
+        let rechecking = if self.rechecking > 0 {
+            self.charge_rechecking(own_cpu);
+            elapsed
+        } else {
+            self.charge(own_cpu);
+            Duration::ZERO
+        };
+        self.rechecking -= self.batch.rechecks.len();
+        for totals in [&mut self.search.totals, &mut self.batch.tally.totals] {
+            totals.elapsed += elapsed;
+            totals.recheck_elapsed += rechecking;
+        }
+    }
+
+    fn charge_rechecking(&mut self, cpu: Duration) {
+        self.charge(cpu);
+        self.search.totals.recheck_cpu += cpu;
+        self.batch.tally.totals.recheck_cpu += cpu;
+    }
+
     fn charge_shrinking(&mut self, cpu: Duration) {
         self.charge(cpu);
         self.search.totals.shrink_cpu += cpu;
@@ -62,9 +86,16 @@ impl ThreadPool {
         to_recheck: Vec<RecheckTask>,
         shared: Vec<Arc<Mutex<Shared>>>,
     ) -> Arc<ThreadPool> {
-        let (batch, jobs) = (Batch::default(), shared.len());
-        let pool_state =
-            PoolState { search, to_recheck, batch, searchers: jobs, shrinkers: 0, error: None };
+        let (batch, jobs, rechecking) = (Batch::default(), shared.len(), to_recheck.len());
+        let pool_state = PoolState {
+            search,
+            to_recheck,
+            rechecking,
+            batch,
+            searchers: jobs,
+            shrinkers: 0,
+            error: None,
+        };
         let pool = Arc::new(ThreadPool {
             campaign,
             build,
@@ -187,9 +218,7 @@ impl ThreadPool {
 
     fn recheck(&self, runner: &mut Runner, task: &RecheckTask) -> Result<(), Error> {
         let recheck = task.run(runner, &self.campaign.goal.profile, |cpu| {
-            let mut pool_state = self.pool_state();
-            pool_state.charge(cpu);
-            pool_state.search.recheck_cpu += cpu;
+            self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()
         })?;
         // A resumed hunt starts again on one that was cut short.

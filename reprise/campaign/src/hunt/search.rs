@@ -18,9 +18,6 @@ pub(super) struct Search {
     pub totals: Totals,
     /// Whether a bug that is not ignored has been seen.
     pub has_found: bool,
-    /// The part of the CPU time that went on other builds' findings. The budget is not charged for
-    /// it, or a long list of those could leave a short hunt with no seeds.
-    pub recheck_cpu: Duration,
 }
 
 impl Search {
@@ -33,7 +30,6 @@ impl Search {
             in_flight: 0,
             totals: totals.clone(),
             has_found: false,
-            recheck_cpu: Duration::ZERO,
         }
     }
 
@@ -61,19 +57,27 @@ impl Search {
 
     /// Whether the goal allows no more work, apart from shrinking each finding once.
     pub fn at_limit(&self) -> bool {
-        let Totals { seeds_checked, cpu, shrink_cpu, elapsed, guided, .. } = self.totals;
-        let cpu = cpu.saturating_sub(self.recheck_cpu);
+        let Totals { seeds_checked, shrink_cpu, guided, .. } = self.totals;
+        let (cpu, elapsed) = self.used();
         // Seeds in flight count against the budget already. On many cores they can be much of it.
         let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
         let each = if seeds_checked == 0 { Duration::ZERO } else { each };
-        self.goal.budget.is_some_and(|budget| cpu + each * self.in_flight >= budget)
-            || self.goal.time_limit.is_some_and(|limit| elapsed >= limit)
+        // However small its limit, a hunt makes a run.
+        let has_begun = seeds_checked + guided.runs + u64::from(self.in_flight) > 0;
+        (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
             || (self.goal.first && self.has_found)
+    }
+
+    /// The CPU time and the real time that count against the limits.
+    fn used(&self) -> (Duration, Duration) {
+        let Totals { cpu, elapsed, recheck_cpu, recheck_elapsed, .. } = self.totals;
+        (cpu.saturating_sub(recheck_cpu), elapsed.saturating_sub(recheck_elapsed))
     }
 
     /// How near the nearest limit is, from 0 to 1.
     pub fn done(&self) -> f64 {
-        self.goal.done(self.totals.seeds_done(), self.totals.cpu, self.totals.elapsed)
+        let (cpu, elapsed) = self.used();
+        self.goal.done(self.totals.seeds_done(), cpu, elapsed)
     }
 }
 
@@ -104,6 +108,16 @@ mod tests {
         search.finish_seed();
         (search.totals.seeds_checked, search.totals.cpu) = (1, Duration::from_secs(1));
         assert_eq!(drain(&mut search), [1, 2, 3]);
+    }
+
+    #[test]
+    fn rechecks_spend_neither_limit_and_no_limit_prevents_the_first_seed() {
+        let (limit, long) = (Some(Duration::from_secs(1)), Duration::from_secs(9));
+        let goal = Goal { budget: limit, time_limit: limit, ..goal("0..3") };
+        let spent = Totals { cpu: long, elapsed: long, ..Totals::default() };
+        assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &spent)), [0]);
+        let rechecked = Totals { recheck_cpu: long, recheck_elapsed: long, ..spent };
+        assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &rechecked)), [0, 1, 2]);
     }
 
     #[test]

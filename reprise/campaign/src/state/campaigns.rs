@@ -2,7 +2,7 @@
 
 use super::column::{Json, json};
 use super::{State, replace_file};
-use crate::{Campaign, CampaignId, Error, Goal, Lock, Totals};
+use crate::{Campaign, CampaignId, CampaignStatus, Error, Goal, Lock, Totals};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
 use rusqlite::Row;
@@ -47,6 +47,16 @@ impl State {
     /// Where a copy of the campaign's profile is, unless that is the reference profile.
     pub fn profile_file(&self, campaign: CampaignId) -> PathBuf {
         self.folder(campaign).join("profile.toml")
+    }
+
+    /// Where a campaign stands.
+    pub fn status(&self, campaign: &Campaign) -> CampaignStatus {
+        match self.origin(campaign.id) {
+            Some(origin) => origin.status,
+            None if campaign.finished => CampaignStatus::Finished,
+            None if self.is_running(campaign.id) => CampaignStatus::Running,
+            None => CampaignStatus::Stopped,
+        }
     }
 
     /// Whether some process is hunting in this campaign.

@@ -47,6 +47,9 @@ pub struct Origin {
     pub url: String,
     /// Its status when it was copied.
     pub status: CampaignStatus,
+    /// Why it stopped short of its goal, if it did, in words that follow its name.
+    #[serde(default)]
+    pub why_stopped: Option<String>,
     /// Whether another farm's campaign of that name has been copied since, and so has taken it.
     #[serde(default)]
     pub displaced: bool,

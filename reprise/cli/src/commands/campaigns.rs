@@ -30,8 +30,7 @@ pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let mut campaigns = Vec::new();
     for campaign in state.campaigns()?.iter().rev() {
         let (totals, findings) = (state.totals(campaign.id)?, state.findings(campaign.id)?.len());
-        let (status, profile) =
-            (show::status(&state, campaign), show::profile_name(&campaign.goal));
+        let (status, profile) = (state.status(campaign), show::profile_name(&campaign.goal));
         table.row([
             show::campaign_name(&state, campaign.id),
             status.to_string(),

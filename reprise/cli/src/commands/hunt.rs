@@ -84,7 +84,7 @@ pub(super) fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let mut answer = hunt(cx, &args)?;
+    let mut answer = hunt(cx, &args).inspect_err(|error| args.detail.report_error(error))?;
     let first = answer.json["findings"][0]["id"].as_str();
     if let Some(id) = first.filter(|_| args.explain && answer.json["status"] != "stopped") {
         let explained = super::explain::finding(cx, id, args.jobs)

@@ -120,6 +120,7 @@ impl Farm {
             submitted: status.submitted,
             url: self.url.clone(),
             status: campaign_status(status),
+            why_stopped: status.ending.as_ref().and_then(why_stopped),
             displaced: false,
         };
         Ok(state.import(import, &origin)?)
@@ -128,9 +129,24 @@ impl Farm {
 
 /// The status of a farm's campaign, as it would be for a local one.
 pub fn campaign_status(status: &Status) -> CampaignStatus {
-    match status.ending {
+    match status.ending.as_ref().and_then(why_stopped) {
         _ if !status.finished => CampaignStatus::Running,
-        Some(Ending::Cancelled | Ending::Broken(_)) => CampaignStatus::Stopped,
-        _ => CampaignStatus::Finished,
+        Some(_) => CampaignStatus::Stopped,
+        None => CampaignStatus::Finished,
     }
+}
+
+/// Why a campaign ended short of its goal, if it did.
+fn why_stopped(ending: &Ending) -> Option<String> {
+    match ending {
+        Ending::Complete | Ending::Limit => None,
+        Ending::Cancelled | Ending::TooManyFailures => Some(format!("was {ending}")),
+        Ending::Broken(_) => Some(ending.to_string()),
+    }
+}
+
+#[test]
+fn a_campaign_that_stops_for_too_many_failures_has_not_finished() {
+    assert_eq!(why_stopped(&Ending::TooManyFailures).unwrap(), "was stopped by too many failures");
+    assert_eq!(why_stopped(&Ending::Limit), None);
 }

@@ -2,10 +2,10 @@
 
 use super::Farm;
 use crate::show::{self, Detail, ProgressView, note};
-use crate::{Answer, Context, Exit};
-use anyhow::{Context as _, Result, bail};
+use crate::{Answer, Context};
+use anyhow::{Context as _, Result};
 use reprise_campaign::{Notice, Progress, Report, State};
-use reprise_farm::api::{Client, Ending, Error, FarmId, Status};
+use reprise_farm::api::{Client, Error, FarmId, Status};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
@@ -39,29 +39,13 @@ impl<'a> Follower<'a> {
     /// Shows progress until the campaign is over, and then its report.
     pub fn follow(mut self, state: &State, status: Status, detail: &Detail) -> Result<Answer> {
         let (id, cx, farm) = (status.id, self.cx, self.farm);
-        let copied = self.watch(status).and_then(|it| Ok((farm.copy(cx, state, &it)?, it)));
-        let (campaign, status) = copied.with_context(|| {
+        let copied = self.watch(status).and_then(|status| farm.copy(cx, state, &status));
+        let campaign = copied.with_context(|| {
             let follow = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
             let cancel = cx.command(format_args!("farm cancel {id} --farm {}", farm.url));
             format!("lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)")
         })?;
-        let answer = show::summary(cx, state, &Report::read(state, campaign.id)?, detail)?;
-        // A campaign that found nothing passes only if it ran, or if this user stopped it.
-        match &status.ending {
-            Some(ending @ Ending::Broken(_)) if answer.exit == Exit::Clean => {
-                bail!("{id} {ending}")
-            }
-            Some(Ending::Cancelled)
-                if answer.exit == Exit::Clean && !self.farm.is_interrupted() =>
-            {
-                bail!("{id} was cancelled, after {}", show::counted(status.seeds_checked, "seed"))
-            }
-            Some(ending @ (Ending::Broken(_) | Ending::TooManyFailures)) => {
-                note(format_args!("note: {id} {ending}"))
-            }
-            _ => {}
-        }
-        Ok(answer)
+        show::summary(cx, state, &Report::read(state, campaign.id)?, detail)
     }
 
     fn watch(&mut self, mut status: Status) -> Result<Status> {

@@ -1,67 +1,97 @@
 //! A campaign's report in the JUnit XML that CI systems display.
 //!
 //! Each finding is a test case: a failure if it is a bug, an error if the simulator could not finish
-//! the run, and skipped if it is ignored. Each property that was checked and held is a passed one.
+//! the run, and skipped if it is ignored. So is each earlier finding that was reproduced. Each
+//! property that was checked and held is a passed one. A hunt that fell short of its goal has shown
+//! none to hold, and is itself an error.
 
 use super::{headline, quoted};
 use crate::Context;
 use reprise_campaign::{Profile, Report, StoredFinding};
-use reprise_plan::FailureKind;
+use reprise_plan::{Failure, FailureKind};
+use std::time::Duration;
 
-/// `is_finished` is false for a hunt that is running or was stopped, which proves nothing yet.
-pub fn junit(cx: &Context, name: &str, report: &Report, is_finished: bool) -> String {
-    let system = escape(&report.campaign.catalog.system);
-    let case = |name: &str, inside: &str| {
+/// A test case's name, and the element inside it unless it passed.
+type Case = (String, String);
+
+const HUNT_CASE: &str = "the hunt reaches its goal";
+
+pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
+    let (mut cases, mut failures) = (Vec::<Case>::new(), Vec::new());
+    for stored in &report.findings {
+        let inside = match stored.finding.ignored {
+            true => "<skipped message=\"ignored\"/>".into(),
+            false => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
+        };
+        cases.push((stored.finding.id.to_string(), inside));
+        failures.push(&stored.finding.failure);
+    }
+    for (id, failure) in report.reproduced() {
+        let build = report.campaign.build_id.short();
+        let verify = cx.command(format_args!("verify {id} --build {build}"));
+        cases.push((id.to_string(), problem(failure, &verify)));
+        failures.push(failure);
+    }
+    // A property has not held if only an ignored finding's recheck broke it, either.
+    failures.extend(report.rechecks.iter().flat_map(|it| &it.remaining).map(|it| &it.failure));
+
+    let held =
+        checked_properties(report).filter(|name| failures.iter().all(|it| it.property != *name));
+    let absent = [FailureKind::Crash, FailureKind::Hang, FailureKind::Nondeterminism];
+    let absent = absent.into_iter().filter(|&kind| failures.iter().all(|it| it.kind != kind));
+    let shortfall = report.shortfall();
+    let inside =
+        shortfall.as_ref().map_or("", |_| "<skipped message=\"the hunt has not finished\"/>");
+    cases.extend(held.chain(absent.map(|kind| format!("no {kind}"))).map(|it| (it, inside.into())));
+    cases.extend(shortfall.map(|why| unfinished(&format!("{name} {why}"))));
+    suite(name, &report.campaign.catalog.system, &cases, report.totals.elapsed)
+}
+
+/// The report of a hunt that ended with an error.
+pub fn junit_for_error(message: &str) -> String {
+    suite("hunt", "reprise", &[unfinished(message)], Duration::ZERO)
+}
+
+fn unfinished(message: &str) -> Case {
+    (HUNT_CASE.into(), format!("<error type=\"incomplete\" message=\"{}\"/>", escape(message)))
+}
+
+fn suite(name: &str, system: &str, cases: &[Case], elapsed: Duration) -> String {
+    let system = escape(system);
+    let count = |element| cases.iter().filter(|(_, inside)| inside.starts_with(element)).count();
+    let [failures, errors, skipped] = ["<failure", "<error", "<skipped"].map(count);
+    let case = |(name, inside): &Case| {
         format!(
             "    <testcase classname=\"{system}\" name=\"{}\">{inside}</testcase>\n",
             escape(name)
         )
     };
-    let verdict = |seen: &StoredFinding| match seen.finding.ignored {
-        true => "<skipped message=\"ignored\"/>".into(),
-        false => failure(cx, seen),
-    };
-    let findings = report.findings.iter();
-    let mut cases: Vec<_> =
-        findings.clone().map(|seen| case(&seen.finding.id.to_string(), &verdict(seen))).collect();
-
-    let failures = || findings.clone().map(|seen| &seen.finding.failure);
-    let held = checked_properties(report).filter(|name| failures().all(|it| it.property != *name));
-    let absent = [FailureKind::Crash, FailureKind::Hang, FailureKind::Nondeterminism];
-    let absent = absent.into_iter().filter(|&kind| failures().all(|it| it.kind != kind));
-    let inside = if is_finished { "" } else { "<skipped message=\"the hunt has not finished\"/>" };
-    cases.extend(held.chain(absent.map(|kind| format!("no {kind}"))).map(|it| case(&it, inside)));
-
-    let ignored = findings.clone().filter(|seen| seen.finding.ignored).count();
-    let reported = findings.map(|seen| &seen.finding).filter(|finding| !finding.ignored);
-    let failures = reported.clone().filter(|finding| finding.failure.kind.is_bug()).count();
-    let (tests, errors) = (cases.len(), reported.count() - failures);
-    let skipped = if is_finished { ignored } else { tests - failures - errors };
     format!(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<testsuites>\n  <testsuite name=\"reprise {}\" \
-         tests=\"{tests}\" failures=\"{failures}\" errors=\"{errors}\" skipped=\"{skipped}\" \
+         tests=\"{}\" failures=\"{failures}\" errors=\"{errors}\" skipped=\"{skipped}\" \
          time=\"{:.3}\">\n{}  </testsuite>\n</testsuites>\n",
         escape(name),
-        report.totals.elapsed.as_secs_f64(),
-        cases.concat(),
+        cases.len(),
+        elapsed.as_secs_f64(),
+        String::from_iter(cases.iter().map(case)),
     )
 }
 
 /// The system's properties, or those of them that `--properties` named.
 fn checked_properties(report: &Report) -> impl Iterator<Item = String> {
-    let profile = Profile::text(&report.campaign.goal.profile).unwrap_or_default();
-    let profile: toml::Table = profile.parse().unwrap_or_default();
-    let named = profile.get("report").and_then(|it| it.get("properties")?.as_array()).cloned();
-    let named = named.unwrap_or_default();
+    let named = Profile::reporting(&report.campaign.goal.profile).properties;
     let all = report.campaign.catalog.properties.iter().map(|(name, _)| name.clone());
-    all.filter(move |name| named.is_empty() || named.iter().any(|it| it.as_str() == Some(name)))
+    all.filter(move |name| named.is_empty() || named.contains(name))
 }
 
-fn failure(cx: &Context, stored: &StoredFinding) -> String {
-    let (id, failure) = (&stored.finding.id, &stored.finding.failure);
-    let explain = cx.command(format_args!("explain {id} --build {}", stored.build_id.short()));
-    let (evidence, plan) = (failure.evidence.join("\n"), quoted(&stored.plan_file));
-    let body = format!("{}\n{evidence}\n\nplan: {plan}\n{explain}", failure.summary);
+fn how_to_explain(cx: &Context, stored: &StoredFinding) -> String {
+    let (id, build) = (&stored.finding.id, stored.build_id.short());
+    let explain = cx.command(format_args!("explain {id} --build {build}"));
+    format!("plan: {}\n{explain}", quoted(&stored.plan_file))
+}
+
+fn problem(failure: &Failure, what_next: &str) -> String {
+    let body = format!("{}\n{}\n\n{what_next}", failure.summary, failure.evidence.join("\n"));
     let message = console::strip_ansi_codes(&headline(failure)).into_owned();
     let [message, body] = [message, body].map(|text| escape(&text));
     let element = if failure.kind.is_bug() { "failure" } else { "error" };

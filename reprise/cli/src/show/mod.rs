@@ -11,7 +11,7 @@ mod words;
 
 pub use finding::{finding_json, headline, label};
 pub use progress::{ProgressView, spinner};
-pub use summary::{Detail, campaign_name, profile_name, status, summary};
+pub use summary::{Detail, campaign_name, profile_name, summary};
 pub use table::Table;
 pub use words::{ago, counted, flow, grouped, paragraph, percent, quoted, time, width};
 

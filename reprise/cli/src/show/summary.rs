@@ -3,14 +3,14 @@
 use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
-use super::junit::junit;
+use super::junit::{junit, junit_for_error};
 use super::words::{abridged, counted, grouped, percent, time, width};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
-    Campaign, CampaignId, CampaignStatus, Goal, GuidedTotals, IgnoredFinding, Label, Mode, Report,
-    State, Totals,
+    CampaignId, CampaignStatus, Goal, GuidedTotals, IgnoredFinding, Mode, Origin, Report, State,
+    Totals, Verdict,
 };
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -27,13 +27,12 @@ pub struct Detail {
     junit: Option<PathBuf>,
 }
 
-/// Where a campaign stands.
-pub fn status(state: &State, campaign: &Campaign) -> CampaignStatus {
-    match state.origin(campaign.id) {
-        Some(origin) => origin.status,
-        None if campaign.finished => CampaignStatus::Finished,
-        None if state.is_running(campaign.id) => CampaignStatus::Running,
-        None => CampaignStatus::Stopped,
+impl Detail {
+    /// Reports a hunt that ended with an error, so that CI does not show an earlier hunt's report.
+    pub fn report_error(&self, error: &anyhow::Error) {
+        if let Some(path) = &self.junit {
+            let _ = std::fs::write(path, junit_for_error(&format!("{error:#}")));
+        }
     }
 }
 
@@ -50,13 +49,12 @@ pub fn profile_name(goal: &Goal) -> &str {
 
 /// The report, both ways.
 pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) -> Result<Answer> {
-    let status = status(state, &report.campaign);
+    let verdict = report.verdict();
     if let Some(path) = &detail.junit {
         let name = campaign_name(state, report.campaign.id);
-        std::fs::write(path, junit(cx, &name, report, status == CampaignStatus::Finished))
-            .with_context(|| {
-                format!("--junit: {name} is on record, but {} cannot be written", path.display())
-            })?;
+        std::fs::write(path, junit(cx, &name, report)).with_context(|| {
+            format!("--junit: {name} is on record, but {} cannot be written", path.display())
+        })?;
     }
     let mut text = overview(state, report);
     if detail.full {
@@ -72,15 +70,13 @@ pub fn summary(cx: &Context, state: &State, report: &Report, detail: &Detail) ->
             (report.totals.guided.failed == 0).then_some(report.totals.seeds_checked),
         )?;
     }
-    text += &verdict(cx, state, report, status);
-    let failures = report.findings.iter().map(|it| &it.finding.failure);
-    let exit = if has_found(report) { Exit::for_failures(failures) } else { Exit::Clean };
-    Ok(Answer { exit, text, json: to_json(state, report, status) })
+    text += &last_words(cx, state, report, &verdict);
+    Ok(Answer { exit: Exit::for_verdict(&verdict), text, json: to_json(state, report, &verdict) })
 }
 
 /// What one checked reference seed costs.
 fn cpu_per_seed(totals: &Totals) -> Duration {
-    let others = totals.shrink_cpu + totals.guided.cpu;
+    let others = (totals.shrink_cpu + totals.guided.cpu).saturating_add(totals.recheck_cpu);
     totals.cpu.saturating_sub(others).checked_div(totals.seeds_checked as u32).unwrap_or_default()
 }
 
@@ -169,13 +165,7 @@ fn seeds_ignored(report: &Report) -> u64 {
     report.findings.iter().filter(|it| it.finding.ignored).map(|it| it.finding.seeds).sum()
 }
 
-/// Whether anything failed that is not ignored. A running farm's findings may lag behind its seeds.
-fn has_found(report: &Report) -> bool {
-    report.totals.seeds_failed > seeds_ignored(report)
-        || report.findings.iter().any(|it| !it.finding.ignored)
-}
-
-fn verdict(cx: &Context, state: &State, report: &Report, status: CampaignStatus) -> String {
+fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -> String {
     let Report { campaign, totals, findings, .. } = report;
     let seeds = counted(totals.seeds_checked, "checked seed");
     let runs = counted(totals.guided.runs, "short run");
@@ -184,49 +174,50 @@ fn verdict(cx: &Context, state: &State, report: &Report, status: CampaignStatus)
         Mode::Guided => runs,
         Mode::Mixed => format!("{seeds} and {runs}"),
     };
-    let is_clean = totals.seeds_failed == 0 && findings.is_empty();
-    let known_plan_fails = unlisted(report).any(|(label, _)| label == Label::Known);
     let ignored = match seeds_ignored(report) + totals.guided.failures_ignored {
         0 => String::new(),
         count => format!(" {} ignored.", counted(count, "failure")),
     };
-    let verdict = if is_clean && known_plan_fails {
-        style(format!("No failure in {checked}, but a known plan still fails.{ignored}")).yellow()
-    } else if is_clean && !ignored.is_empty() {
-        style(format!("No new failure in {checked}.{ignored}")).yellow()
-    } else if is_clean {
-        let verdict = style(format!("No failure in {checked}."));
-        if status == CampaignStatus::Finished { verdict.green() } else { verdict }
-    } else {
+    let reproduced = Vec::from_iter(report.reproduced().iter().map(|(id, _)| id.to_string()));
+    let mut words = if totals.seeds_failed > 0 || !findings.is_empty() {
         let failed = match campaign.goal.mode {
             Mode::Mixed => format!("{} in", counted(totals.seeds_failed, "failure")),
             Mode::Blind | Mode::Guided => format!("{} of", grouped(totals.seeds_failed)),
         };
-        let found = counted(findings.len() as u64, "finding");
-        let verdict = style(format!("{found} from {failed} {checked}.{ignored}"));
-        if has_found(report) { verdict.red() } else { verdict.yellow() }
+        format!("{} from {failed} {checked}", counted(findings.len() as u64, "finding"))
+    } else if ignored.is_empty() {
+        format!("No failure in {checked}")
+    } else {
+        format!("No new failure in {checked}")
     };
-    let rest = match (status, state.origin(campaign.id)) {
-        (CampaignStatus::Running, Some(origin)) => {
-            let follow =
-                cx.command(format_args!("hunt --resume {} --farm {}", origin.name, origin.url));
-            format!(" The hunt was still running; to follow it:\n  {}", style(follow).cyan())
+    if !reproduced.is_empty() {
+        words += &format!(", but a known plan still fails: {}", reproduced.join(", "));
+    }
+    let words = style(format!("{words}.{ignored}")).bold();
+    let words = match verdict {
+        Verdict::Passed if ignored.is_empty() => words.green(),
+        Verdict::Failed => words.red(),
+        _ => words.yellow(),
+    };
+    let suggest = |arguments: String| style(cx.command(arguments)).cyan();
+    let name = campaign_name(state, campaign.id);
+    let rest = match (report.shortfall(), report.status, &report.origin) {
+        (Some(_), CampaignStatus::Running, Some(Origin { name, url, .. })) => {
+            let follow = suggest(format!("hunt --resume {name} --farm {url}"));
+            format!(" The hunt was still running; to follow it:\n  {follow}")
         }
-        (CampaignStatus::Running, None) => " The hunt is still running.".into(),
-        (CampaignStatus::Stopped, Some(_)) => " The hunt was stopped early.".into(),
-        (CampaignStatus::Stopped, None) => {
-            let resume = cx.command(format_args!("hunt --resume {}", campaign.id));
-            format!(" The hunt was stopped early; to go on:\n  {}", style(resume).cyan())
+        (Some(why), CampaignStatus::Stopped, None) => {
+            format!(" The hunt {why}; to go on:\n  {}", suggest(format!("hunt --resume {name}")))
         }
-        (CampaignStatus::Finished, None) if totals.seeds_failed == 0 => {
-            let longer = cx.command(format_args!("hunt --budget {}", next_budget(totals.cpu)));
-            let report = cx.command(format_args!("report {} --full", campaign.id));
-            let (longer, report) = (style(longer).cyan(), style(report).cyan());
+        (Some(why), ..) => format!(" The hunt {why}."),
+        (None, _, None) if *verdict == Verdict::Passed && totals.seeds_failed == 0 => {
+            let longer = suggest(format!("hunt --budget {}", next_budget(totals.cpu)));
+            let report = suggest(format!("report {name} --full"));
             format!("\n  {longer}  # to search ten times as long\n  {report}  # for all the counts")
         }
-        _ => String::new(),
+        (None, ..) => String::new(),
     };
-    format!("\n{}{rest}\n", verdict.bold())
+    format!("\n{words}{rest}\n")
 }
 
 /// Ten times the CPU time, in core-seconds, to one significant digit.
@@ -236,15 +227,16 @@ fn next_budget(cpu: Duration) -> u64 {
     (seconds + unit / 2) / unit * unit
 }
 
-fn to_json(state: &State, report: &Report, status: CampaignStatus) -> Value {
-    let Report { campaign, totals, findings, earlier, stats, coverage } = report;
+fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
+    let Report { campaign, status, totals, findings, rechecks, stats, coverage, .. } = report;
     let (slowest, slowest_seed) = totals.slowest_run.unzip();
     let findings = findings.iter().map(|seen| finding_json(state, seen, seen.finding.label));
-    let rechecks = earlier.iter().map(|(recheck, _)| recheck_json(report, recheck));
+    let rechecks = rechecks.iter().map(|recheck| recheck_json(report, recheck));
     let earlier = unlisted(report).map(|(label, seen)| finding_json(state, seen, label));
-    json!({
+    let mut json = json!({
         "campaign": campaign_name(state, campaign.id),
         "status": status,
+        "verdict": verdict.name(),
         "build_id": campaign.build_id,
         "profile": profile_name(&campaign.goal),
         "mode": campaign.goal.mode,
@@ -283,5 +275,9 @@ fn to_json(state: &State, report: &Report, status: CampaignStatus) -> Value {
         "stats": stats,
         "coverage": coverage,
         "never_fired": never_json(coverage),
-    })
+    });
+    if let Verdict::Incomplete(why) = verdict {
+        json["error"] = format!("{} {why}", campaign_name(state, campaign.id)).into();
+    }
+    json
 }

@@ -193,7 +193,7 @@ fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);
     workdir.json(1, "hunt --build BUGGY --profile bug.toml --seeds 0..1000000 --first --jobs 1");
-    let later = workdir.json(0, "hunt --build CLEAN --seeds 0..10 --jobs 1");
+    let later = workdir.json(1, "hunt --build CLEAN --seeds 0..10 --jobs 1");
     assert_eq!(later["earlier_findings"][0]["label"], "known");
 }
 

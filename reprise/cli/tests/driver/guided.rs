@@ -152,7 +152,7 @@ fn ctrl_c_keeps_the_short_runs_that_were_made() {
     wait_until(|| workdir.json(0, "campaigns")["campaigns"][0]["status"] == "running");
     wait_until(|| number(&workdir.json(0, "report")["corpus"]["added"]) > 0);
     hunt.signal(SIGINT);
-    let stopped = hunt.finish().json(0);
+    let stopped = hunt.finish().json(2);
     assert_eq!(stopped["status"], "stopped");
     assert!(list(&stopped["coverage"]["probes"]).iter().any(|probe| probe["total"] != 0));
     wait_until(|| workdir.build_processes() == 0);

@@ -10,5 +10,6 @@ mod replaying;
 mod starting;
 mod stopping;
 mod triaging;
+mod verdicts;
 mod workdir;
 mod zoo;

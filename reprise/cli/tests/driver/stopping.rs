@@ -35,7 +35,7 @@ fn ctrl_c_keeps_the_results_so_far_and_prints_them() {
     assert!(text(&workdir.json(2, "hunt --resume hunt-1")["error"]).contains("still running"));
 
     hunt.signal(SIGINT);
-    let summary = hunt.finish().json(0);
+    let summary = hunt.finish().json(2);
     assert_eq!(summary["status"], "stopped");
     assert!(number(&summary["seeds_checked"]) >= seen);
     assert_eq!(workdir.json(0, "report"), summary);

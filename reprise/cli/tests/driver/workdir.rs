@@ -16,6 +16,9 @@ pub static BUGGY: LazyLock<String> =
 /// That of the testbed which hands out no tickets.
 pub static STUCK: LazyLock<String> =
     LazyLock::new(|| compile(&["--patch", "tests/patches/no-tickets.patch"]));
+/// That of the testbed whose bugs [`Workdir::plant`] chooses.
+static LOTTERY: LazyLock<String> =
+    LazyLock::new(|| compile(&["--patch", "tests/patches/lottery.patch"]));
 
 /// That of the raft example, acknowledging entries before it has synced them.
 pub static RAFT_REPLIES_EARLY: LazyLock<String> = LazyLock::new(|| {
@@ -61,6 +64,26 @@ impl Workdir {
     pub fn profile(&self, name: &str, switches: &[&str]) {
         let settings: String = switches.iter().map(|switch| format!("{switch} = 1\n")).collect();
         self.write(name, &format!("[settings]\n{settings}"));
+    }
+
+    /// Writes the build `name`, with these bugs of `lottery.patch`, and the profile `lots.toml`, under
+    /// which each seed draws a lot from 0 to 9,999. Returns the options that choose both.
+    pub fn plant(&self, name: &str, bugs: &[&str]) -> String {
+        const MARK: &[u8] = b"PLANTED BUGS:    ";
+        let mut executable = std::fs::read(&*LOTTERY).unwrap();
+        let start = executable.windows(MARK.len()).position(|it| it == MARK).unwrap() + MARK.len();
+        let text = format!("# {name}\n{}", bugs.join("\n"));
+        executable[start..][..text.len()].copy_from_slice(text.as_bytes());
+        std::fs::write(self.path(name), executable).unwrap();
+        let lots = "settings.lot = { range = [1000000, 1999999], percent = 100 }";
+        self.write("lots.toml", &format!("duration = \"1s\"\n{lots}"));
+        format!("--build ./{name} --profile lots.toml")
+    }
+
+    /// The lot that a seed draws.
+    pub fn lot(&self, seed: u64) -> u64 {
+        let plan = self.json(0, &format!("plan {seed} {}", self.plant("lots", &[])));
+        number(&plan["settings"]["lot"]) % 10_000
     }
 
     /// `reprise` with these words, among which `CLEAN`, `BUGGY` and `STUCK` stand for those builds.

@@ -91,7 +91,7 @@ fn ctrl_c_stops_a_hunt_as_it_does_a_local_one(cluster: Cluster) {
     let hunt = cluster.start(&words);
     cluster.await_progress();
     hunt.signal(SIGINT);
-    let summary = hunt.finish().json(0);
+    let summary = hunt.finish().json(2);
     assert!(summary["status"] == "stopped" && number(&summary["seeds_checked"]) > 0);
     assert_eq!(cluster.latest()["status"], "stopped");
 

@@ -14,6 +14,7 @@ on_both_databases!(
     a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_last,
     findings_are_new_then_known_then_gone,
     failures_that_outlive_a_fix_are_shrunk_as_a_new_finding,
+    rechecks_spend_neither_the_budget_nor_the_time,
     an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure,
     an_unsupported_run_does_not_end_a_search_for_the_first_bug,
     machines_that_disagree_make_a_finding,
@@ -109,6 +110,24 @@ fn failures_that_outlive_a_fix_are_shrunk_as_a_new_finding(database: TestDatabas
     let told = results.rechecks[0].describe([&new.finding].into_iter());
     let expected = format!("49 are fixed, and 1 remains as the new finding {}", new.finding.id);
     assert!(told.ends_with(&expected), "{told}");
+}
+
+fn rechecks_spend_neither_the_budget_nor_the_time(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let mut workers = fake_workers(1, sevenths);
+    farm.finish(farm.submit("ann", "0..10"), &mut workers);
+    let (limit, long) = (Some(Duration::from_secs(500)), Duration::from_secs(1000));
+    let id = farm.submit_with("ann", "0..20", |it| {
+        (it.build_id, it.goal.recheck) = (fake::build("edited").0, true);
+        (it.goal.budget, it.goal.time_limit) = (limit, limit);
+    });
+    while !matches!(workers[0].task(), Some(Task::Recheck(_))) {
+        farm.round(&mut workers);
+    }
+    farm.pass(long);
+    workers[0].work(u64::MAX);
+    workers[0].outbox[0].batch.tally.totals.cpu = long;
+    assert_eq!(farm.finish(id, &mut workers).seeds_checked, 20);
 }
 
 fn an_ignored_finding_is_counted_and_does_not_end_a_search_for_the_first_failure(

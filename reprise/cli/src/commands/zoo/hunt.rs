@@ -70,7 +70,11 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         note(format_args!("{result:>12} {} in {:.1} core-seconds", bug.name, row.searching));
         rows.push(row);
     }
-    Ok(answer(&apart, &rows))
+    let mut answer = answer(&apart, &rows);
+    if answer.exit == Exit::Clean && interrupted.load(Ordering::SeqCst) {
+        answer.exit = Exit::Incomplete;
+    }
+    Ok(answer)
 }
 
 impl Row<'_> {

@@ -55,6 +55,14 @@ pub struct Progress {
     pub leases: usize,
     pub cpu: Duration,
     pub shrink_cpu: Duration,
+    /// The part of `cpu` that went on rechecks.
+    #[serde(default)]
+    pub recheck_cpu: Duration,
+    /// How many rechecks are waiting or under way, and how long it had run when the last one ended.
+    #[serde(default)]
+    pub rechecking: usize,
+    #[serde(default)]
+    pub recheck_elapsed: Duration,
     /// The CPU time of the checked seeds alone, and the time for which they held cores.
     pub seeds_cpu: Duration,
     pub seeds_held: Duration,
@@ -120,6 +128,9 @@ impl Progress {
             leases: 0,
             cpu: Duration::ZERO,
             shrink_cpu: Duration::ZERO,
+            recheck_cpu: Duration::ZERO,
+            rechecking: 0,
+            recheck_elapsed: Duration::ZERO,
             seeds_cpu: Duration::ZERO,
             seeds_held: Duration::ZERO,
             used: 0,
@@ -164,8 +175,7 @@ impl Progress {
         self.worker_errors.retain(|_, at| now - *at < SKIP_AFTER_ERROR);
         self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
         let reported = self.seeds_failed - self.seeds_ignored;
-        let at_limit = self.goal.budget.is_some_and(|budget| self.cpu >= budget)
-            || self.goal.time_limit.is_some_and(|limit| self.elapsed(now) >= limit)
+        let at_limit = self.goal.is_spent(self.search_cpu(), self.search_elapsed(now))
             || (self.goal.first && self.has_found);
         let reached = if self.seeds_checked == self.goal.seeds.count() {
             Some(Ending::Complete)
@@ -188,7 +198,9 @@ impl Progress {
     pub fn available(&self) -> u64 {
         let unissued = self.goal.seeds.count() - self.seeds_checked - self.seeds_leased;
         let affordable = self.goal.budget.map_or(u64::MAX, |budget| {
-            let seeds = budget.saturating_sub(self.cpu).div_duration_f64(self.each(self.seeds_cpu));
+            let seeds = budget
+                .saturating_sub(self.search_cpu())
+                .div_duration_f64(self.each(self.seeds_cpu));
             (seeds.ceil() as u64).saturating_sub(self.seeds_leased)
         });
         if self.ending.is_some() { 0 } else { unissued.min(affordable) }
@@ -225,12 +237,32 @@ impl Progress {
         span(self.started.map_or(0, |started| self.finished.unwrap_or(now) - started))
     }
 
+    /// The CPU time that counts against the budget.
+    fn search_cpu(&self) -> Duration {
+        self.cpu.saturating_sub(self.recheck_cpu)
+    }
+
+    /// The real time that counts against the time limit.
+    fn search_elapsed(&self, now: i64) -> Duration {
+        match self.rechecking {
+            0 => self.elapsed(now).saturating_sub(self.recheck_elapsed),
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Notes that a recheck has been made, or given up.
+    pub fn end_recheck(&mut self, now: i64) {
+        self.rechecks += 1;
+        self.rechecking = self.rechecking.saturating_sub(1);
+        self.recheck_elapsed = self.elapsed(now);
+    }
+
     /// `goal` is the whole goal, with its profile.
     pub fn status(self, id: FarmId, goal: Goal, now: i64) -> Status {
         let elapsed = self.elapsed(now);
         Status {
             id,
-            done: goal.done(self.seeds_checked, self.cpu, elapsed),
+            done: goal.done(self.seeds_checked, self.search_cpu(), self.search_elapsed(now)),
             owner: self.owner,
             system: self.system,
             build_id: self.build,

@@ -102,6 +102,7 @@ impl Transaction<'_> {
             }
             let task = self.recheck_task(seen_in, finding, goal, from_gaps(gaps))?;
             self.add_job(id, JobKind::Recheck(seen_in, task.finding.id.clone()), None, &task);
+            self.campaigns.row(id).rechecking += 1;
         }
         Ok(())
     }

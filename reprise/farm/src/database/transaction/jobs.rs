@@ -4,7 +4,7 @@ use super::Transaction;
 use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
 use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{Job, JobKind, Mismatch, Origin, Side, Worker};
-use reprise_campaign::{Analysis, Presence};
+use reprise_campaign::{Analysis, Presence, Recheck};
 use reprise_plan::Failure;
 use serde::Serialize;
 
@@ -81,12 +81,7 @@ impl Transaction<'_> {
                 if let [recheck] = &batch.rechecks[..]
                     && recheck.id == finding =>
             {
-                let still_fails = recheck.presence != Presence::Absent;
-                self.sql.change(
-                    "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-                    values![campaign, &*finding.0, seen_in, still_fails, Json(recheck)],
-                );
-                self.campaigns.row(campaign).rechecks += 1;
+                self.add_recheck(campaign, seen_in, recheck);
             }
             (JobKind::Diagram(seed), End::Drawn(page), _) => self.sql.change(
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
@@ -117,9 +112,21 @@ impl Transaction<'_> {
                     self.add_analysis(campaign, &Analysis::given_up(seed, why))
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
+                JobKind::Recheck(seen_in, finding) => {
+                    self.add_recheck(campaign, seen_in, &Recheck::given_up(finding, why))
+                }
                 _ => {}
             }
         }
+    }
+
+    fn add_recheck(&mut self, campaign: FarmId, seen_in: FarmId, recheck: &Recheck) {
+        let still_fails = recheck.presence != Presence::Absent;
+        self.sql.change(
+            "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(recheck)],
+        );
+        self.campaigns.row(campaign).end_recheck(self.now);
     }
 
     fn add_analysis(&mut self, campaign: FarmId, analysis: &Analysis) {

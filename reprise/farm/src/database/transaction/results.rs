@@ -90,6 +90,11 @@ impl Transaction<'_> {
         if progress.finished.is_none() && update.batch.tally != Tally::default() {
             progress.cpu += totals.cpu;
             progress.shrink_cpu += totals.shrink_cpu;
+            if let Work::Job(job) = lease.work
+                && self.jobs.get(&job).is_some_and(|it| matches!(it.kind, JobKind::Recheck(..)))
+            {
+                progress.recheck_cpu += totals.cpu;
+            }
             progress.guided_runs = progress.guided_runs.saturating_add(totals.guided.runs);
             let sum = self.tallies.entry(campaign).or_default();
             sum.add(&update.batch.tally);

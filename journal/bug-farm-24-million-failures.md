@@ -1,0 +1,16 @@
+# FARM-24: a campaign that stopped at a million failures said `finished`
+
+## How it showed
+`--seeds 0..1200000` gave `"status": "finished"` with 1,015,625 seeds checked. By reading, ten million ignored failures gave exit status 0.
+
+## Cause
+The client took every ending but two for a goal that was reached.
+
+## Fix
+Only "complete" and "reached its limit" are `finished`. Any other ending is `stopped`, its reason is kept with the copy, and the common verdict never passes it.
+
+## Test
+`a_campaign_that_stops_for_too_many_failures_has_not_finished`, in `reprise/cli/src/farm/connection.rs`.
+
+## Cost
+None.

@@ -1,0 +1,108 @@
+//! What a campaign concludes. A hunt's exit status, summary and JUnit report all come from here,
+//! whether it ran on this machine or on a farm.
+//!
+//! A campaign passes only if it did what it was asked and saw no failure that counts.
+
+use crate::numbers::{counted, grouped};
+use crate::{CampaignStatus, Presence, Report};
+use reprise_driver::triage::{FailureType, FindingId};
+use reprise_plan::Failure;
+
+/// What a campaign concludes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It reached its goal, and nothing failed but what it was told to leave out.
+    Passed,
+    /// It found a bug, or reproduced one.
+    Failed,
+    /// It saw no bug, but made runs that the simulator could not finish.
+    Unsupported,
+    /// It saw no bug, but did not do what it was asked. The text says why, and follows its name.
+    Incomplete(String),
+}
+
+impl Verdict {
+    /// Its name in JSON.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Verdict::Passed => "passed",
+            Verdict::Failed => "failed",
+            Verdict::Unsupported => "unsupported",
+            Verdict::Incomplete(_) => "incomplete",
+        }
+    }
+}
+
+impl Report {
+    /// What the campaign concludes so far.
+    pub fn verdict(&self) -> Verdict {
+        let findings = self.findings.iter().map(|stored| &stored.finding);
+        let listed = findings.clone().filter(|it| !it.ignored).map(|it| &it.failure);
+        let reproduced = self.reproduced().into_iter().map(|(_, failure)| failure);
+        let failures: Vec<_> = listed.chain(reproduced).collect();
+        // Findings lag behind failures in a campaign that is running or was killed.
+        let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
+        let may_be_harmless = !self.campaign.goal.ignore.is_empty() || !failures.is_empty();
+        match self.shortfall() {
+            _ if failures.iter().any(|failure| failure.kind.is_bug()) => Verdict::Failed,
+            Some(why) if !is_lagging || may_be_harmless => Verdict::Incomplete(why),
+            _ if is_lagging => Verdict::Failed,
+            _ if failures.is_empty() => Verdict::Passed,
+            _ => Verdict::Unsupported,
+        }
+    }
+
+    /// The failures that count and that only a recheck has shown, each with the earlier finding that
+    /// was being rechecked. They are in none of the campaign's own findings.
+    pub fn reproduced(&self) -> Vec<(&FindingId, &Failure)> {
+        let present = self.earlier.iter().filter(|(it, _)| it.presence == Presence::Present);
+        let present = present.map(|(recheck, stored)| (&recheck.id, &stored.finding.failure));
+        let remaining = (self.rechecks.iter())
+            .flat_map(|recheck| recheck.remaining.iter().map(|it| (&recheck.id, &it.failure)));
+        let goal = &self.campaign.goal;
+        let mut seen =
+            Vec::from_iter(self.findings.iter().map(|it| it.finding.failure_type.clone()));
+        let mut reproduced = Vec::new();
+        for (id, failure) in present.chain(remaining) {
+            let failure_type = FailureType::of(failure);
+            if goal.selects(failure)
+                && !goal.ignores(&failure_type)
+                && !seen.contains(&failure_type)
+            {
+                seen.push(failure_type);
+                reproduced.push((id, failure));
+            }
+        }
+        reproduced
+    }
+
+    /// How the campaign has fallen short of its goal, if it has. A farm's word that it has finished
+    /// is not enough.
+    pub fn shortfall(&self) -> Option<String> {
+        let (goal, totals) = (&self.campaign.goal, &self.totals);
+        let done = totals.seeds_done();
+        let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
+        let has_found = self.findings.iter().any(|it| goal.looks_for(&it.finding.failure_type));
+        Some(match self.status {
+            CampaignStatus::Running => "is still running".into(),
+            CampaignStatus::Stopped => {
+                let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
+                why.unwrap_or_else(|| "was stopped early".into())
+            }
+            CampaignStatus::Finished if goal.first && has_found => return None,
+            CampaignStatus::Finished if done + totals.guided.runs == 0 => {
+                "ended before any run had a result".into()
+            }
+            CampaignStatus::Finished if !has_limit && done < goal.seeds.count() => {
+                let asked = counted(goal.seeds.count(), "seed");
+                format!("has results for only {} of its {asked}", grouped(done))
+            }
+            CampaignStatus::Finished => {
+                let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
+                let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
+                let (id, why) = wanted.find_map(|it| Some((&it.id, it.error.as_ref()?)))?;
+                format!("could not recheck {id}: {why}")
+            }
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! A hunt passes only if it did what it was asked, and saw no failure that counts.
+
+use crate::workdir::{Workdir, list, number, text, wait_until};
+use nix::sys::signal::Signal::SIGTERM;
+
+/// The elements inside a JUnit report's test cases, and how many cases passed.
+fn junit(workdir: &Workdir) -> (Vec<String>, usize) {
+    let xml = workdir.read("report.xml");
+    let xml = roxmltree::Document::parse(&xml).unwrap();
+    let cases = xml.descendants().filter(|node| node.has_tag_name("testcase"));
+    let marks = cases.clone().flat_map(|case| case.children());
+    let marks = marks.map(|mark| mark.tag_name().name().into()).filter(|name| name != "skipped");
+    (marks.collect(), cases.filter(|case| !case.has_children()).count())
+}
+
+#[test]
+fn a_hunt_that_reproduces_a_known_bug_fails_unless_it_was_told_to_leave_that_out() {
+    let workdir = Workdir::new();
+    let lot = workdir.lot(0);
+    let bug = format!("{lot}..{}/1/fresh_reads/stale/An old answer.", lot + 1);
+    let [old, new] = ["old", "new"].map(|name| workdir.plant(name, &[&bug]));
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
+    let id = text(&found["findings"][0]["id"]);
+
+    let hunt = format!("hunt {new} --seeds 1..4 -j1 --junit report.xml");
+    for _ in 0..2 {
+        let again = workdir.json(1, &hunt);
+        assert_eq!((number(&again["seeds_failed"]), text(&again["verdict"])), (0, "failed"));
+        assert_eq!(junit(&workdir).0, ["failure"]);
+    }
+    workdir.json(0, &format!("{hunt} --ignore {id}"));
+    workdir.json(0, &format!("{hunt} --properties liveness"));
+    assert_eq!(junit(&workdir).0, [""; 0]);
+}
+
+#[test]
+fn rechecks_leave_a_hunt_its_time_and_no_limit_is_too_small_for_one_run() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &["0..10000/1/fresh_reads/stale/An old answer."]);
+    workdir.json(1, &format!("hunt {old} --seeds 0..200 -j2"));
+    let new = workdir.plant("new", &[]);
+    for limit in ["--seconds 0.001", "--budget 0.000001", "--guided --budget 0.000001"] {
+        let hunt = workdir.json(0, &format!("hunt {new} {limit} -j1"));
+        assert!(number(&hunt["seeds_checked"]) + number(&hunt["guided_runs"]) > 0, "{limit}");
+    }
+}
+
+#[test]
+fn a_hunt_that_is_stopped_or_cannot_start_is_an_error_in_junit_too() {
+    let workdir = Workdir::new();
+    let hunt =
+        workdir.start("hunt --build CLEAN --seeds 0..1000000000 -j1 --junit report.xml --json");
+    wait_until(|| workdir.json(0, "campaigns")["campaigns"][0]["seeds_checked"].as_u64() > Some(0));
+    hunt.signal(SIGTERM);
+    assert_eq!(hunt.finish().json(2)["verdict"], "incomplete");
+    assert_eq!(junit(&workdir), (vec!["error".into()], 0));
+
+    workdir.json(0, "hunt --build CLEAN --seeds 0..1 --junit report.xml");
+    workdir.json(2, "hunt --build missing --junit report.xml");
+    assert_eq!(junit(&workdir), (vec!["error".into()], 0));
+}
+
+#[test]
+fn an_ignored_bug_does_not_make_unsupported_runs_a_finding() {
+    let workdir = Workdir::new();
+    let bugs = ["0..5000/1/fresh_reads/stale/Old.", "5000..10000/1/unsupported/long/Too long."];
+    let hunt = format!("hunt {} --seeds 0..20 --no-shrink -j2", workdir.plant("both", &bugs));
+    let found = workdir.json(1, &hunt);
+    let [bug, _] = list(&found["findings"]) else { panic!("{found:#}") };
+    let past = workdir.json(2, &format!("{hunt} --ignore {}", text(&bug["id"])));
+    assert_eq!(past["verdict"], "unsupported");
+}
+
+#[test]
+fn with_bisect_whatever_cannot_be_judged_is_skipped() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("long", &["0..10000/1/unsupported/long/Too long."]);
+    let hunt = format!("hunt {build} --seeds 0..1 --no-shrink");
+    for words in [&format!("replay 1 {build}"), &hunt, "verify plan.json --variations many"] {
+        workdir.json(2, words);
+        workdir.json(125, &format!("{words} --bisect"));
+    }
+}
