@@ -1,16 +1,17 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::StorageError;
-use crate::storage::{Found, Incoming, Opened, Segment, Staging};
+use crate::storage::{Found, Incoming, Opened, ReadError, Staging};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
+use alloc::sync::Arc;
 use core::any::Any;
-use reprise_host::{DiskError, Host, JobHost, NodeId};
+use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
 /// The result of a background job or an IO task.
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
-    SegmentCreated(Result<Segment, DiskError>),
+    SegmentCreated(Result<Arc<dyn File>, DiskError>),
     /// Trimmed log files are gone.
     SegmentsRemoved(Result<(), DiskError>),
     /// One step of a large checkpoint is done, and more are to come.
@@ -25,8 +26,8 @@ pub(crate) enum JobOutput {
     /// A page of `SCAN` or `DBSIZE`, for this gateway.
     Scanned(NodeId, ReadId, Result<Message, StorageError>),
     /// Part of the log, or of a snapshot, for a peer that is catching up.
-    LogRead(NodeId, Result<Message, StorageError>),
-    ChunkRead(NodeId, Result<Message, StorageError>),
+    LogRead(NodeId, Result<Message, ReadError>),
+    ChunkRead(NodeId, Result<Message, ReadError>),
     /// The file of the snapshot that is being received has been reopened, added to or removed.
     SnapshotWritten(Result<Incoming, StorageError>),
     /// That file has taken the place of this node's state.

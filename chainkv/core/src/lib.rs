@@ -39,6 +39,7 @@ pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Chunk, Cursor, Entry, Recovered, RequestId, back_up, forget_stop,
-    is_half_restored, record_stop, recorded_stop, recover, restore, segment_number,
+    BackupError, Batch, Chunk, Cursor, DISK_VERSION, Entry, Recovered, RequestId, SegmentFormat,
+    back_up, forget_stop, is_half_restored, record_stop, recorded_stop, recover, restore,
+    segment_number,
 };

@@ -1,22 +1,45 @@
-//! A directory in memory that never fails.
+//! A directory in memory, which fails only when told to.
 
 use reprise_host::{Disk, DiskError, File};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+/// A directory in memory.
 #[derive(Default)]
-pub struct Memory(Mutex<BTreeMap<String, Arc<Contents>>>);
+pub struct Memory(Mutex<BTreeMap<String, Arc<Contents>>>, WritesLeft);
 
-#[derive(Default)]
-struct Contents(Mutex<Vec<u8>>);
+struct Contents(Mutex<Vec<u8>>, WritesLeft);
+
+type WritesLeft = Arc<Mutex<Option<u32>>>;
 
 impl Memory {
+    /// A directory that holds these files.
+    pub fn of(files: BTreeMap<String, Vec<u8>>) -> Arc<Memory> {
+        let disk = Memory::default();
+        files.into_iter().for_each(|(name, bytes)| disk.put(&name, bytes));
+        Arc::new(disk)
+    }
+
+    /// A copy of every file.
+    pub fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        let names: Vec<String> = self.0.lock().unwrap().keys().cloned().collect();
+        names.into_iter().map(|name| (name.clone(), self.get(&name))).collect()
+    }
+
+    /// A file's bytes.
     pub fn get(&self, name: &str) -> Vec<u8> {
         self.0.lock().unwrap()[name].0.lock().unwrap().clone()
     }
 
+    /// Makes or replaces a file.
     pub fn put(&self, name: &str, bytes: Vec<u8>) {
-        self.0.lock().unwrap().insert(name.into(), Arc::new(Contents(bytes.into())));
+        let contents = Contents(bytes.into(), self.1.clone());
+        self.0.lock().unwrap().insert(name.into(), Arc::new(contents));
+    }
+
+    /// After this many more writes, each one makes only its first half, and fails.
+    pub fn tear_writes_after(&self, writes: u32) {
+        *self.1.lock().unwrap() = Some(writes);
     }
 }
 
@@ -62,10 +85,14 @@ impl File for Contents {
     }
 
     fn write(&self, offset: u64, new: &[u8]) -> Result<(), DiskError> {
+        let mut left = self.1.lock().unwrap();
+        let is_torn = *left == Some(0);
+        *left = left.map(|writes| writes.saturating_sub(1));
+        let new = if is_torn { &new[..new.len() / 2] } else { new };
         let end = offset + new.len() as u64;
         self.resize(end.max(self.size()?))?;
         self.0.lock().unwrap()[offset as usize..end as usize].copy_from_slice(new);
-        Ok(())
+        if is_torn { Err(DiskError::Full) } else { Ok(()) }
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {

@@ -8,4 +8,5 @@ mod disk;
 mod rig;
 pub mod targets;
 
-pub use rig::{PASSWORD, Rig, TOKEN};
+pub use disk::Memory;
+pub use rig::{PASSWORD, Rig, TOKEN, config};

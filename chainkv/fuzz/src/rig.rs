@@ -1,6 +1,7 @@
 //! Five replicas in one thread, where time passes only when asked to.
 
 use crate::disk::Memory;
+use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, NODES, Replica, Secrets, Settings};
 use reprise_host::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
@@ -48,24 +49,39 @@ struct Client {
     is_closed: bool,
 }
 
-pub(crate) fn config(node: usize, settings: Settings) -> Config {
+/// The configuration of one of a rig's nodes.
+pub fn config(node: usize, settings: Settings) -> Config {
     let [password, metrics_token] = [PASSWORD, TOKEN].map(|text| Some(text.as_bytes().into()));
     let (node, secrets) = (
         NodeId(node as u8),
         Secrets { operator_password: password.clone(), password, metrics_token },
     );
-    Config { node, cluster: 1, settings, secrets, open_engine: chainkv_engine::open }
+    let cluster = xxhash_rust::xxh3::xxh3_64(b"orders");
+    Config { node, cluster, settings, secrets, open_engine: chainkv_engine::open }
 }
 
 impl Rig {
-    /// Boots the nodes and forms their first chain.
-    pub fn serving(settings: Settings) -> Rig {
-        let mut world = World::default();
+    /// Boots the nodes on these disks. No time passes.
+    pub fn boot(disks: [Arc<Memory>; NODES], settings: Settings) -> Result<Rig, StorageError> {
+        // Processes that follow others must not draw the same boot IDs.
+        let files = disks.iter().flat_map(|disk| disk.files().into_values());
+        let draws = files.map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes) >> 32).sum();
+        let mut world = World { disks, draws, ..World::default() };
         let boot = |node| {
             world.node = node;
-            Replica::boot(&mut world, config(node, settings)).expect("it has not exited")
+            Replica::try_boot(&mut world, config(node, settings))
         };
-        let mut rig = Rig { replicas: (0..NODES).map(boot).collect(), world };
+        Ok(Rig { replicas: (0..NODES).map(boot).collect::<Result<_, _>>()?, world })
+    }
+
+    /// The nodes' disks.
+    pub fn disks(&self) -> [Arc<Memory>; NODES] {
+        self.world.disks.clone()
+    }
+
+    /// Boots the nodes and forms their first chain.
+    pub fn serving(settings: Settings) -> Rig {
+        let mut rig = Rig::boot(Default::default(), settings).expect("blank disks boot");
         rig.wait(Span::secs(2));
         let statuses: String = rig.replicas.iter().map(Replica::status).collect();
         let ids: Vec<_> = statuses.lines().filter_map(|it| it.strip_prefix("boot_id:")).collect();

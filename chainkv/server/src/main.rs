@@ -36,7 +36,9 @@ enum Command {
 }
 
 fn version() -> &'static str {
-    format!("{}, protocol {}", env!("CARGO_PKG_VERSION"), chainkv_core::WIRE_VERSION).leak()
+    use chainkv_core::{DISK_VERSION, WIRE_VERSION};
+    format!("{}, disk format {DISK_VERSION}, protocol {WIRE_VERSION}", env!("CARGO_PKG_VERSION"))
+        .leak()
 }
 
 fn main() -> ExitCode {

@@ -4,6 +4,7 @@
 //!
 //! 1. Add a variant to [`Command`], and an unused number to its `layout!`. Old logs hold these
 //!    numbers, so never change one. Older nodes cannot decode the command, so raise `WIRE_VERSION`.
+//!    If it is logged, the disk's format changes too: follow `storage/version.rs`.
 //! 2. Parse it in `gateway/request.rs`, and execute it in `execute.rs`. List a read in `is_read`
 //!    and in `execute::read`. Only reads count against the limits on the size of replies.
 //! 3. In `chainkv/sim`, add it to `model/command.rs` and follow the compiler. The compiler does not
@@ -142,6 +143,16 @@ impl<'a> Command<'a> {
     /// The commands of a request.
     pub fn decode_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Command<'a>> {
         core::iter::from_fn(move || codec::take(&mut bytes))
+    }
+
+    /// Whether `bytes` hold nothing but commands that this version could have logged.
+    pub(crate) fn can_all_be_logged(mut bytes: &'a [u8]) -> bool {
+        while !bytes.is_empty() {
+            if codec::take::<Command<'_>>(&mut bytes).is_none_or(|command| command.is_scan()) {
+                return false;
+            }
+        }
+        true
     }
 
     pub(crate) fn is_read(&self) -> bool {

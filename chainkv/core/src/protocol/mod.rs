@@ -209,7 +209,7 @@ impl Protocol {
             store.view_released();
         }
         match output {
-            JobOutput::SegmentCreated(segment) => store.log.segment_created(io.host, segment?),
+            JobOutput::SegmentCreated(file) => store.log.segment_created(io.host, file?),
             JobOutput::SegmentsRemoved(removed) => removed?,
             JobOutput::Staged(staging) => store.stage(io.host, staging),
             JobOutput::Checkpointed(done) => {
@@ -220,7 +220,7 @@ impl Protocol {
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
             JobOutput::Scanned(to, id, answer) => self.scanned(io, to, id, answer?),
             JobOutput::LogRead(peer, answer) | JobOutput::ChunkRead(peer, answer) => {
-                self.sender.read(io, peer, answer?);
+                self.sender.read(io, peer, store.log.unless_trimmed(answer)?);
                 // A request is not progress, since this node's own disk may never answer it.
                 self.reconfiguration.copy_advanced(io, Some(peer));
             }

@@ -1,16 +1,9 @@
-//! The log's format on disk: numbered files, called segments, of checksummed batches.
-//!
-//! A batch is a marker, a length, a checksum and the encoded [`Batch`]. Its checksum is keyed by
-//! its segment and offset, so a batch that was written to the wrong place does not pass.
+//! What the log is written in: batches, each of which fills one frame of a segment.
 
+use super::segment_format::SegmentFormat;
+use super::version_1;
 use crate::{Entry, Epoch, Position, codec};
-use alloc::format;
-use alloc::string::String;
 use alloc::vec::Vec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-const MARKER: [u8; 4] = *b"\xc7kv1";
-const HEADER_BYTES: usize = 16;
 
 /// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,16 +23,10 @@ pub struct Batch<Entries> {
 
 impl Batch<&[Entry]> {
     /// Replaces `buffer`'s contents with the batch, to be written at this place.
-    pub(super) fn encode(&self, segment: u64, offset: u64, buffer: &mut Vec<u8>) {
-        buffer.clear();
-        buffer.resize(HEADER_BYTES, 0);
+    pub(super) fn encode(&self, format: &SegmentFormat, offset: u64, buffer: &mut Vec<u8>) {
         let Batch { number, promised, blank, after, entries } = *self;
-        codec::encode(&((number, promised), ((blank, after), entries)), buffer);
-        let (header, body) = buffer.split_at_mut(HEADER_BYTES);
-        let length = u32::try_from(body.len()).expect("a batch is about a segment at most");
-        header[..4].copy_from_slice(&MARKER);
-        header[4..8].copy_from_slice(&length.to_le_bytes());
-        header[8..].copy_from_slice(&checksum(body, segment, offset).to_le_bytes());
+        let fields = ((number, promised), ((blank, after), entries));
+        format.frame(offset, buffer, |body| codec::encode(&fields, body));
     }
 }
 
@@ -48,15 +35,17 @@ pub(super) type ReadBatch<'a> = Batch<Vec<Entry<&'a [u8]>>>;
 
 impl<'a> ReadBatch<'a> {
     /// The batch at the front of `bytes`, which were read from this place, and its size.
-    pub fn decode(bytes: &'a [u8], segment: u64, offset: u64) -> Option<(Self, usize)> {
-        let (length, rest) = bytes.strip_prefix(&MARKER)?.split_first_chunk()?;
-        let (expected, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-        if checksum(body, segment, offset) != u64::from_le_bytes(*expected) {
-            return None;
+    pub fn decode(bytes: &'a [u8], format: &SegmentFormat, offset: u64) -> Option<(Self, usize)> {
+        let (body, size) = format.body(bytes, offset)?;
+        Some((Batch::from_body(body, format)?, size))
+    }
+
+    pub(super) fn from_body(body: &'a [u8], format: &SegmentFormat) -> Option<Self> {
+        if format.is_version_1() {
+            return version_1::batch(body);
         }
         let ((number, promised), ((blank, after), entries)) = codec::decode(body)?;
-        Some((Batch { number, promised, blank, after, entries }, HEADER_BYTES + body.len()))
+        Some(Batch { number, promised, blank, after, entries })
     }
 
     /// Whether a node could have written it: its epochs rise, and no count is about to overflow.
@@ -69,17 +58,4 @@ impl<'a> ReadBatch<'a> {
         self.entries.iter().all(rises)
             && self.number.max(self.after.index).max(self.promised.counter) < u64::MAX / 2
     }
-}
-
-fn checksum(body: &[u8], segment: u64, offset: u64) -> u64 {
-    xxh3_64_with_seed(body, segment.rotate_left(32) ^ offset)
-}
-
-pub(super) fn segment_name(number: u64) -> String {
-    format!("log.{number:012}")
-}
-
-/// The number of the log segment that has this file name, if it is one.
-pub fn segment_number(name: &str) -> Option<u64> {
-    name.strip_prefix("log.")?.parse().ok()
 }

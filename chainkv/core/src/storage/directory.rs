@@ -1,6 +1,6 @@
 //! The files of a data directory other than the log, and the steps that change them safely.
 
-use super::batch::segment_number;
+use super::segment_format::segment_number;
 use super::summary::{Owner, Summary};
 use crate::Config;
 use crate::engine::{Engine, StorageError};

@@ -4,6 +4,7 @@
 use super::outgoing::{Chunk, Cursor};
 use super::summary::{Owner, Summary};
 use super::table::Opened;
+use super::version::DISK_VERSION;
 use super::{Store, directory};
 use crate::engine::{Engine, StorageError};
 use crate::job::{self, JobOutput};
@@ -49,8 +50,11 @@ impl Incoming {
                 Incoming::new(engine, cursor, None)
             }
             _ => {
-                let unusable = |_| StorageError::Damaged("the snapshot has no cursor".into());
-                let summary = Summary::decode(&saved, owner).map_err(unusable)?;
+                // One of an earlier format would undo the upgrade, so it is copied again.
+                let is_current = Summary::version(&saved) == Ok(DISK_VERSION);
+                let summary = Summary::decode(&saved, owner).ok().filter(|_| is_current);
+                let summary = summary
+                    .ok_or_else(|| StorageError::Damaged("the snapshot has no cursor".into()))?;
                 let (newest, bytes) = (summary.applied, engine.view()?.file_bytes());
                 let log_index = newest.index;
                 let cursor = Cursor { next_key: None, log_index, keys_done: 0, newest, bytes };

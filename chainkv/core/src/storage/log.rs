@@ -1,14 +1,15 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{Follows, LogRange, Place, Segment, Segments};
+use super::segments::{Follows, LogRange, Place, ReadError, Segment, Segments};
+use super::version;
 use crate::engine::StorageError;
-use crate::{Chain, Entry, Epoch, Position};
+use crate::{Chain, Command, Entry, Epoch, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, Host, Instruments, buggify, sometimes};
+use reprise_host::{Disk, File, Host, Instruments, buggify, sometimes};
 
 /// Changes are made in memory, and reach the disk through [`Log::flush`], one batch at a time.
 pub(crate) struct Log {
@@ -86,6 +87,11 @@ impl Contents {
         if !batch.is_plausible() {
             return Err(StorageError::Damaged(format!("batch {} makes no sense", batch.number)));
         }
+        let is_unknown = |entry: &Entry<&[u8]>| matches!(entry, Entry::Request { commands, .. } if !Command::can_all_be_logged(commands));
+        let saved = checkpoint.saturating_sub(batch.after.index) as usize;
+        if batch.entries.iter().skip(saved).any(is_unknown) {
+            return Err(version::unreadable("the log holds a command of a later format"));
+        }
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         let follows = if self.contains(batch.after) {
@@ -108,15 +114,16 @@ impl Contents {
 }
 
 impl Log {
-    /// Reads the log that continues from `checkpoint`.
+    /// Reads the log that continues from `checkpoint`, which has this version.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
         checkpoint: Position,
+        version: u32,
     ) -> Result<Log, StorageError> {
         let mut contents = Contents { blank: true, ..Contents::default() };
         let replay = |batch: ReadBatch<'_>| contents.replay(batch, checkpoint.index);
-        let segments = Segments::recover(disk, instruments, replay)?;
+        let segments = Segments::recover(disk, instruments, version, replay)?;
         if contents.base.index > checkpoint.index {
             let base = contents.base;
             let hole =
@@ -202,6 +209,18 @@ impl Log {
         self.segments.range(after, self.durable, limit)
     }
 
+    /// What came of reading a range, or `None` if the log was trimmed meanwhile.
+    pub(crate) fn unless_trimmed<T>(
+        &self,
+        read: Result<T, ReadError>,
+    ) -> Result<Option<T>, StorageError> {
+        match read {
+            Ok(value) => Ok(Some(value)),
+            Err(ReadError::Missing(segment)) => self.segments.check_trimmed(segment).map(|()| None),
+            Err(ReadError::Storage(error)) => Err(error),
+        }
+    }
+
     pub(crate) fn promise(&mut self, epoch: Epoch) {
         assert!(epoch > self.contents.promised, "a promise only rises");
         self.contents.promised = epoch;
@@ -263,8 +282,8 @@ impl Log {
         self.dirty = false;
     }
 
-    pub(crate) fn segment_created(&mut self, host: &mut dyn Host, segment: Segment) {
-        self.segments.created(host, segment);
+    pub(crate) fn segment_created(&mut self, host: &mut dyn Host, file: Arc<dyn File>) {
+        self.segments.created(host, file);
     }
 
     /// Has the disk sync a batch even if nothing has changed, to see how long that takes.

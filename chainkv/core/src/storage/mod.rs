@@ -16,22 +16,27 @@ mod outgoing;
 mod prefetch;
 mod scan;
 mod sealed;
+mod segment_format;
 mod segments;
 mod stop_record;
 mod summary;
 mod table;
+mod version;
+mod version_1;
 
 pub use backup::{BackupError, back_up, is_half_restored, restore};
-pub use batch::{Batch, segment_number};
+pub use batch::Batch;
 pub(crate) use directory::{mark_damaged, remove_set_aside};
 pub use entry::{Entry, RequestId};
 pub(crate) use incoming::Incoming;
 pub(crate) use lookups::Found;
 pub use offline::{Recovered, recover};
 pub use outgoing::{Chunk, Cursor};
-pub(crate) use segments::Segment;
+pub use segment_format::{SegmentFormat, segment_number};
+pub(crate) use segments::ReadError;
 pub use stop_record::{forget_stop, record_stop, recorded_stop};
 pub(crate) use table::{Opened, Staging};
+pub use version::DISK_VERSION;
 
 use crate::engine::{StorageError, View};
 use crate::io::{info, warning};
@@ -56,6 +61,8 @@ pub(crate) struct Store {
     pub(crate) config: Config,
     /// Whether this process set damaged data aside as it booted.
     pub(crate) found_damage: bool,
+    /// The format of the checkpoint on the disk.
+    version: u32,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -88,15 +95,17 @@ impl Store {
     pub(crate) fn open(host: &mut dyn Host, config: &Config) -> Result<Store, StorageError> {
         let (disk, hash_key) = (host.disk(), host.random());
         sometimes!(host, "recovery.begun");
-        match Store::recover(disk.clone(), host, config, hash_key) {
+        let mut store = match Store::recover(disk.clone(), host, config, hash_key) {
             Err(StorageError::Damaged(what)) => {
                 emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
                 directory::set_aside(&*disk, host)?;
-                Ok(Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? })
+                Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
             }
-            recovered => recovered,
-        }
+            recovered => recovered?,
+        };
+        store.upgrade(host)?;
+        Ok(store)
     }
 
     fn recover(
@@ -107,11 +116,14 @@ impl Store {
     ) -> Result<Store, StorageError> {
         let (engine, found_incoming) = directory::open_engine(&*disk, instruments, config)?;
         let table = Table::new(Opened::new(engine)?, hash_key);
-        let summary = Summary::decode(&table.view().summary()?, Owner::of(config))?;
+        let saved = table.view().summary()?;
+        let version = Summary::version(&saved)?;
+        let summary = Summary::decode(&saved, Owner::of(config))?;
         let checkpoint = summary.applied;
         Ok(Store {
-            log: Log::recover(disk, instruments, checkpoint)?,
+            log: Log::recover(disk, instruments, checkpoint, version)?,
             config: config.clone(),
+            version,
             table,
             summary,
             committed: checkpoint.index,

@@ -22,6 +22,8 @@ pub struct Recovered {
     pub promised: Epoch,
     /// Whether the disk is blank.
     pub blank: bool,
+    /// The checkpoint's format.
+    pub version: u32,
     pub(super) store: Store,
 }
 
@@ -35,6 +37,7 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
         last_position: log.last(),
         promised: log.promised(),
         blank: log.is_blank(),
+        version: store.version,
         store,
     })
 }

@@ -7,16 +7,16 @@
 
 use super::Store;
 use super::log::Log;
-use super::segments::LogRange;
+use super::segments::{LogRange, ReadError};
 use super::summary::{Owner, Summary};
 use crate::codec::layout;
 use crate::engine::{Change, StorageError, View};
-use crate::{Command, Position, Settings, codec};
+use crate::{Command, Entry, Position, Settings, codec};
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
-use reprise_host::{Host, buggify, sometimes};
+use reprise_host::{Disk, Host, buggify, sometimes};
 
 /// However small checkpoints are, a job may write this much of a snapshot. Less would make a
 /// rebuild crawl.
@@ -139,11 +139,11 @@ impl Outgoing {
 
     /// About `limit` bytes. The log comes first, since a copy that cannot keep up with it never
     /// ends.
-    pub(crate) fn read(mut self) -> Result<Chunk, StorageError> {
+    pub(crate) fn read(mut self, disk: &dyn Disk) -> Result<Chunk, ReadError> {
         let (is_first, mut changes, mut size) = (!self.cursor.has_begun(), Vec::new(), 0);
         let log = self.log.take();
         let is_up_to_date = match log {
-            Some(log) => self.repeat_written_keys(log, &mut changes, &mut size)?,
+            Some(log) => self.repeat_written_keys(&log.read(disk)?, &mut changes, &mut size)?,
             None => true,
         };
         let Outgoing { view, owner, mut cursor, limit, .. } = self;
@@ -171,12 +171,12 @@ impl Outgoing {
     /// written. Returns whether that reached the view's checkpoint.
     fn repeat_written_keys(
         &mut self,
-        log: LogRange,
+        entries: &[Entry],
         changes: &mut Vec<Change>,
         size: &mut u64,
     ) -> Result<bool, StorageError> {
         let (cursor, mut repeated) = (&mut self.cursor, BTreeSet::new());
-        for entry in log.read()?.iter().take((cursor.newest.index - cursor.log_index) as usize) {
+        for entry in entries.iter().take((cursor.newest.index - cursor.log_index) as usize) {
             let mut keys = Vec::new();
             for command in Command::decode_all(entry.commands()) {
                 command.for_each_key_written(|key| keys.push(Bytes::copy_from_slice(key)));

@@ -1,8 +1,11 @@
 //! The log's files, called segments: writing batches, finding them again, and removing old files.
 //!
-//! After recovery, all their disk calls are made in the background, never in a handler.
+//! After recovery, all their disk calls are made in the background, never in a handler. Only the
+//! last is kept open, since there may be more of them than a process can open.
 
-use super::batch::{Batch, ReadBatch, segment_name, segment_number};
+use super::batch::{Batch, ReadBatch};
+use super::segment_format::{HEADER_BYTES, Remainder, SegmentFormat, segment_name, segment_number};
+use super::version;
 use crate::engine::StorageError;
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
@@ -13,14 +16,13 @@ use alloc::{format, vec};
 use reprise_host::{Disk, DiskError, File, Host, Instruments, JobHost, buggify, sometimes};
 
 pub(crate) struct Segment {
-    number: u64,
-    file: Arc<dyn File>,
+    format: SegmentFormat,
     size: u64,
 }
 
 impl Segment {
     pub(super) fn remove(self, disk: &dyn Disk) -> Result<(), DiskError> {
-        disk.remove(&segment_name(self.number))
+        disk.remove(&segment_name(self.format.number))
     }
 }
 
@@ -37,6 +39,10 @@ pub(super) struct Segments {
     disk: Arc<dyn Disk>,
     /// Oldest first, with consecutive numbers. The last is written to.
     segments: VecDeque<Segment>,
+    /// The sum of their sizes.
+    bytes: u64,
+    /// The last one's file, if batches may be added to it.
+    open: Option<Arc<dyn File>>,
     /// The durable batches that are not void. Each holds the entries up to the next one's start.
     places: VecDeque<Place>,
     buffer: Vec<u8>,
@@ -44,24 +50,30 @@ pub(super) struct Segments {
 
 impl Segments {
     /// Passes every batch to `replay` in order, cuts off a torn one at the end, and leaves what
-    /// it read durable.
+    /// it read durable. `version` is the checkpoint's.
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
+        version: u32,
         mut replay: impl FnMut(ReadBatch<'_>) -> Result<Follows, StorageError>,
     ) -> Result<Segments, StorageError> {
         let numbers = last_run(segment_numbers(&*disk)?);
-        let mut log =
-            Segments { disk, segments: VecDeque::new(), places: VecDeque::new(), buffer: vec![] };
+        let (segments, places) = (VecDeque::new(), VecDeque::new());
+        let mut log = Segments { disk, segments, bytes: 0, open: None, places, buffer: vec![] };
         for &number in &numbers {
-            let file = log.disk.open(&segment_name(number))?;
+            let name = segment_name(number);
+            let file = log.disk.open(&name)?;
             super::trust(&*file)?;
             let mut bytes = vec![0; file.size()? as usize];
             file.read(0, &mut bytes)?;
 
-            let batch_at = |offset: usize| Batch::decode(&bytes[offset..], number, offset as u64);
-            let mut end = 0;
-            while let Some((batch, size)) = batch_at(end) {
+            let header = SegmentFormat::from_header(&bytes, number)?;
+            let format = header.unwrap_or(SegmentFormat::version_1(number));
+            let unknown =
+                || version::unreadable(&format!("`{name}` has batches of a later format"));
+            let mut end = format.first_offset();
+            while let Some((body, size)) = format.body(&bytes[end..], end as u64) {
+                let batch = Batch::from_body(body, &format).ok_or_else(unknown)?;
                 let place = Place { after: batch.after, segment: number, offset: end as u64, size };
                 if replay(batch)? == Follows::Snapshot {
                     log.forget_batches();
@@ -70,9 +82,15 @@ impl Segments {
                 end += size;
             }
             if end < bytes.len() {
+                let remainder = format.remainder(&bytes, end);
+                if remainder == Remainder::Unknown {
+                    return Err(unknown());
+                }
+                // A header is synced before anything follows it. Without it no batch can be found.
+                let lost_header = version > 1 && end == 0 && bytes.len() > HEADER_BYTES;
                 // Only the very last batch can have been unsynced.
                 let is_last_segment = Some(&number) == numbers.last();
-                if !is_last_segment || (end..bytes.len()).any(|later| batch_at(later).is_some()) {
+                if !is_last_segment || lost_header || remainder == Remainder::Damaged {
                     sometimes!(instruments, "recovery.log_damaged");
                     return Err(damaged(number, end as u64));
                 }
@@ -80,7 +98,9 @@ impl Segments {
                 file.resize(end as u64)?;
                 file.sync()?;
             }
-            log.segments.push_back(Segment { number, file, size: end as u64 });
+            log.segments.push_back(Segment { format, size: end as u64 });
+            log.bytes += end as u64;
+            log.open = header.map(|_| file);
         }
         Ok(log)
     }
@@ -91,7 +111,7 @@ impl Segments {
         &self,
         instruments: &mut dyn Instruments,
     ) -> Result<(), StorageError> {
-        let first = self.segments.front().map_or(0, |segment| segment.number);
+        let first = self.segments.front().map_or(0, |segment| segment.format.number);
         for leftover in segment_numbers(&*self.disk)?.into_iter().filter(|&number| number < first) {
             sometimes!(instruments, "recovery.trimmed_segment_returned");
             self.disk.remove(&segment_name(leftover))?;
@@ -107,30 +127,45 @@ impl Segments {
         batch: &Batch<&[Entry]>,
         segment_bytes: u64,
     ) -> Place {
-        let (mut segment, mut offset) =
-            self.segments.back().map_or((0, 0), |it| (it.number, it.size));
-        let is_new = segment == 0 || offset >= segment_bytes || buggify!(host, "log.short_segment");
-        if is_new {
-            (segment, offset) = (segment + 1, 0);
+        let last = self.segments.back().filter(|_| self.open.is_some());
+        if last.is_none_or(|it| it.size >= segment_bytes) || buggify!(host, "log.short_segment") {
+            self.begin_segment(host);
         }
-        batch.encode(segment, offset, &mut self.buffer);
-        if is_new {
-            job::spawn_io(host, move |host| JobOutput::SegmentCreated(create(host, segment)));
-        } else {
+        let Segment { format, size: offset } = *self.segments.back().expect("one has been begun");
+        batch.encode(&format, offset, &mut self.buffer);
+        if self.open.is_some() {
             self.write_buffer(host);
         }
-        Place { after: batch.after, segment, offset, size: self.buffer.len() }
+        Place { after: batch.after, segment: format.number, offset, size: self.buffer.len() }
     }
 
-    pub(super) fn created(&mut self, host: &mut dyn Host, segment: Segment) {
-        self.segments.push_back(segment);
+    fn begin_segment(&mut self, host: &mut dyn Host) {
+        // One that never got its header is made again, so that failed boots leave no pile of them.
+        let number = match self.segments.pop_back_if(|last| last.size == 0) {
+            Some(empty) => empty.format.number,
+            None => self.segments.back().map_or(1, |last| last.format.number + 1),
+        };
+        let format = SegmentFormat::keyed(number, [host.random(), host.random()]);
+        self.segments.push_back(Segment { format, size: HEADER_BYTES as u64 });
+        self.bytes += HEADER_BYTES as u64;
+        let previous = self.open.take();
+        job::spawn_io(host, move |host| {
+            drop(previous);
+            JobOutput::SegmentCreated(create(host, format))
+        });
+    }
+
+    pub(super) fn created(&mut self, host: &mut dyn Host, file: Arc<dyn File>) {
+        self.open = Some(file);
         self.write_buffer(host);
     }
 
     fn write_buffer(&mut self, host: &mut dyn Host) {
         let segment = self.segments.back_mut().expect("there is a segment now");
-        host.write_and_sync(&segment.file, segment.size, &self.buffer, segment.size);
+        let file = self.open.as_ref().expect("it has been created");
+        host.write_and_sync(file, segment.size, &self.buffer, segment.size);
         segment.size += self.buffer.len() as u64;
+        self.bytes += self.buffer.len() as u64;
     }
 
     /// Records that a batch is durable.
@@ -160,55 +195,88 @@ impl Segments {
         while reached < last && size < 4 * limit {
             let next = self.places.partition_point(|place| place.after.index <= reached);
             let place = self.places[next - 1];
-            let segment = &self.segments[(place.segment - self.segments[0].number) as usize];
+            let segment = &self.segments[(place.segment - self.segments[0].format.number) as usize];
             size += (place.size as u64).min(limit / 4);
             reached = self.places.get(next).map_or(last, |next| next.after.index.min(last));
-            batches.push((segment.file.clone(), place, reached));
+            batches.push((segment.format, place, reached));
         }
         LogRange { after, limit, batches }
+    }
+
+    /// A segment that could not be opened is damage, unless it has been given up.
+    pub(super) fn check_trimmed(&self, number: u64) -> Result<(), StorageError> {
+        if self.segments.front().is_some_and(|oldest| number < oldest.format.number) {
+            return Ok(());
+        }
+        Err(StorageError::Damaged(format!("{} is missing", segment_name(number))))
     }
 
     /// Gives up the oldest segment if it holds nothing after index `up_to`, and at least `retain`
     /// bytes remain without it.
     pub(super) fn take_oldest(&mut self, up_to: u64, retain: u64) -> Option<Segment> {
         let oldest = self.segments.front()?;
-        let remaining: u64 = self.segments.iter().skip(1).map(|segment| segment.size).sum();
-        let inside = self.places.partition_point(|place| place.segment <= oldest.number);
+        let remaining = self.bytes - oldest.size;
+        let inside = self.places.partition_point(|place| place.segment <= oldest.format.number);
         // A later batch must be durable, or the promise would go with the segment.
         let superseded = self.places.get(inside).is_some_and(|later| later.after.index <= up_to);
         if !superseded || remaining < retain {
             return None;
         }
         self.places.drain(..inside);
+        self.bytes = remaining;
         self.segments.pop_front()
     }
 }
 
-fn create(host: &mut dyn JobHost, number: u64) -> Result<Segment, DiskError> {
+fn create(host: &mut dyn JobHost, format: SegmentFormat) -> Result<Arc<dyn File>, DiskError> {
     let disk = host.disk();
-    let file = disk.create(&segment_name(number))?;
+    let file = disk.create(&segment_name(format.number))?;
+    file.write(0, &format.header())?;
     sometimes!(host, "log.segment_created");
+    file.sync()?;
     disk.sync()?;
-    Ok(Segment { number, file, size: 0 })
+    Ok(file)
 }
 
-/// Part of the log, to be read by an IO task. Durable batches never change, and their files stay
-/// open.
+/// Part of the log, to be read by an IO task. Durable batches never change, but their files may be
+/// removed meanwhile.
 pub(crate) struct LogRange {
     after: u64,
     limit: u64,
     /// Each with the last index that is wanted of it.
-    batches: Vec<(Arc<dyn File>, Place, u64)>,
+    batches: Vec<(SegmentFormat, Place, u64)>,
+}
+
+/// Why a [`LogRange`] was not read.
+pub(crate) enum ReadError {
+    /// The segment with this number has no file.
+    Missing(u64),
+    Storage(StorageError),
+}
+
+impl<E: Into<StorageError>> From<E> for ReadError {
+    fn from(error: E) -> ReadError {
+        ReadError::Storage(error.into())
+    }
 }
 
 impl LogRange {
-    pub(crate) fn read(self) -> Result<Vec<Entry>, StorageError> {
+    pub(crate) fn read(self, disk: &dyn Disk) -> Result<Vec<Entry>, ReadError> {
         let LogRange { mut after, limit, batches } = self;
         let (mut entries, mut weight, mut bytes) = (Vec::new(), 0, Vec::new());
-        for (file, place, end) in batches {
+        let mut open: Option<(u64, Arc<dyn File>)> = None;
+        for (format, place, end) in batches {
+            let file = match open.take().filter(|(number, _)| *number == place.segment) {
+                Some((_, file)) => file,
+                None => match disk.open(&segment_name(place.segment)) {
+                    Err(DiskError::NotFound) => return Err(ReadError::Missing(place.segment)),
+                    opened => opened?,
+                },
+            };
             bytes.resize(place.size, 0);
             file.read(place.offset, &mut bytes)?;
-            let (mut batch, _) = Batch::decode(&bytes, place.segment, place.offset)
+            open = Some((place.segment, file));
+            let (mut batch, _) = Batch::decode(&bytes, &format, place.offset)
                 .filter(|(batch, _)| batch.after == place.after)
                 .ok_or_else(|| damaged(place.segment, place.offset))?;
 

@@ -1,13 +1,14 @@
 //! What a checkpoint holds besides keys.
 
+use super::directory::STATE;
+use super::version::{self, DISK_VERSION};
+use super::version_1;
 use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
 use alloc::format;
 use alloc::vec::Vec;
 use reprise_host::NodeId;
-
-const DISK_VERSION: u32 = 1;
 
 /// The replicated state other than keys. It is the same on every replica at the same position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,16 +18,16 @@ pub(crate) struct Summary {
     /// The last START applied.
     pub(crate) chain: Option<Chain>,
     /// One for each machine's gateway, so the table never needs evicting by size.
-    sessions: [Option<Session>; NODES],
+    pub(super) sessions: [Option<Session>; NODES],
 }
 
 layout!(struct Summary { applied, chain, sessions });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Session {
-    id: u64,
-    boot: BootId,
-    lanes: Vec<Lane>,
+pub(super) struct Session {
+    pub(super) id: u64,
+    pub(super) boot: BootId,
+    pub(super) lanes: Vec<Lane>,
 }
 
 layout!(struct Session { id, boot, lanes });
@@ -89,19 +90,32 @@ impl Summary {
         bytes
     }
 
+    /// The format of an encoded summary, which every version puts first.
+    pub(super) fn version(mut bytes: &[u8]) -> Result<u32, StorageError> {
+        match codec::take(&mut bytes) {
+            None | Some(0) => Err(unreadable()),
+            Some(known @ 1..=DISK_VERSION) => Ok(known),
+            Some(later) => Err(version::unknown(STATE, later)),
+        }
+    }
+
     pub(super) fn decode(mut bytes: &[u8], expected: Owner) -> Result<Summary, StorageError> {
-        let unreadable = || StorageError::Damaged("the checkpoint has no summary".into());
+        let version = Summary::version(bytes)?;
         let owner: Owner = codec::take(&mut bytes).ok_or_else(unreadable)?;
-        if owner != expected {
-            let name = |Owner { version, cluster, node }| {
-                format!("node {node} of cluster {cluster:#x}, in format {version}")
-            };
+        if owner != (Owner { version, ..expected }) {
+            let name = |Owner { cluster, node, .. }| format!("node {node} of cluster {cluster:#x}");
             return Err(StorageError::Foreign(format!(
                 "the data directory belongs to {}, but this is {}; check the configuration",
                 name(owner),
                 name(expected),
             )));
         }
-        codec::decode(bytes).ok_or_else(unreadable)
+        // The engine has verified these bytes, so they are not damaged.
+        let summary = if version == 1 { version_1::summary(bytes) } else { codec::decode(bytes) };
+        summary.ok_or_else(|| version::unreadable("the checkpoint has an unknown layout"))
     }
+}
+
+fn unreadable() -> StorageError {
+    StorageError::Damaged("the checkpoint has no summary".into())
 }

@@ -3,12 +3,10 @@
 use crate::Rig;
 use crate::disk::Memory;
 use crate::rig::config;
-use chainkv_core::{Batch, Settings};
+use chainkv_core::{SegmentFormat, Settings};
 use std::sync::{Arc, LazyLock};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const LOG: &str = "log.000000000001";
-const HEADER_BYTES: usize = 16;
 
 /// A real node's engine file, which is empty, and its log.
 static FILES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
@@ -19,7 +17,7 @@ static FILES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
 });
 
 /// After a first byte that is even, the input is the file. After an odd one it is bodies of
-/// batches, each after a byte with its length, and they are given headers with true checksums.
+/// batches, each after a byte with its length, and they are given frames with true checksums.
 pub fn run(input: &[u8]) {
     let Some((manner, bytes)) = input.split_first() else { return };
     let disk = Arc::new(Memory::default());
@@ -35,25 +33,32 @@ pub fn run(input: &[u8]) {
     }
 }
 
+fn format() -> SegmentFormat {
+    SegmentFormat::from_header(&FILES[1], 1).ok().flatten().expect("a real log has a header")
+}
+
 fn frame(mut bodies: &[u8]) -> Vec<u8> {
-    let mut log = Vec::new();
+    let (mut log, mut frame) = (FILES[1][..format().first_offset()].to_vec(), Vec::new());
     while let Some((&length, rest)) = bodies.split_first() {
         let body;
         (body, bodies) = rest.split_at(rest.len().min(length.into()));
-        let checksum = xxh3_64_with_seed(body, (1 << 32) ^ log.len() as u64).to_le_bytes();
-        log.extend([&FILES[1][..4], &(body.len() as u32).to_le_bytes(), &checksum, body].concat());
+        format().frame(log.len() as u64, &mut frame, |buffer| buffer.extend(body));
+        log.extend(&frame);
     }
     log
 }
 
 /// That real log, in both forms.
 pub fn examples() -> Vec<Vec<u8>> {
-    let (log, mut bodies, mut offset) = (&FILES[1], vec![1], 0);
-    while let Some((_, size)) = Batch::decode(&log[offset..], 1, offset as u64) {
-        bodies.push(u8::try_from(size - HEADER_BYTES).expect("the batches are small"));
-        bodies.extend(&log[offset + HEADER_BYTES..offset + size]);
+    let (log, mut bodies, mut offset) = (&FILES[1], vec![1], format().first_offset());
+    while let Some((body, size)) = format().body(&log[offset..], offset as u64) {
+        bodies.push(u8::try_from(body.len()).expect("the batches are small"));
+        bodies.extend(body);
         offset += size;
     }
-    assert!(frame(&bodies[1..]) == log[..offset] && offset > 0, "the log's format has changed");
+    assert!(
+        frame(&bodies[1..]) == log[..offset] && bodies.len() > 1,
+        "the log's format has changed"
+    );
     vec![[&[0], &log[..offset]].concat(), bodies]
 }

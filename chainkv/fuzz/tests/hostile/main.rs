@@ -1,4 +1,5 @@
 //! Input that is malformed, slow or too much.
 
 mod clients;
+mod formats;
 mod mutations;

@@ -3,7 +3,7 @@
 
 use super::seen_requests::SeenRequests;
 use crate::model::{Command, Condition, GROUP, Key, Keys, TransferId, Value, parse_integer};
-use chainkv_core::{self as core, Batch, Entry, NODES, segment_number};
+use chainkv_core::{self as core, Batch, Entry, NODES, SegmentFormat, segment_number};
 use reprise::{Inspector, NodeId};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -49,6 +49,8 @@ struct Log {
 struct Segment {
     number: u64,
     name: String,
+    /// `None` until its header is durable.
+    format: Option<SegmentFormat>,
     /// The lowest index that one of its batches follows.
     after: u64,
     last_batch: u64,
@@ -145,7 +147,7 @@ impl DurableLogs {
         let mut still_stands = |segment: &Segment| {
             buffer.clear();
             world.read_durable(node, &segment.name, segment.last_batch, buffer);
-            Batch::decode(buffer, segment.number, segment.last_batch).is_some()
+            segment.format.is_some_and(|format| format.body(buffer, segment.last_batch).is_some())
         };
         if !log.segments.back().is_some_and(&mut still_stands) {
             log.segments.clear();
@@ -158,7 +160,8 @@ impl DurableLogs {
         let names = world.durable_files_from(node, cursor.map_or("", |segment| &segment.name));
         let later = names.into_iter().rev().filter_map(|name| {
             let number = segment_number(&name)?;
-            let unread = Segment { number, name, after: u64::MAX, last_batch: 0, end: 0 };
+            let unread =
+                Segment { number, name, format: None, after: u64::MAX, last_batch: 0, end: 0 };
             cursor.is_none_or(|cursor| cursor.number < number).then_some(unread)
         });
         log.unread = later.collect();
@@ -170,12 +173,18 @@ impl DurableLogs {
         let Some(segment) = segments.back_mut() else { return };
         buffer.clear();
         world.read_durable(node, &segment.name, segment.end, buffer);
-        let mut bytes = &buffer[..];
-        while let Some((batch, size)) = Batch::decode(bytes, segment.number, segment.end) {
+        if segment.end == 0 {
+            segment.format = SegmentFormat::from_header(buffer, segment.number).ok().flatten();
+        }
+        let Some(format) = segment.format else { return };
+        let mut offset = segment.end.max(format.first_offset() as u64);
+        let mut bytes = &buffer[(offset - segment.end) as usize..];
+        while let Some((batch, size)) = Batch::decode(bytes, &format, offset) {
             let after = batch.after.index;
             bytes = &bytes[size..];
             segment.after = segment.after.min(after);
-            (segment.last_batch, segment.end) = (segment.end, segment.end + size as u64);
+            (segment.last_batch, segment.end) = (offset, offset + size as u64);
+            offset = segment.end;
             if after + 1 < entries.len() as u64 {
                 *rewritten_from = Some(rewritten_from.unwrap_or(u64::MAX).min(after + 1));
             }

@@ -64,7 +64,7 @@ impl Sender {
         let range =
             log.range(after.index, if short { 64 } else { store.config.settings.chunk_bytes });
         job::spawn_io(io.host, move |host| {
-            let answer = range.read().map(|entries| {
+            let answer = range.read(&*host.disk()).map(|entries| {
                 let end = after.index + entries.len() as u64;
                 always!(host, end <= last_position.index, "only_durable_entries_are_copied");
                 Message::Fetched { after, entries, last_position, committed }
@@ -94,9 +94,9 @@ impl Sender {
         let outgoing = store.outgoing(io.host, can_resume.then(|| after.clone()));
         let pin = &mut self.pins[from.index()];
         *pin = pin.filter(|_| can_resume).or(Some(outgoing.log_index()));
-        job::spawn_io(io.host, move |_| {
-            let answer = outgoing.read().map(|chunk| Message::SnapshotChunk { after, chunk });
-            JobOutput::ChunkRead(from, answer)
+        job::spawn_io(io.host, move |host| {
+            let chunk = outgoing.read(&*host.disk());
+            JobOutput::ChunkRead(from, chunk.map(|chunk| Message::SnapshotChunk { after, chunk }))
         });
     }
 
@@ -108,9 +108,16 @@ impl Sender {
     }
 
     /// The answer reflects the state at the time of the request, which to the peer is just a
-    /// delayed message.
-    pub(in crate::protocol) fn read(&mut self, io: &mut Io<'_>, peer: NodeId, answer: Message) {
+    /// delayed message. There is none if the log was trimmed meanwhile, and the peer asks again.
+    pub(in crate::protocol) fn read(
+        &mut self,
+        io: &mut Io<'_>,
+        peer: NodeId,
+        answer: Option<Message>,
+    ) {
         self.reading_for.remove(peer);
-        io.send(peer, answer);
+        if let Some(answer) = answer {
+            io.send(peer, answer);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{fires, quick_restart, quiet};
 use crate::injected_bug::InjectedBug;
-use chainkv_core::{Batch, segment_number};
+use chainkv_core::{SegmentFormat, segment_number};
 use reprise::{Disk, File, NodeId};
 use std::sync::Arc;
 
@@ -54,7 +54,10 @@ fn durability_catches_a_recovery_that_cuts_off_good_entries() {
     impl InjectedBug for CutsLog {
         fn before_boot(&mut self, _: NodeId, disk: &dyn Disk) {
             if let Some((number, file, bytes)) = last_segment(disk) {
-                file.resize(Batch::decode(&bytes, number, 0).unwrap().1 as u64).unwrap();
+                let format = SegmentFormat::from_header(&bytes, number).unwrap().unwrap();
+                let first = format.first_offset();
+                let (_, size) = format.body(&bytes[first..], first as u64).unwrap();
+                file.resize((first + size) as u64).unwrap();
             }
         }
     }

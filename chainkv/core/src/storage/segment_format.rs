@@ -1,0 +1,167 @@
+//! The bytes of a segment: a header, and then each batch in a frame.
+//!
+//! | | Fields, with numbers in little-endian order |
+//! |---|---|
+//! | Header | magic (4 bytes), version (4), key (16), checksum of those (8) |
+//! | Frame | marker (4), the body's length (4) and checksum (8), signature (8), body |
+//!
+//! Recovery tells damage from a torn write by finding a later frame, so the bytes of a client's
+//! value must never pass for one. The signature is therefore made with the segment's random key. It
+//! covers the frame's place too, so a batch that was written to the wrong place does not pass.
+//!
+//! A segment of version 1 has no header, and its frames have no signature.
+
+use super::version::{self, DISK_VERSION};
+use crate::engine::StorageError;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+use siphasher::sip::SipHasher13;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Every version keeps the header's length, magic, version and checksum as they are.
+const MAGIC: [u8; 4] = *b"\xc7kvL";
+pub(super) const HEADER_BYTES: usize = 32;
+const MARKER: [u8; 4] = *b"\xc7kv1";
+/// What comes before a frame's body, without and with the signature.
+const UNSIGNED_BYTES: usize = 16;
+const SIGNED_BYTES: usize = 24;
+
+/// How the frames of one segment are written and checked.
+#[derive(Clone, Copy)]
+pub struct SegmentFormat {
+    pub(super) number: u64,
+    /// `None` in version 1.
+    key: Option<[u64; 2]>,
+}
+
+/// What a segment holds after its last sound batch.
+#[derive(PartialEq, Eq)]
+pub(super) enum Remainder {
+    /// No more than one write, which may never have been synced.
+    Torn,
+    Damaged,
+    /// Batches that another version wrote.
+    Unknown,
+}
+
+impl SegmentFormat {
+    /// For a new segment. `key` must be secret.
+    pub(super) fn keyed(number: u64, key: [u64; 2]) -> SegmentFormat {
+        SegmentFormat { number, key: Some(key) }
+    }
+
+    pub(super) fn version_1(number: u64) -> SegmentFormat {
+        SegmentFormat { number, key: None }
+    }
+
+    /// The format that a segment's header names, or `None` if it has no sound header.
+    pub fn from_header(bytes: &[u8], number: u64) -> Result<Option<SegmentFormat>, StorageError> {
+        let Some(header) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let word = |at: usize| u64::from_le_bytes(field(header, at));
+        if !header.starts_with(&MAGIC) || word(24) != xxh3_64_with_seed(&header[..24], number) {
+            return Ok(None);
+        }
+        match u32::from_le_bytes(field(header, 4)) {
+            DISK_VERSION => Ok(Some(SegmentFormat::keyed(number, [word(8), word(16)]))),
+            other => Err(version::unknown(&segment_name(number), other)),
+        }
+    }
+
+    pub(super) fn header(&self) -> Vec<u8> {
+        let key = self.key.expect("version 1 is never written").map(u64::to_le_bytes);
+        let mut header = [&MAGIC[..], &DISK_VERSION.to_le_bytes(), key.as_flattened()].concat();
+        header.extend(xxh3_64_with_seed(&header, self.number).to_le_bytes());
+        header
+    }
+
+    pub(super) fn is_version_1(&self) -> bool {
+        self.key.is_none()
+    }
+
+    /// Where the first frame begins.
+    pub fn first_offset(&self) -> usize {
+        if self.is_version_1() { 0 } else { HEADER_BYTES }
+    }
+
+    /// Replaces `buffer`'s contents with a frame for this offset, whose body `fill` appends.
+    pub fn frame(&self, offset: u64, buffer: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+        buffer.clear();
+        buffer.resize(SIGNED_BYTES, 0);
+        fill(buffer);
+        let (front, body) = buffer.split_at_mut(SIGNED_BYTES);
+        let length = u32::try_from(body.len()).expect("a batch is about a segment at most");
+        front[..4].copy_from_slice(&MARKER);
+        front[4..8].copy_from_slice(&length.to_le_bytes());
+        front[8..16].copy_from_slice(&self.checksum(body, offset).to_le_bytes());
+        let signature = self.signature(front, offset).expect("version 1 is never written");
+        front[16..].copy_from_slice(&signature);
+    }
+
+    /// The body of the frame at the front of `bytes`, which were read from this offset, and the
+    /// frame's size.
+    pub fn body<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<(&'a [u8], usize)> {
+        bytes.starts_with(&MARKER).then(|| self.body_after_any_marker(bytes, offset))?
+    }
+
+    fn body_after_any_marker<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<(&'a [u8], usize)> {
+        let start = if self.is_version_1() { UNSIGNED_BYTES } else { SIGNED_BYTES };
+        let (front, rest) = bytes.split_at_checked(start)?;
+        let body = rest.get(..u32::from_le_bytes(field(front, 4)) as usize)?;
+        let is_sound = (self.is_version_1() || self.is_signed(front, offset))
+            && self.checksum(body, offset) == u64::from_le_bytes(field(front, 8));
+        is_sound.then_some((body, start + body.len()))
+    }
+
+    /// Judges what lies in a segment from `end` on, where there is no sound frame.
+    pub(super) fn remainder(&self, segment: &[u8], end: usize) -> Remainder {
+        let size_at = |at: usize| Some(self.body_after_any_marker(&segment[at..], at as u64)?.1);
+        // One changed marker may be rot, but not the same one twice running.
+        if let Some(next) = size_at(end).map(|size| end + size)
+            && size_at(next).is_some()
+            && segment[end..][..MARKER.len()] == segment[next..][..MARKER.len()]
+        {
+            return Remainder::Unknown;
+        }
+        // A signature is checked without its body, so false markers cannot make the search slow.
+        let was_written = |at: usize| {
+            segment[at..].starts_with(&MARKER)
+                && match self.key {
+                    Some(_) => self.is_signed(&segment[at..], at as u64),
+                    None => size_at(at).is_some(),
+                }
+        };
+        if (end + 1..segment.len()).any(was_written) { Remainder::Damaged } else { Remainder::Torn }
+    }
+
+    fn checksum(&self, body: &[u8], offset: u64) -> u64 {
+        let secret = self.key.map_or(0, |key| key[0]);
+        xxh3_64_with_seed(body, secret ^ self.number.rotate_left(32) ^ offset)
+    }
+
+    fn signature(&self, front: &[u8], offset: u64) -> Option<[u8; 8]> {
+        let [first, second] = self.key?;
+        let mut signed = [0; 20];
+        signed[..12].copy_from_slice(front.get(MARKER.len()..UNSIGNED_BYTES)?);
+        signed[12..].copy_from_slice(&offset.to_le_bytes());
+        Some(SipHasher13::new_with_keys(first, second).hash(&signed).to_le_bytes())
+    }
+
+    fn is_signed(&self, frame: &[u8], offset: u64) -> bool {
+        let found = frame.get(UNSIGNED_BYTES..SIGNED_BYTES);
+        self.signature(frame, offset).is_some_and(|expected| found == Some(&expected))
+    }
+}
+
+fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the length has been checked")
+}
+
+pub(super) fn segment_name(number: u64) -> String {
+    format!("log.{number:012}")
+}
+
+/// The number of the log segment that has this file name, if it is one.
+pub fn segment_number(name: &str) -> Option<u64> {
+    name.strip_prefix("log.")?.parse().ok()
+}

@@ -1,0 +1,201 @@
+//! Data directories that are torn, of an earlier format, or of a later one.
+
+use chainkv_core::engine::StorageError;
+use chainkv_core::{DISK_VERSION, NODES, Recovered, SegmentFormat, Settings, segment_number};
+use chainkv_fuzz::{Memory, Rig, config};
+use reprise_host::{Disk, Span};
+use std::collections::BTreeMap;
+use std::process::Command;
+use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+const FIRST_LOG: &str = "log.000000000001";
+
+/// The directories in an archive of the server's tests.
+fn unpack(archive: &str) -> [Files; NODES] {
+    let archive = format!("{}/../server/tests/fixtures/{archive}", env!("CARGO_MANIFEST_DIR"));
+    let tar = |arguments: &[&str]| Command::new("tar").args(arguments).output().unwrap().stdout;
+    let paths = String::from_utf8(tar(&["-tzf", &archive])).unwrap();
+    std::array::from_fn(|node| {
+        let file = |path: &str| {
+            let name = path.strip_prefix(&format!("data/{node}/")).filter(|it| !it.is_empty())?;
+            Some((name.into(), tar(&["-xzOf", &archive, path])))
+        };
+        paths.lines().filter_map(file).collect()
+    })
+}
+
+static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.tar.gz"));
+
+/// Node 0's files, after these commands.
+fn written_by(commands: &[u8]) -> Files {
+    let mut rig = Rig::serving(Settings::default());
+    let conn = rig.log_in();
+    for command in commands.split_inclusive(|&byte| byte == b'\n') {
+        rig.send(conn, command);
+    }
+    rig.disks()[0].files()
+}
+
+fn recover(files: &Files) -> Result<Recovered, StorageError> {
+    chainkv_core::recover(Memory::of(files.clone()), &config(0, Settings::default()))
+}
+
+/// Boots node 0 on `disk`, and the others on blank ones.
+fn boot(disk: &Arc<Memory>) -> Result<Rig, StorageError> {
+    let disk_of = |node| if node == 0 { disk.clone() } else { Arc::default() };
+    Rig::boot(std::array::from_fn(disk_of), Settings::default())
+}
+
+#[track_caller]
+fn assert_refused_unharmed(files: &Files, reason: &str) {
+    let disk = Memory::of(files.clone());
+    let error = boot(&disk).err();
+    assert!(
+        matches!(&error, Some(StorageError::Foreign(why)) if why.contains(reason)),
+        "{error:?}"
+    );
+    assert!(disk.files() == *files, "the files were changed");
+}
+
+fn format_of(log: &[u8]) -> SegmentFormat {
+    SegmentFormat::from_header(log, 1).unwrap().unwrap()
+}
+
+/// Where each batch of the first log file begins.
+fn offsets(log: &[u8]) -> Vec<usize> {
+    let format = format_of(log);
+    let next = |&at: &usize| Some(at + format.body(&log[at..], at as u64)?.1);
+    let offsets = std::iter::successors(Some(format.first_offset()), next);
+    offsets.filter(|&at| at < log.len()).collect()
+}
+
+/// Changes the body of the last batch, as a program that knows the key could.
+fn rewrite_last_batch(files: &mut Files, change: impl FnOnce(&mut Vec<u8>)) {
+    let log = files.get_mut(FIRST_LOG).unwrap();
+    let (format, at, mut frame) = (format_of(log), *offsets(log).last().unwrap(), Vec::new());
+    let mut body = format.body(&log[at..], at as u64).unwrap().0.to_vec();
+    change(&mut body);
+    format.frame(at as u64, &mut frame, |buffer| buffer.extend(body));
+    log.splice(at.., frame);
+}
+
+#[test]
+fn an_upgrade_that_is_cut_short_at_any_write_loses_nothing() {
+    let contents = |files: &Files| {
+        let mut contents = recover(files).unwrap().contents_at(u64::MAX).unwrap();
+        contents.retain(|key, _| !key.starts_with(b"\xffchainkv:replies"));
+        contents
+    };
+    let expected = contents(&FORMAT_1[0]);
+    assert!(expected.len() > 600 && recover(&FORMAT_1[0]).unwrap().version == 1);
+    for writes in 0.. {
+        let disk = Memory::of(FORMAT_1[0].clone());
+        disk.tear_writes_after(writes);
+        let is_complete = boot(&disk).is_ok();
+        assert!(contents(&disk.files()) == expected, "after {writes} writes");
+
+        let disk = Memory::of(disk.files());
+        assert!(boot(&disk).is_ok());
+        let (mut files, mut before) = (disk.files(), FORMAT_1[0].clone());
+        assert!(contents(&files) == expected);
+        // Older programs go by the checkpoint, so it has to change before the log does.
+        assert_eq!(recover(&files).unwrap().version, DISK_VERSION);
+        assert!(files.remove("state") != before.remove("state") && files == before);
+        if is_complete {
+            return assert!(writes > 2);
+        }
+    }
+}
+
+#[test]
+fn nodes_that_are_killed_as_they_begin_their_first_new_log_file_go_on() {
+    for length in [0, 3, 16, 31, 32, 40] {
+        let mut rig = Rig::boot(FORMAT_1.clone().map(Memory::of), Settings::default()).unwrap();
+        let mut upgraded = rig.disks().map(|disk| disk.files());
+        rig.wait(Span::secs(10));
+        for (files, disk) in upgraded.iter_mut().zip(rig.disks()) {
+            let (name, log) =
+                disk.files().into_iter().find(|it| !files.contains_key(&it.0)).unwrap();
+            assert!(segment_number(&name).is_some());
+            files.insert(name, log[..length].into());
+        }
+        let mut rig = Rig::boot(upgraded.map(Memory::of), Settings::default()).unwrap();
+        rig.wait(Span::secs(10));
+        let conn = rig.log_in();
+        assert_eq!(rig.ask(conn, "TRANSFER alice bob 1 ID pay7\nGET bob\n"), ":1\r\n$3\r\n300\r\n");
+        assert_eq!(recover(&rig.disks()[0].files()).unwrap().version, DISK_VERSION);
+    }
+}
+
+#[test]
+fn a_checkpoint_of_a_later_format_is_refused_unharmed() {
+    let disk = Memory::of(written_by(b"SET a 1\n"));
+    let mut engine = chainkv_engine::open(disk.open("state").unwrap(), 1 << 20, u64::MAX).unwrap();
+    engine.checkpoint(Vec::new(), &[DISK_VERSION as u8 + 1]).unwrap();
+    drop(engine);
+    assert_refused_unharmed(&disk.files(), "`state` is in format 3");
+}
+
+#[test]
+fn a_log_file_of_a_later_format_is_refused_unharmed() {
+    let mut files = written_by(b"SET a 1\n");
+    let mut later = files[FIRST_LOG][..24].to_vec();
+    later[4] += 1;
+    later.extend(xxh3_64_with_seed(&later, 2).to_le_bytes());
+    later.extend(b"whatever the future holds");
+    files.insert("log.000000000002".into(), later);
+    assert_refused_unharmed(&files, "`log.000000000002` is in format 3");
+}
+
+#[test]
+fn batches_with_another_marker_are_refused_unharmed() {
+    let mut files = written_by(b"SET a 1\nSET b 2\nSET c 3\n");
+    let log = files.get_mut(FIRST_LOG).unwrap();
+    offsets(log).iter().rev().take(2).for_each(|at| log[at + 3] += 1);
+    assert_refused_unharmed(&files, "batches of a later format");
+}
+
+#[test]
+fn an_unknown_entry_or_command_is_refused_unharmed() {
+    let sound = written_by(b"DEL k\n");
+    let mut files = sound.clone();
+    // A command's number, its count of keys, and the key with its length.
+    rewrite_last_batch(&mut files, |body| *body.iter_mut().nth_back(3).unwrap() = 99);
+    assert_refused_unharmed(&files, "a command of a later format");
+
+    let mut files = sound;
+    rewrite_last_batch(&mut files, |body| body.push(0));
+    assert_refused_unharmed(&files, "batches of a later format");
+}
+
+#[test]
+fn a_torn_value_that_holds_batches_is_only_a_torn_write() {
+    let mut files = written_by(format!("SET memo {}\n", "v".repeat(4_000)).as_bytes());
+    let last = recover(&files).unwrap().last_position;
+    let log = files.get_mut(FIRST_LOG).unwrap();
+    log.truncate(log.len() - 100);
+    // A client can know the formats and guess the places, but not the key.
+    let mut header = log[..8].to_vec();
+    header.extend([0; 16]);
+    header.extend(xxh3_64_with_seed(&header, 1).to_le_bytes());
+    let (at, mut frame) = (log.len() - 600, Vec::new());
+    format_of(&header).frame(at as u64, &mut frame, |body| body.extend([0; 22]));
+    log[at..][..frame.len()].copy_from_slice(&frame);
+    let at = log.len() - 300;
+    let checksum = xxh3_64_with_seed(&[0; 22], 1 << 32 ^ at as u64).to_le_bytes();
+    log[at..][..38].copy_from_slice(&[&b"\xc7kv1\x16\0\0\0"[..], &checksum, &[0; 22]].concat());
+    assert_eq!(recover(&files).unwrap().last_position.index, last.index - 1);
+}
+
+#[test]
+fn a_changed_byte_anywhere_before_the_last_batch_is_damage() {
+    let sound = written_by(b"SET a 1\nSET b 2\n");
+    for at in 0..*offsets(&sound[FIRST_LOG]).last().unwrap() {
+        let mut files = sound.clone();
+        files.get_mut(FIRST_LOG).unwrap()[at] ^= 1;
+        assert!(matches!(recover(&files), Err(StorageError::Damaged(_))), "byte {at}");
+    }
+}

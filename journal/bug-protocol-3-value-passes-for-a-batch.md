@@ -1,0 +1,21 @@
+# protocol-3: a stored value could pass for a log batch
+
+## How it showed
+A client stored a value that held small batches with correct checksums, and a full disk tore that write. At the next boot all five
+nodes reported damage, set their data aside, and started blank.
+
+## Cause
+Recovery takes a sound batch after a bad one as proof of damage. The checksum was keyed only by the file's number and the offset, which a client can guess.
+
+## Fix
+Each log file begins with a header that holds a random 128-bit key, and is synced before the first batch. A batch's length, checksum and offset are signed
+with it (SipHash-1-3). The search for a later batch checks only signatures, so false markers cannot make it slow either.
+A bad header with anything after it is damage. An upgrade begins a new file, so nothing is ever added to one without a key.
+
+## Test
+`a_torn_value_that_holds_batches_is_only_a_torn_write`, `a_changed_byte_anywhere_before_the_last_batch_is_damage` and
+`nodes_that_are_killed_as_they_begin_their_first_new_log_file_go_on`, in `chainkv/fuzz/tests/hostile/formats.rs`.
+The simulator's clients cannot choose such bytes, so the zoo has no patch.
+
+## Cost
+Disk format 2. Eight more bytes for each batch, and 32 bytes and one more sync for each log file.
