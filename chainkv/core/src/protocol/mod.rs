@@ -173,6 +173,7 @@ impl Protocol {
             is_voter: self.voter,
             is_congested: store.is_congested(),
             checkpoint_step: store.checkpoint_step(),
+            step_age: now.since(store.step_began),
             lookup_round: store.lookup_round(),
         };
         self.health.tick(now, sample);

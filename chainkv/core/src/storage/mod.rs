@@ -48,7 +48,7 @@ use core::cmp::Ordering;
 use directory::trust;
 use log::Log;
 use lookups::Lookups;
-use reprise_host::{Disk, Host, Instruments, buggify, emit, sometimes};
+use reprise_host::{Disk, Host, Instant, Instruments, Span, buggify, emit, sometimes};
 use summary::{Owner, Summary};
 use table::Table;
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,6 +76,8 @@ pub(crate) struct Store {
     staged_percent: u64,
     /// Counts the jobs that checkpoints have started.
     checkpoint_steps: u64,
+    /// When the latest of them was.
+    pub(crate) step_began: Instant,
     /// Whether the boot found part of a snapshot.
     found_incoming: bool,
     /// Jobs that hold a view of the engine.
@@ -132,6 +134,7 @@ impl Store {
             unsaved_bytes: 0,
             staged_percent: 100,
             checkpoint_steps: 0,
+            step_began: Instant(Span::ZERO),
             found_incoming,
             viewers: 0,
             lookups: Lookups::default(),
@@ -295,9 +298,13 @@ impl Store {
         let in_slices = self.is_large();
         self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)), in_slices);
         self.staged_percent = if in_slices { 0 } else { 100 };
-        self.checkpoint_steps += 1;
+        self.count_step(host);
         self.next_checkpoint = self.summary.applied;
         self.unsaved_bytes = 0;
+    }
+
+    fn count_step(&mut self, host: &mut dyn Host) {
+        (self.checkpoint_steps, self.step_began) = (self.checkpoint_steps + 1, host.now());
     }
 
     /// Takes a finished checkpoint into use and trims the log, sparing if it can what follows

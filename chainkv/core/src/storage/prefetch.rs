@@ -28,7 +28,7 @@ impl Store {
     /// Any further ahead, and a small cache would lose those pages again before they were used.
     pub(crate) fn stage(&mut self, host: &mut dyn Host, staging: Staging) {
         let Staging { mut engine, changes, staged, summary } = staging;
-        self.checkpoint_steps += 1;
+        self.count_step(host);
         let slice =
             (self.config.settings.cache_bytes / CACHE_BYTES_PER_KEY).max(SLICE_KEYS_MIN) as usize;
         let [end, horizon] = [1, 2].map(|slices| changes.len().min(staged + slices * slice));

@@ -87,7 +87,7 @@ impl LookupMeter {
     }
 }
 
-/// Times the steps of checkpoints, to the nearest tick. A step is one background job.
+/// Times the steps of checkpoints, as ticks see them. A step is one background job.
 #[derive(Default)]
 pub(super) struct CheckpointMeter {
     step: Option<u64>,
@@ -106,7 +106,8 @@ impl CheckpointMeter {
         if self.step.is_none() {
             return;
         }
-        self.age += elapsed;
+        // A short step that happens to meet a tick must not count as a whole tick long.
+        self.age += elapsed.min(sample.step_age);
         if sample.is_congested {
             self.holding_up_for += elapsed;
         }

@@ -61,7 +61,9 @@ pub(super) struct Sample {
     pub(super) is_congested: bool,
     /// A number that changes with each step of a checkpoint, while one is under way.
     pub(super) checkpoint_step: Option<u64>,
-    /// Likewise for each round of lookups that entries are waiting for.
+    /// How long ago the latest of those steps began.
+    pub(super) step_age: Span,
+    /// Changes with each round of lookups that entries are waiting for.
     pub(super) lookup_round: Option<u64>,
 }
 

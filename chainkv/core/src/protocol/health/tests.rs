@@ -79,6 +79,7 @@ fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
                     is_voter: true,
                     is_congested,
                     checkpoint_step,
+                    step_age: Span::secs(1),
                     lookup_round: state(me).lookup_ms.map(|round| time / round),
                 };
                 node.tick(now, sample);
