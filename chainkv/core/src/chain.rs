@@ -24,7 +24,7 @@ layout!(struct NodeSet { 0 });
 impl NodeSet {
     /// Whether the node is in it.
     pub fn contains(self, node: NodeId) -> bool {
-        self.0 & (1 << node.0) != 0
+        self.0.unbounded_shr(node.0.into()) & 1 != 0
     }
 
     pub(crate) fn insert(&mut self, node: NodeId) {
@@ -46,7 +46,9 @@ impl NodeSet {
 
 impl FromIterator<NodeId> for NodeSet {
     fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> NodeSet {
-        NodeSet(nodes.into_iter().fold(0, |bits, node| bits | 1 << node.0))
+        let mut set = NodeSet(0);
+        nodes.into_iter().for_each(|node| set.insert(node));
+        set
     }
 }
 

@@ -1,5 +1,6 @@
 //! A wrapper around the host, with typed messages and named timers.
 
+use crate::streams::Streams;
 use crate::{Entry, Epoch, Message, Position};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -27,6 +28,7 @@ pub(crate) struct Outbox {
     buffer: Vec<u8>,
     /// Messages to this node itself, as when its gateway writes and it is the head.
     pub(crate) to_self: VecDeque<Message>,
+    pub(crate) streams: Streams,
 }
 
 pub(crate) struct Io<'a> {
@@ -52,7 +54,10 @@ impl Io<'_> {
     ) {
         message.encode(&mut self.outbox.buffer);
         for node in nodes.into_iter().filter(|&node| node != self.me) {
-            self.host.send(node, &self.outbox.buffer);
+            match self.outbox.streams.carries(node) {
+                true => self.outbox.streams.send(self.host, node, &self.outbox.buffer),
+                false => self.host.send(node, &self.outbox.buffer),
+            }
         }
     }
 

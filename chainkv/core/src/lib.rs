@@ -14,6 +14,7 @@
 
 extern crate alloc;
 
+mod backup;
 mod chain;
 mod check_event;
 mod codec;
@@ -28,7 +29,9 @@ mod protocol;
 mod replica;
 mod settings;
 mod storage;
+mod streams;
 
+pub use backup::Backup;
 pub use chain::{BootId, Chain, Epoch, Member, NODES, Position, Route};
 pub use check_event::CheckEvent;
 pub use command::{Command, Condition, Reply};
@@ -39,7 +42,6 @@ pub use protocol::Role;
 pub use replica::Replica;
 pub use settings::{Config, SettingError, SettingInfo, Settings};
 pub use storage::{
-    BackupError, Batch, Chunk, Cursor, DISK_VERSION, Entry, Recovered, RequestId, SegmentFormat,
-    back_up, forget_stop, is_half_restored, record_stop, recorded_stop, recover, restore,
-    segment_number,
+    BackupError, Batch, Chunk, Cursor, DISK_VERSION, Entry, Provenance, Recovered, RequestId,
+    SegmentFormat, is_half_restored, recover, restore, salvage, segment_number,
 };

@@ -7,7 +7,8 @@ use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::protocol::{Protocol, TICK};
 use crate::storage::{self, Store};
-use crate::{BootId, CheckEvent, Config, Member, Message, Position, Role};
+use crate::streams::backup_of;
+use crate::{BootId, CheckEvent, Config, Member, Message, Role};
 use alloc::string::String;
 use reprise_host::{DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
 
@@ -61,12 +62,6 @@ impl Replica {
         self.gateway.has_stopped()
     }
 
-    /// Where the durable log ends, if the node has been in a chain since it booted. Up to there, the
-    /// log holds every write that was acknowledged before the node last left a chain.
-    pub fn trusted_position(&self) -> Option<Position> {
-        self.protocol.trusted_position()
-    }
-
     /// Any storage error ends the process. After a failed write or sync, what memory believes about
     /// the disk cannot be trusted, and the chain is better off without this node until it recovers.
     pub fn stop(host: &mut dyn Host, error: &StorageError) {
@@ -96,9 +91,26 @@ impl Replica {
                     gateway.metrics.unreadable_messages += 1;
                 }
             },
-            Event::Opened(conn) => gateway.opened(io, protocol, conn),
-            Event::Received { conn, bytes } => gateway.received(io, protocol, conn, bytes),
-            Event::Closed(conn) => gateway.closed(io, conn),
+            Event::Opened(conn) => match io.host.peer(conn) {
+                Some(node) => io.outbox.streams.opened(io.host, backup_of(node), conn),
+                None => gateway.opened(io, protocol, conn),
+            },
+            Event::Received { conn, bytes } => match io.outbox.streams.party(conn) {
+                Some(backup) => {
+                    let requests = io.outbox.streams.received(backup, bytes);
+                    for request in requests.iter().filter_map(|bytes| Message::decode(bytes)) {
+                        protocol.serve_backup(io, backup, request)?;
+                    }
+                }
+                None => gateway.received(io, protocol, conn, bytes),
+            },
+            Event::Closed(conn) => match io.outbox.streams.party(conn) {
+                Some(backup) => {
+                    io.outbox.streams.closed(backup);
+                    protocol.backup_left(backup);
+                }
+                None => gateway.closed(io, conn),
+            },
             Event::Timer(timer) => match Timer::ALL[usize::from(timer.0)] {
                 Timer::Tick => {
                     let hurry = buggify!(io.host, "tick.early");

@@ -29,10 +29,8 @@ enum Command {
     Status(status::Arguments),
     Recover(recover::Arguments),
     Relocate(relocate::Arguments),
-    /// Copy a stopped node's data into a new folder, and check the copy
-    Backup(backup::Arguments),
-    /// Fill a stopped node's empty directory from its backup, unless that is damaged
-    Restore(backup::Arguments),
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
 }
 
 fn version() -> &'static str {

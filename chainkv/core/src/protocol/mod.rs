@@ -6,6 +6,7 @@
 //! whatever has become possible, so that no step depends on which event enabled it.
 
 mod backlog;
+mod backup;
 mod catch_up;
 mod health;
 mod lease;

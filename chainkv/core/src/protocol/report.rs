@@ -1,7 +1,7 @@
 //! How a node describes itself, to operators and to the simulator.
 
 use super::Protocol;
-use crate::{Position, Slowness, WIRE_VERSION};
+use crate::{Slowness, WIRE_VERSION};
 use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
@@ -48,11 +48,6 @@ impl Protocol {
             Role::Voter => self.voter,
             _ => role == place,
         }
-    }
-
-    /// Where the durable log ends, if a chain has confirmed that the disk is not an old one.
-    pub(crate) fn trusted_position(&self) -> Option<Position> {
-        self.voter.then(|| self.store.log.last_position())
     }
 
     /// Whether a chain was serving at the last tick, as far as this node knows.

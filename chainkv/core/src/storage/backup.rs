@@ -1,11 +1,11 @@
-//! Backups: a copy of one stopped replica's files, and a manifest of their checksums.
+//! A backup's files: a copy of one replica's, and a manifest of their checksums.
 //!
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::{STATE, is_data_file};
-use super::offline::recover;
-use super::{recorded_stop, sealed};
+use super::directory::{STATE, is_data_file, remove_incoming};
+use super::offline::{Recovered, recover};
+use super::sealed;
 use crate::engine::StorageError;
 use crate::{Config, Position};
 use alloc::format;
@@ -15,14 +15,35 @@ use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File};
 use xxhash_rust::xxh3::Xxh3;
 
-/// Written last, so a backup that has one is complete.
+/// Written last, so a backup that has one is whole.
 const MANIFEST: &str = "manifest";
+/// Manifests list one of these two names, which have no file, to tell the backup's [`Provenance`].
+const CONFIRMED: &str = "confirmed";
+const SALVAGED: &str = "salvaged";
+/// A file that earlier versions put in their backups, and that is of no use now.
+const PLANNED_STOP: &str = "planned-stop";
+/// A restore makes this first, and renames it to [`RESTORED`] last.
+const RESTORING: &str = "restoring";
+/// It holds the backup's manifest and the directory's, so that a repeated restore can tell that
+/// nothing is left to do.
+const RESTORED: &str = "restored";
 /// Files are copied under this prefix, and renamed once all are known to be sound.
 const UNFINISHED: &str = "unfinished.";
 const BUFFER_BYTES: u64 = 4 << 20;
 
 /// Each file's name and checksum.
 type Manifest = Vec<(Vec<u8>, u64)>;
+
+/// What is known about the writes that a backup holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// It holds every write that was acknowledged before it was begun.
+    Confirmed,
+    /// It is what one directory held, which may lack any number of them.
+    Salvaged,
+    /// An earlier version made it, which did not ask the cluster.
+    Unrecorded,
+}
 
 /// Why a backup was not made, or not restored.
 #[derive(Debug, thiserror::Error)]
@@ -33,14 +54,20 @@ pub enum BackupError {
     /// Its data may be older than what was acknowledged, or only a part of it.
     #[error("the replica has not been in a chain since its disk was new or damaged")]
     Blank,
-    /// The end of the log was lost or damaged after a planned stop.
-    #[error("the log ends at {found:?}, but had reached {recorded:?} when the node stopped")]
-    Short {
+    /// Nobody said what a complete copy must hold.
+    #[error("no chain of this version answered, so the copy cannot be shown to be complete")]
+    NoChain,
+    /// The nodes stopped answering, or their logs do not continue the copy's.
+    #[error("the copy ends at {found:?}, and could not catch up with the chain at #{needed}")]
+    Incomplete {
         /// Where the copy's log ends.
         found: Position,
-        /// What the node recorded as it stopped.
-        recorded: Position,
+        /// The index that it had to reach.
+        needed: u64,
     },
+    /// The caller did not agree to restore such a backup.
+    #[error("this backup was salvaged, and may lack acknowledged writes")]
+    Salvaged,
     /// The data is damaged or another node's, or a disk failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -52,79 +79,151 @@ impl From<DiskError> for BackupError {
     }
 }
 
-/// Copies a stopped replica's directory into an empty one, reads every key of the copy, and gives
-/// the position at which its log ends. That must not be before the one recorded at a planned stop.
-pub fn back_up(
+/// Copies a stopped replica's directory into an empty one without asking the cluster, and gives the
+/// position at which its log ends. The manifest says that it may lack writes.
+pub fn salvage(
     data: &dyn Disk,
     backup: Arc<dyn Disk>,
     config: &Config,
 ) -> Result<Position, BackupError> {
     ensure_empty(&*backup)?;
+    let copied = copy_files(data, backup.clone(), config);
+    finish_backup(backup, config, copied.map(|()| None))
+}
+
+/// Copies a directory's data, and makes sure that a boot would keep it.
+pub(crate) fn copy_files(
+    data: &dyn Disk,
+    backup: Arc<dyn Disk>,
+    config: &Config,
+) -> Result<(), BackupError> {
+    if is_half_restored(data)? {
+        let why = "a restore into the data directory was interrupted";
+        return Err(StorageError::Foreign(why.into()).into());
+    }
     for name in data.list()?.iter().filter(|name| is_data_file(name)) {
         checksum(&*data.open(name)?, Some(&*backup.create(name)?))?;
     }
-    // Recovery may write, so the checksums are taken after it.
-    let position = verify(backup.clone(), config)?;
-    if let Some(recorded) = recorded_stop(&*backup)?.filter(|&recorded| position < recorded) {
-        return Err(BackupError::Short { found: position, recorded });
+    recover_whole(backup, config).map(drop)
+}
+
+/// Reads every key of a copy and writes its manifest. `copied` has the committed position that the
+/// cluster confirmed, if it was asked. After any error the folder is left empty.
+pub(crate) fn finish_backup(
+    backup: Arc<dyn Disk>,
+    config: &Config,
+    copied: Result<Option<Position>, BackupError>,
+) -> Result<Position, BackupError> {
+    let finished = copied.and_then(|confirmed| {
+        remove_incoming(&*backup)?;
+        // Recovery may write, so the checksums are taken after it.
+        let position = verify(backup.clone(), config, confirmed)?;
+        let mut manifest = checksums(&*backup)?;
+        manifest.push((if confirmed.is_some() { CONFIRMED } else { SALVAGED }.into(), 0));
+        backup.sync()?;
+        let file = backup.create(MANIFEST)?;
+        sealed::write(&*file, &manifest)?;
+        file.sync()?;
+        backup.sync()?;
+        Ok(position)
+    });
+    if finished.is_err() {
+        // The first error says more, and what is left has no manifest that could pass for whole.
+        let _ = clear(&*backup);
     }
-    let mut manifest = Manifest::new();
-    for name in backup.list()? {
-        let sum = checksum(&*backup.open(&name)?, None)?;
-        manifest.push((name.into(), sum));
-    }
-    let file = backup.create(MANIFEST)?;
-    sealed::write(&*file, &manifest)?;
-    file.sync()?;
-    backup.sync()?;
-    Ok(position)
+    finished
 }
 
 /// Copies a backup into an empty data directory, and gives the position at which its log ends. If
-/// the backup is damaged or another node's, the directory is left empty. What an interrupted
-/// restore left there is replaced.
+/// the backup is damaged or another node's, the directory is left empty. It can be repeated,
+/// wherever it was interrupted.
 pub fn restore(
     backup: &dyn Disk,
     data: Arc<dyn Disk>,
     config: &Config,
-) -> Result<Position, BackupError> {
-    let is_leftover = |name: &String| name.starts_with(UNFINISHED) || is_data_file(name);
+    accepts_salvaged: bool,
+) -> Result<(Position, Provenance), BackupError> {
+    let manifest: Option<Manifest> = sealed::read(&*open(backup, MANIFEST)?)?;
+    let manifest = manifest.ok_or_else(|| damaged(MANIFEST, "is unreadable"))?;
+    let lists = |mark: &str| manifest.iter().any(|(name, _)| name == mark.as_bytes());
+    let provenance = match (lists(SALVAGED), lists(CONFIRMED)) {
+        (true, _) if !accepts_salvaged => return Err(BackupError::Salvaged),
+        (true, _) => Provenance::Salvaged,
+        (false, true) => Provenance::Confirmed,
+        (false, false) => Provenance::Unrecorded,
+    };
+    if let Some(position) = restored_already(&*data, &manifest)? {
+        data.sync()?;
+        return Ok((position, provenance));
+    }
+    let is_leftover =
+        |name: &String| name == RESTORING || name.starts_with(UNFINISHED) || is_data_file(name);
     if is_half_restored(&*data)? && data.list()?.iter().all(is_leftover) {
-        remove_all(&*data)?;
+        clear(&*data)?;
     }
     ensure_empty(&*data)?;
-    let restored = copy_back(backup, &*data).and_then(|()| verify(data.clone(), config));
+    let restored = fill(backup, manifest, &data, config);
     if restored.is_err() {
-        remove_all(&*data)?;
+        clear(&*data)?;
     }
     data.sync()?;
-    restored
+    Ok((restored?, provenance))
 }
 
-/// Whether a restore into this directory was interrupted. A boot would take it for a blank disk.
+/// Whether a restore into this directory was interrupted, so that no node may use it.
 pub fn is_half_restored(data: &dyn Disk) -> Result<bool, DiskError> {
     let names = data.list()?;
-    let has_state = names.iter().any(|name| name == STATE);
-    Ok(!has_state && names.iter().any(|name| name.starts_with(UNFINISHED)))
+    let has = |wanted| names.iter().any(|name| name == wanted);
+    // Earlier versions left only the second sign.
+    Ok(has(RESTORING) || (!has(STATE) && names.iter().any(|name| name.starts_with(UNFINISHED))))
 }
 
-fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
-    let open = |name: &str| match backup.open(name) {
-        Err(DiskError::NotFound) => Err(damaged(name, "is missing")),
-        opened => Ok(opened?),
+/// Where the log ends, if this backup was restored here and no file has changed since.
+fn restored_already(data: &dyn Disk, manifest: &Manifest) -> Result<Option<Position>, DiskError> {
+    let record: Option<((Manifest, Manifest), Position)> = match data.open(RESTORED) {
+        Err(DiskError::NotFound) => None,
+        file => sealed::read(&*file?)?,
     };
-    let manifest: Option<Manifest> = sealed::read(&*open(MANIFEST)?)?;
-    let manifest = manifest.ok_or_else(|| damaged(MANIFEST, "is unreadable"))?;
+    let Some(((source, files), position)) = record else { return Ok(None) };
+    Ok((source == *manifest && files == checksums(data)?).then_some(position))
+}
 
-    let names = || manifest.iter().map(|(name, _)| String::from_utf8_lossy(name));
-    for (name, (_, expected)) in names().zip(&manifest) {
-        let (file, copy) = (open(&name)?, format!("{UNFINISHED}{name}"));
-        if !is_data_file(&name) || checksum(&*file, Some(&*data.create(&copy)?))? != *expected {
+fn fill(
+    backup: &dyn Disk,
+    manifest: Manifest,
+    data: &Arc<dyn Disk>,
+    config: &Config,
+) -> Result<Position, BackupError> {
+    let mark = data.create(RESTORING)?;
+    data.sync()?;
+    copy_back(backup, &manifest, &**data)?;
+    let position = verify(data.clone(), config, None)?;
+    sealed::write(&*mark, &((manifest, checksums(&**data)?), position))?;
+    mark.sync()?;
+    data.sync()?;
+    data.rename(RESTORING, RESTORED)?;
+    Ok(position)
+}
+
+fn copy_back(backup: &dyn Disk, manifest: &Manifest, data: &dyn Disk) -> Result<(), BackupError> {
+    let mut copied = Vec::new();
+    for (name, expected) in manifest {
+        let name = String::from_utf8_lossy(name);
+        let copy = match &*name {
+            CONFIRMED | SALVAGED => continue,
+            PLANNED_STOP => None,
+            name if is_data_file(name) => Some(data.create(&format!("{UNFINISHED}{name}"))?),
+            name => {
+                let why = format!("the backup has `{name}`, so a later version must restore it");
+                return Err(StorageError::Foreign(why).into());
+            }
+        };
+        if checksum(&*open(backup, &name)?, copy.as_deref())? != *expected {
             return Err(damaged(&name, "has changed since the backup was made"));
         }
+        copied.extend(copy.map(|_| name));
     }
-    // `state` comes last, and a log without it counts as damage. So a crash here misleads no node.
-    for name in names() {
+    for name in copied {
         data.rename(&format!("{UNFINISHED}{name}"), &name)?;
         data.sync()?;
     }
@@ -132,11 +231,34 @@ fn copy_back(backup: &dyn Disk, data: &dyn Disk) -> Result<(), BackupError> {
 }
 
 /// Recovers as a boot would, and reads every key, since the engine finds damage only where it
-/// reads.
-fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<Position, BackupError> {
+/// reads. The files must lead to `committed`.
+fn verify(
+    disk: Arc<dyn Disk>,
+    config: &Config,
+    committed: Option<Position>,
+) -> Result<Position, BackupError> {
+    let Recovered { store, last_position, .. } = recover_whole(disk, config)?;
+    store.table.view().scan(&[], &mut |_, _| true)?;
+    match committed.filter(|&position| !store.reaches(position)) {
+        Some(needed) => Err(BackupError::Incomplete { found: last_position, needed: needed.index }),
+        None => Ok(last_position),
+    }
+}
+
+fn recover_whole(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, BackupError> {
     let recovered = recover(disk, config)?;
-    recovered.store.table.view().scan(&[], &mut |_, _| true)?;
-    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered.last_position) }
+    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered) }
+}
+
+/// The data files, which are synced first so that power loss cannot change their checksums.
+fn checksums(disk: &dyn Disk) -> Result<Manifest, DiskError> {
+    let mut manifest = Manifest::new();
+    for name in disk.list()?.into_iter().filter(|name| is_data_file(name)) {
+        let file = disk.open(&name)?;
+        file.sync()?;
+        manifest.push((name.into(), checksum(&*file, None)?));
+    }
+    Ok(manifest)
 }
 
 /// The checksum of a file, which is meanwhile written to `copy` and synced.
@@ -151,12 +273,25 @@ fn checksum(file: &dyn File, copy: Option<&dyn File>) -> Result<u64, DiskError> 
     copy.map_or(Ok(()), File::sync).map(|()| hasher.digest())
 }
 
-fn remove_all(disk: &dyn Disk) -> Result<(), DiskError> {
-    disk.list()?.iter().try_for_each(|name| disk.remove(name))
+/// Removes every file. The mark stays until the rest is gone, which could pass for a node's data.
+fn clear(disk: &dyn Disk) -> Result<(), DiskError> {
+    let (mark, rest): (Vec<_>, _) = disk.list()?.into_iter().partition(|name| name == RESTORING);
+    for names in [rest, mark] {
+        names.iter().try_for_each(|name| disk.remove(name))?;
+        disk.sync()?;
+    }
+    Ok(())
 }
 
-fn ensure_empty(disk: &dyn Disk) -> Result<(), BackupError> {
+pub(crate) fn ensure_empty(disk: &dyn Disk) -> Result<(), BackupError> {
     if disk.list()?.is_empty() { Ok(()) } else { Err(BackupError::NotEmpty) }
+}
+
+fn open(backup: &dyn Disk, name: &str) -> Result<Arc<dyn File>, BackupError> {
+    match backup.open(name) {
+        Err(DiskError::NotFound) => Err(damaged(name, "is missing")),
+        opened => Ok(opened?),
+    }
 }
 
 fn damaged(name: &str, how: &str) -> BackupError {

@@ -17,8 +17,6 @@ pub(super) const STATE: &str = "state";
 const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
-/// Where the log ended when the last process made a planned stop.
-pub(super) const PLANNED_STOP: &str = "planned-stop";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
 const ASIDE: &str = "aside.";
 
@@ -137,5 +135,5 @@ pub(crate) fn remove_set_aside(host: &mut dyn Host) {
 
 /// Whether this file belongs in a backup.
 pub(super) fn is_data_file(name: &str) -> bool {
-    [STATE, DAMAGED, PLANNED_STOP].contains(&name) || segment_number(name).is_some()
+    [STATE, DAMAGED].contains(&name) || segment_number(name).is_some()
 }

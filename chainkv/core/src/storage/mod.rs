@@ -18,13 +18,13 @@ mod scan;
 mod sealed;
 mod segment_format;
 mod segments;
-mod stop_record;
 mod summary;
 mod table;
 mod version;
 mod version_1;
 
-pub use backup::{BackupError, back_up, is_half_restored, restore};
+pub use backup::{BackupError, Provenance, is_half_restored, restore, salvage};
+pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
 pub use batch::Batch;
 pub(crate) use directory::{mark_damaged, remove_set_aside};
 pub use entry::{Entry, RequestId};
@@ -34,7 +34,6 @@ pub use offline::{Recovered, recover};
 pub use outgoing::{Chunk, Cursor};
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
-pub use stop_record::{forget_stop, record_stop, recorded_stop};
 pub(crate) use table::{Opened, Staging};
 pub use version::DISK_VERSION;
 

@@ -1,51 +1,115 @@
 //! `chainkv backup` and `chainkv restore`.
 
 use crate::config::NodeFile;
-use anyhow::{Context, Result, ensure};
-use reprise_host::os::Directory;
+use anyhow::{Context, Result, anyhow, ensure};
+use chainkv_core::{Backup, BackupError, Provenance};
+use reprise_host::Span;
+use reprise_host::os::{Directory, Setup, run_tool};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+/// Copy a stopped node's data into a new folder, and have the cluster complete the copy
+///
+/// The exit status is 0 only if the copy holds every write that was acknowledged before this
+/// command began. The other nodes must be serving, and their peer ports within reach.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct BackupArguments {
+    #[command(flatten)]
+    paths: Paths,
+    /// Ask no other node, and save what the directory holds, which may lack acknowledged writes
+    #[arg(long)]
+    salvage: bool,
+    /// How long to wait for a chain to answer, and then for each step of catching up
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, conflicts_with = "salvage")]
+    wait: u32,
+}
+
+/// Fill a stopped node's empty directory from its backup, unless that is damaged
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    paths: Paths,
+    /// Accept a backup that was made with --salvage
+    #[arg(long)]
+    salvage: bool,
+}
+
+#[derive(clap::Args)]
+struct Paths {
     /// The node's configuration, in TOML. The node must be stopped
     file: PathBuf,
     /// The backup's folder
     backup: PathBuf,
 }
 
-pub fn back_up(Arguments { file, backup }: &Arguments) -> Result<ExitCode> {
+pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
+    let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
-    let data = Directory::lock(&setup.directory).context("stop the node first")?;
-    let position = chainkv_core::back_up(&data, Arc::new(Directory::lock(backup)?), &config)
-        .with_context(|| format!("{} holds no usable backup", backup.display()))?;
+    let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
+    let made = if arguments.salvage {
+        chainkv_core::salvage(&*data, Arc::new(Directory::lock(backup)?), &config)
+    } else {
+        let setup = Setup { directory: backup.clone(), ..setup.clone() };
+        let patience = Span::secs(arguments.wait.into());
+        run_tool(&setup, |host| Backup::begin(host, data, config, patience), Backup::is_over)?
+            .and_then(Backup::finish)
+    };
+    let position = made
+        .map_err(advise)
+        .with_context(|| format!("no backup was made in {}", backup.display()))?;
     println!(
-        "Backed up node {} to {}, and read every key of the copy. Its log ends at {position:?}.\n\
-         Start the node again.",
+        "Backed up node {} to {}, and read every key of the copy. Its log ends at {position:?}.",
         setup.node.0,
         backup.display()
     );
-    if chainkv_core::recorded_stop(&data)?.is_none() {
+    if arguments.salvage {
         eprintln!(
-            "warning: this backup MAY LACK acknowledged writes. The node recorded no planned stop, so\n\
-             an old disk or a log that has lost its end would go unnoticed. If the cluster is serving,\n\
-             let the node rejoin the chain, stop it with SIGTERM, and back it up again."
+            "warning: this copy MAY LACK acknowledged writes. `restore` will need --salvage."
+        );
+    } else {
+        println!(
+            "It holds every write acknowledged before the backup began. Start the node again."
         );
     }
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn restore(Arguments { file, backup }: &Arguments) -> Result<ExitCode> {
+pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
+    let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
     ensure!(backup.is_dir(), "there is no folder {}", backup.display());
-    let data = Directory::lock(&setup.directory).context("stop the node first")?;
-    let position = chainkv_core::restore(&Directory::lock(backup)?, Arc::new(data), &config)
-        .with_context(|| format!("nothing was restored to {}", setup.directory.display()))?;
+    let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
+    let (position, provenance) =
+        chainkv_core::restore(&Directory::lock(backup)?, data, &config, arguments.salvage)
+            .map_err(advise)
+            .with_context(|| format!("nothing was restored to {}", setup.directory.display()))?;
     println!(
         "Restored node {}. Its log ends at {position:?}.\n\
          Start it, start the other four on EMPTY directories, and run `chainkv recover`.",
         setup.node.0
     );
+    match provenance {
+        Provenance::Confirmed => {}
+        Provenance::Salvaged => eprintln!("warning: this backup MAY LACK acknowledged writes."),
+        Provenance::Unrecorded => eprintln!(
+            "note: an earlier version made this backup, and did not check it against the cluster."
+        ),
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Adds what the operator can do about it.
+fn advise(error: BackupError) -> anyhow::Error {
+    let advice = match error {
+        BackupError::NoChain => {
+            "See `chainkv status`. If the cluster is lost, --salvage saves what this directory holds"
+        }
+        BackupError::Incomplete { .. } | BackupError::Blank => {
+            "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"
+        }
+        BackupError::Salvaged => "To restore it all the same, add --salvage",
+        BackupError::NotEmpty | BackupError::Storage(_) => return error.into(),
+    };
+    anyhow!("{error}. {advice}")
 }

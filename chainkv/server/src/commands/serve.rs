@@ -4,21 +4,19 @@ use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
 use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
-use chainkv_core::{Config, Position, Replica, forget_stop, is_half_restored, record_stop};
+use chainkv_core::{Config, Replica, is_half_restored};
 use reprise_host::os::{Log, Setup};
 use reprise_host::{Event, Host, Level, Node, NodeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::consts::SIGTERM;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// How often the list of peers is read and looked up again.
 const PEERS_GAP: Duration = Duration::from_secs(2);
-/// How long a stuck disk may hold up the end of a planned stop.
-const RECORD_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Run one node
 ///
@@ -74,14 +72,11 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
 }
 
 fn boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
-    let disk = host.disk();
-    if is_half_restored(&*disk)? {
+    if is_half_restored(&*host.disk())? {
         let why = "a restore into the data directory was interrupted; run `chainkv restore` again";
         return Err(StorageError::Foreign(why.into()));
     }
-    let replica = Replica::try_boot(host, config)?;
-    forget_stop(&*disk)?;
-    Ok(replica)
+    Replica::try_boot(host, config)
 }
 
 /// A replica that makes a planned stop on SIGTERM.
@@ -95,9 +90,6 @@ impl Node for Server {
         if self.is_terminated.load(Ordering::Relaxed) {
             // Asked only at timers, by when the last replies have been handed to the kernel.
             if matches!(event, Event::Timer(_)) && self.replica.has_stopped() {
-                if let Some(position) = self.replica.trusted_position() {
-                    record_for_backup(host, position);
-                }
                 host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
                 Log::flush();
                 std::process::exit(0);
@@ -105,16 +97,6 @@ impl Node for Server {
             self.replica.begin_stop(host);
         }
         self.replica.handle(host, event);
-    }
-}
-
-/// Leaves the position that a backup must reach, on the disk and in the node's messages.
-fn record_for_backup(host: &mut dyn Host, position: Position) {
-    host.log(Level::Info, format_args!("stopping with the log at {position:?}"));
-    let (disk, (sender, result)) = (host.disk(), mpsc::channel());
-    std::thread::spawn(move || sender.send(record_stop(&*disk, position)));
-    if result.recv_timeout(RECORD_TIMEOUT) != Ok(Ok(())) {
-        host.log(Level::Warn, format_args!("the disk did not record that position for a backup"));
     }
 }
 

@@ -1,40 +1,102 @@
 //! Backups and restores in which something goes wrong.
 
-use crate::harness::{Process, chainkv, eventually, feed, free_ports, read, redis, signal, text};
+use crate::harness::{
+    Process, chainkv, eventually, feed, field, free_ports, read, redis, redis_cli, signal, text,
+};
 use crate::operating::{assert_unable, await_answers, on_ports, serve};
+use crate::secured::Secured;
 use rustix::process::Signal;
+use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use tempfile::TempDir;
+
+/// With these, a few writes trim the log, so that only a snapshot can complete an older copy.
+const SHORT_LOG: &str = "checkpoint_bytes = 4096\nsegment_bytes = 4096\nlog_retain_bytes = 0";
 
 /// Five nodes that nothing restarts. Node 2 is the one that is backed up.
 struct Nodes {
     processes: [Option<Process>; 5],
     port: u16,
     folder: TempDir,
+    settings: &'static str,
 }
 
 impl Nodes {
+    fn serving(settings: &'static str) -> Nodes {
+        let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+        let mut nodes = Nodes { processes: Default::default(), port, folder, settings };
+        nodes.found();
+        nodes
+    }
+
     /// A cluster that acknowledged `SET order 1`, and whose node 2 then made a planned stop.
     fn with_one_stopped() -> Nodes {
-        let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
-        let mut nodes = Nodes { processes: Default::default(), port, folder };
-        nodes.start(&[0, 1, 2, 3, 4]);
-        assert!(nodes.recover().status.success());
-        nodes.await_full_chain();
-        assert_eq!(redis(port, "SET order 1"), "OK");
+        let mut nodes = Nodes::serving("");
+        assert_eq!(redis(nodes.port, "SET order 1"), "OK");
         nodes.stop();
         nodes
     }
 
+    fn found(&mut self) {
+        self.start(&[0, 1, 2, 3, 4]);
+        assert!(self.recover().status.success());
+        self.await_full_chain();
+    }
+
     fn start(&mut self, numbers: &[u16]) {
         for &node in numbers {
-            let child = serve(self.folder.path(), "orders", node, self.port).spawn().unwrap();
-            self.processes[usize::from(node)] = Some(Process(child));
+            let mut command = serve(self.folder.path(), "orders", node, self.port);
+            let file = self.path(&format!("{node}.toml"));
+            fs::write(&file, fs::read_to_string(&file).unwrap() + "\n" + self.settings).unwrap();
+            self.processes[usize::from(node)] = Some(Process(command.spawn().unwrap()));
         }
         await_answers(numbers.iter().map(|node| self.port + node));
+    }
+
+    fn signal(&self, numbers: &[u16], what: Signal) {
+        for &node in numbers {
+            signal(self.processes[usize::from(node)].as_ref().unwrap().0.id(), what);
+        }
+    }
+
+    /// Has the keys `order0`, `order1` and so on acknowledged.
+    fn write(&self, count: usize) {
+        let value = "v".repeat(200);
+        let commands: String = (0..count).map(|n| format!("SET order{n} {value}\n")).collect();
+        let replies = || text(&feed(&mut redis_cli(self.port), &commands));
+        eventually("the writes are acknowledged", || replies().matches("OK").count() == count);
+    }
+
+    /// Backs node 2 up, restores the cluster from that, and looks for what `write` wrote.
+    #[track_caller]
+    fn assert_backup_holds(&mut self, count: usize) {
+        assert_success(&self.run("backup", "copy"));
+        self.restore_and_find(count);
+    }
+
+    #[track_caller]
+    fn restore_and_find(&mut self, count: usize) {
+        self.lose_every_disk();
+        assert_success(&self.run("restore", "copy"));
+        self.found();
+        let keys: Vec<_> = (0..count).map(|n| format!("order{n}")).collect();
+        let exists = |keys: &[String]| read(self.port, &format!("EXISTS {}", keys.join(" ")));
+        let found = keys.chunks(500).map(|keys| exists(keys).parse::<usize>().unwrap());
+        assert_eq!(found.sum::<usize>(), count);
+    }
+
+    fn copy_directory(&self, from: &str, to: &str) {
+        let _ = fs::remove_dir_all(self.path(to));
+        fs::create_dir(self.path(to)).unwrap();
+        for file in self.files(from) {
+            fs::copy(&file, self.path(to).join(file.file_name().unwrap())).unwrap();
+        }
     }
 
     fn await_full_chain(&self) {
@@ -56,8 +118,8 @@ impl Nodes {
         on_ports("recover", self.port, "recover\n")
     }
 
-    fn run(&self, subcommand: &str, backup: &str) -> Output {
-        feed(chainkv().arg(subcommand).args([self.path("2.toml"), self.path(backup)]), "")
+    fn run(&self, words: &str, backup: &str) -> Output {
+        feed(chainkv().args(words.split(' ')).args([self.path("2.toml"), self.path(backup)]), "")
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -73,60 +135,149 @@ impl Nodes {
     }
 }
 
-#[test]
-fn a_backup_is_refused_if_the_newest_log_file_went_missing_after_the_stop() {
-    let mut nodes = Nodes::with_one_stopped();
-    nodes.start(&[2]);
-    nodes.await_full_chain();
-    let (first_log, value) = (nodes.newest_log(), "v".repeat(60_000));
-    eventually("a second log file is begun", || {
-        assert_eq!(redis(nodes.port, &format!("SET filler {value}")), "OK");
-        nodes.newest_log() != first_log
-    });
-    assert_eq!(redis(nodes.port, "SET order 2"), "OK");
-    nodes.stop();
-
-    fs::remove_file(nodes.newest_log()).unwrap();
-    assert_unable(&nodes.run("backup", "copy"), "when the node stopped");
-    nodes.lose_every_disk();
-    assert_unable(&nodes.run("restore", "copy"), "`manifest` is missing");
+#[track_caller]
+fn assert_success(output: &Output) {
+    assert!(output.status.success() && !text(output).contains("warning"), "{}", text(output));
 }
 
 #[test]
-fn a_backup_is_refused_if_the_last_write_was_damaged_after_the_stop() {
-    let mut nodes = Nodes::with_one_stopped();
-    nodes.start(&[2]);
-    nodes.await_full_chain();
-    // With no peer left to write more, this value stays the log's last entry.
-    assert_eq!(redis(nodes.port, "SET order precious"), "OK");
-    [0, 1, 3, 4].into_iter().for_each(|node| nodes.processes[node] = None);
-    nodes.stop();
-    assert!(nodes.run("backup", "sound").status.success());
+fn a_backup_is_complete_although_the_newest_log_file_went_missing() {
+    for ending in [Signal::KILL, Signal::TERM] {
+        let mut nodes = Nodes::serving("segment_bytes = 4096");
+        nodes.write(100);
+        nodes.signal(&[2], ending);
+        nodes.processes[2].take().unwrap().0.wait().unwrap();
+        // The very newest may have been made ahead of need.
+        (0..2).for_each(|_| fs::remove_file(nodes.newest_log()).unwrap());
+        nodes.assert_backup_holds(100);
+    }
+}
 
+#[test]
+fn a_backup_is_complete_although_the_last_write_was_damaged_after_the_stop() {
+    let mut nodes = Nodes::serving("");
+    assert_eq!(redis(nodes.port, "SET order0 precious"), "OK");
+    nodes.stop();
     let mut log = fs::read(nodes.newest_log()).unwrap();
     let value = log.windows(8).rposition(|bytes| bytes == b"precious").unwrap();
     // No valid batch follows the damage, so a boot would take it for a torn write.
     log[value..].fill(0);
     fs::write(nodes.newest_log(), log).unwrap();
-    assert_unable(&nodes.run("backup", "damaged"), "when the node stopped");
+    nodes.assert_backup_holds(1);
 }
 
 #[test]
-fn a_backup_warns_unless_a_node_that_had_caught_up_made_a_planned_stop() {
-    let mut nodes = Nodes::with_one_stopped();
-    let warns = |backup: Output| {
-        assert!(backup.status.success(), "{}", text(&backup));
-        text(&backup).contains("MAY LACK")
-    };
-    assert!(!warns(nodes.run("backup", "stopped")));
+fn a_backup_of_an_older_directory_is_completed_from_the_log_or_a_snapshot() {
+    for settings in ["", SHORT_LOG] {
+        let mut nodes = Nodes::serving(settings);
+        nodes.stop();
+        nodes.copy_directory("data/2", "older");
+        nodes.start(&[2]);
+        nodes.await_full_chain();
+        nodes.write(300);
+        nodes.stop();
+        nodes.copy_directory("older", "data/2");
+        nodes.assert_backup_holds(300);
+    }
+}
 
-    nodes.start(&[2]);
-    nodes.processes = Default::default();
-    assert!(warns(nodes.run("backup", "killed")));
-
-    nodes.start(&[2]);
+#[test]
+fn a_backup_is_complete_although_the_node_never_learned_that_it_was_dropped() {
+    let mut nodes = Nodes::serving("");
+    nodes.signal(&[2], Signal::STOP);
+    nodes.write(100);
+    nodes.signal(&[0, 1, 3, 4], Signal::STOP);
+    nodes.signal(&[2], Signal::CONT);
     nodes.stop();
-    assert!(warns(nodes.run("backup", "stopped-before-it-rejoined")));
+    nodes.signal(&[0, 1, 3, 4], Signal::CONT);
+    nodes.assert_backup_holds(100);
+}
+
+#[test]
+fn a_backup_under_load_holds_every_write_that_was_acknowledged_before_it_began() {
+    let mut nodes = Nodes::serving(SHORT_LOG);
+    let (port, written, is_over) = (nodes.port, AtomicUsize::new(0), AtomicBool::new(false));
+    let write = || {
+        let mut connection = BufReader::new(TcpStream::connect(("127.0.0.1", port)).unwrap());
+        while !is_over.load(Ordering::SeqCst) {
+            let (number, mut reply) = (written.load(Ordering::SeqCst), String::new());
+            let command = format!("SET order{number} {}\n", "v".repeat(500));
+            connection.get_mut().write_all(command.as_bytes()).unwrap();
+            connection.read_line(&mut reply).unwrap();
+            written.fetch_add(usize::from(reply == "+OK\r\n"), Ordering::SeqCst);
+        }
+    };
+    let (backup, promised) = std::thread::scope(|scope| {
+        scope.spawn(write);
+        let has_written = |count| written.load(Ordering::SeqCst) >= count;
+        eventually("some writes precede the stop", || has_written(100));
+        nodes.stop();
+        let at_stop = written.load(Ordering::SeqCst);
+        eventually("some follow it", || has_written(at_stop + 100));
+        let promised = written.load(Ordering::SeqCst);
+        let backup = nodes.run("backup", "copy");
+        is_over.store(true, Ordering::SeqCst);
+        (backup, promised)
+    });
+    assert_success(&backup);
+    nodes.restore_and_find(promised);
+}
+
+#[test]
+fn a_backup_only_fetches_and_needs_none_of_the_nodes_ports() {
+    let nodes = Nodes::with_one_stopped();
+    nodes.write(10);
+    let _taken =
+        ["127.0.0.1", "127.0.0.2"].map(|it| TcpListener::bind((it, nodes.port + 2)).unwrap());
+    let contents =
+        || BTreeMap::from_iter(nodes.files("data/2").map(|it| (it.clone(), fs::read(it).unwrap())));
+    let before = contents();
+    assert_success(&nodes.run("backup", "copy"));
+    assert!(contents() == before, "the node's own directory has changed");
+    assert!([0, 1, 3, 4].iter().all(|node| !field(nodes.port + node, "chain").contains("n2")));
+}
+
+#[test]
+fn a_backup_does_not_believe_a_tail_that_was_frozen_while_the_chain_went_on() {
+    let mut nodes = Nodes::serving("");
+    let tail = (0..5).find(|node| field(nodes.port + node, "role") == "tail").unwrap();
+    let stopped = (tail + 1) % 5;
+    let others: Vec<u16> = (0..5).filter(|node| ![tail, stopped].contains(node)).collect();
+    nodes.signal(&[tail], Signal::STOP);
+    nodes.processes[usize::from(stopped)] = None;
+    eventually("the rest go on", || redis(nodes.port + others[0], "SET order 1") == "OK");
+    nodes.signal(&others, Signal::STOP);
+    nodes.signal(&[tail], Signal::CONT);
+
+    let files = [nodes.path(&format!("{stopped}.toml")), nodes.path("copy")];
+    let backup = feed(chainkv().args(["backup", "--wait", "2"]).args(files), "");
+    assert_unable(&backup, "cannot be shown to be complete");
+}
+
+#[test]
+fn what_is_left_of_a_dead_cluster_is_saved_and_restored_only_under_a_flag() {
+    let mut nodes = Nodes::with_one_stopped();
+    nodes.processes = Default::default();
+    assert_unable(&nodes.run("backup --wait 1", "copy"), "--salvage");
+    assert_unable(&nodes.run("restore --salvage", "copy"), "`manifest` is missing");
+    let salvage = nodes.run("backup --salvage", "copy");
+    assert!(salvage.status.success() && text(&salvage).contains("MAY LACK"), "{}", text(&salvage));
+
+    nodes.lose_every_disk();
+    assert_unable(&nodes.run("restore", "copy"), "--salvage");
+    assert_eq!(nodes.files("data/2").count(), 0);
+    assert!(nodes.run("restore --salvage", "copy").status.success());
+    nodes.found();
+    assert_eq!(read(nodes.port, "GET order"), "1");
+}
+
+#[test]
+fn a_backup_reaches_the_cluster_through_tls() {
+    let mut cluster = Secured::serving();
+    eventually("all five are members", || cluster.operate(&["status"]).status.success());
+    cluster.nodes.pop();
+    let files = ["node4/node.toml", "copy"].map(|name| cluster.path(name));
+    assert_success(&feed(chainkv().arg("backup").args(files), ""));
 }
 
 #[test]
@@ -165,6 +316,34 @@ fn an_interrupted_restore_is_not_served_and_can_be_run_again() {
     nodes.start(&[0, 1, 2, 3, 4]);
     assert!(nodes.recover().status.success());
     assert_eq!(read(nodes.port, "GET order"), "1");
+}
+
+#[test]
+fn a_restore_can_be_run_again_whichever_call_it_was_killed_at() {
+    let mut nodes = Nodes::with_one_stopped();
+    assert_success(&nodes.run("backup", "copy"));
+    nodes.lose_every_disk();
+    for call in ["fsync", "fdatasync", "rename"] {
+        for number in 1.. {
+            let mut restore = Command::new("strace");
+            let kill = format!("--inject={call}:signal=KILL:when={number}");
+            restore.args(["-o", "/dev/null", &kill, env!("CARGO_BIN_EXE_chainkv"), "restore"]);
+            let first = feed(restore.args([nodes.path("2.toml"), nodes.path("copy")]), "");
+            if first.status.success() {
+                assert!(number > 1, "there is no {call}");
+                break;
+            }
+            assert_eq!(first.status.code(), None, "{}", text(&first));
+            assert_success(&nodes.run("restore", "copy"));
+            fs::remove_dir_all(nodes.path("data")).unwrap();
+        }
+        fs::remove_dir_all(nodes.path("data")).unwrap();
+    }
+    assert_success(&nodes.run("restore", "copy"));
+    nodes.found();
+    assert_eq!(redis(nodes.port, "INCR order"), "2");
+    nodes.stop();
+    assert_unable(&nodes.run("restore", "copy"), "not empty");
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Secured {
         Process(self.serve(node).stderr(log).spawn().unwrap())
     }
 
-    fn operate(&self, words: &[&str]) -> Output {
+    pub fn operate(&self, words: &[&str]) -> Output {
         let mut command = chainkv();
         command.args(words).arg("--credentials").arg(self.path("operator"));
         feed(command.args(self.ports.map(|port| format!("127.0.0.1:{port}"))), "")

@@ -2,7 +2,7 @@
 //! backup with one file cut short or one bit flipped is refused and leaves nothing behind.
 
 use super::durability::PROPERTY;
-use chainkv_core::{BackupError, Config, back_up, recover, restore};
+use chainkv_core::{BackupError, Config, recover, restore, salvage};
 use reprise::plan::Violation;
 use reprise::{Disk, DiskError, Inspector, Rng};
 use std::sync::Arc;
@@ -19,9 +19,9 @@ pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {
         emptied.map(|()| disk).expect("a copy has no faults")
     };
     let (backup, restored, spare) = (empty_disk(), empty_disk(), empty_disk());
-    match back_up(&*world.durable_copy(node), backup.clone(), config) {
+    match salvage(&*world.durable_copy(node), backup.clone(), config) {
         Err(BackupError::Blank) => return Ok(()),
-        made => made.and_then(|_| restore(&*backup, restored.clone(), config)),
+        made => made.and_then(|_| restore(&*backup, restored.clone(), config, true)),
     }
     .map_err(|error| broken("sound backup refused", &error))?;
 
@@ -30,7 +30,7 @@ pub fn check(world: &dyn Inspector, config: &Config) -> Result<(), Violation> {
         return Err(broken("backup restores other data", &"its keys differ from the replica's"));
     }
     let name = damage(&*backup, Rng::new(world.event_number())).expect("a copy has no faults");
-    if restore(&*backup, spare.clone(), config).is_ok() || spare.list() != Ok(Vec::new()) {
+    if restore(&*backup, spare.clone(), config, true).is_ok() || spare.list() != Ok(Vec::new()) {
         return Err(broken("damaged backup restored", &format!("{name} was damaged")));
     }
     Ok(())

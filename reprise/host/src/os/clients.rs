@@ -5,7 +5,7 @@ use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::peers::{Outbound, PeerStream};
 use crate::os::socket::{Listener, Source, Stream};
-use crate::os::{HostError, Setup, Tls, clock};
+use crate::os::{Setup, Tls, clock};
 use crate::{ConnId, Event, Instant, NodeId, Span};
 use bytes::BytesMut;
 use mio::{Interest, Registry};
@@ -74,9 +74,9 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn listen(setup: &Setup, registry: &Registry, log: Log) -> Result<Self, HostError> {
-        Ok(Clients {
-            listener: Listener::bind(setup.listen, registry, Source::ClientListener)?,
+    pub fn new(listener: Listener, setup: &Setup, log: Log) -> Clients {
+        Clients {
+            listener,
             log,
             tls: setup.tls.clone(),
             open: BTreeMap::new(),
@@ -88,7 +88,7 @@ impl Clients {
             broken: BTreeSet::new(),
             lingering: BTreeSet::new(),
             output_bytes: 0,
-        })
+        }
     }
 
     pub fn note(&mut self, conn: ConnId, event: &mio::event::Event) {

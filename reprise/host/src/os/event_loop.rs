@@ -1,16 +1,13 @@
 //! The event loop: waits for sockets and timers, calls the node's handler, and sends its output.
 
-use crate::os::clients::Clients;
-use crate::os::clock::{self, Timers};
+use crate::os::clock;
 use crate::os::host::RealHost;
-use crate::os::log::Log;
-use crate::os::peers::{Inbound, Outbound};
-use crate::os::socket::Source;
+use crate::os::peers::Inbound;
+use crate::os::socket::{Listener, Source};
 use crate::os::tls::HEADROOM;
-use crate::os::workers::Workers;
 use crate::os::{Directory, HostError, Setup};
 use crate::{ConnId, Event, Host, Instant, Level, Node, Span};
-use mio::{Events, Poll, Waker};
+use mio::{Events, Poll};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -35,35 +32,41 @@ pub fn run<N: Node>(
     boot: impl FnOnce(&mut dyn Host) -> Option<N>,
 ) -> Result<Infallible, HostError> {
     let disk = Arc::new(Directory::lock(&setup.directory)?);
-    let (poll, log) = (Poll::new()?, Log(setup.node));
-    let inbound = Inbound::listen(setup, poll.registry())?;
-    let mut host = RealHost {
-        log,
-        disk,
-        registry: poll.registry().try_clone()?,
-        timers: Timers::default(),
-        outbound: Outbound::new(setup),
-        clients: Clients::listen(setup, poll.registry(), log)?,
-        workers: Workers::new(Waker::new(poll.registry(), Source::Workers.into())?),
-    };
+    let poll = Poll::new()?;
     let (clients, peers) = (setup.listen, setup.peer_listen);
-    log.line(Level::Info, format_args!("listening for clients on {clients}, peers on {peers}"));
+    let for_peers = Listener::bind(peers, poll.registry(), Source::PeerListener)?;
+    let for_clients = Listener::bind(clients, poll.registry(), Source::ClientListener)?;
+    let mut host = RealHost::new(setup, disk, for_clients, poll.registry())?;
+    host.log
+        .line(Level::Info, format_args!("listening for clients on {clients}, peers on {peers}"));
     let node = boot(&mut host).expect("a node that cannot boot exits");
-    let mut event_loop = EventLoop {
-        node,
-        host,
-        inbound,
-        poll,
-        events: Events::with_capacity(1024),
-        buffer: vec![0; HEADROOM + PEER_READ_BYTES],
-        swept_at: clock::now(),
-        more_to_accept: false,
-    };
+    let mut event_loop = EventLoop::new(node, host, Inbound::new(for_peers, setup), poll);
     loop {
-        event_loop.host.flush();
-        event_loop.wait()?;
-        event_loop.dispatch();
+        event_loop.turn()?;
     }
+}
+
+/// Runs handlers that act for a node without being it: they can [connect](Host::connect) to its
+/// peers, but nothing listens and nothing is logged. Gives them back once they are over and all
+/// their jobs have ended, or gives the error of `begin`.
+pub fn run_tool<N: Node, E>(
+    setup: &Setup,
+    begin: impl FnOnce(&mut dyn Host) -> Result<N, E>,
+    is_over: impl Fn(&N) -> bool,
+) -> Result<Result<N, E>, HostError> {
+    let (disk, poll) = (Arc::new(Directory::lock(&setup.directory)?), Poll::new()?);
+    let mut host = RealHost::new(setup, disk, Listener::NONE, poll.registry())?;
+    host.is_quiet = true;
+    let node = match begin(&mut host) {
+        Ok(node) => node,
+        Err(error) => return Ok(Err(error)),
+    };
+    let mut event_loop = EventLoop::new(node, host, Inbound::new(Listener::NONE, setup), poll);
+    while !is_over(&event_loop.node) {
+        event_loop.turn()?;
+    }
+    event_loop.host.workers.drain();
+    Ok(Ok(event_loop.node))
 }
 
 struct EventLoop<N> {
@@ -78,6 +81,26 @@ struct EventLoop<N> {
 }
 
 impl<N: Node> EventLoop<N> {
+    fn new(node: N, host: RealHost, inbound: Inbound, poll: Poll) -> EventLoop<N> {
+        EventLoop {
+            node,
+            host,
+            inbound,
+            poll,
+            events: Events::with_capacity(1024),
+            buffer: vec![0; HEADROOM + PEER_READ_BYTES],
+            swept_at: clock::now(),
+            more_to_accept: false,
+        }
+    }
+
+    fn turn(&mut self) -> io::Result<()> {
+        self.host.flush();
+        self.wait()?;
+        self.dispatch();
+        Ok(())
+    }
+
     fn wait(&mut self) -> io::Result<()> {
         let EventLoop { host, inbound, poll, events, more_to_accept, .. } = self;
         let until_timer = host.timers.earliest().map_or(WAIT_MAX, |due| due.since(clock::now()));

@@ -1,22 +1,25 @@
 //! The implementations of `Host` and `JobHost` on the real operating system.
 
-use crate::os::EXIT_TO_RESTART;
 use crate::os::clients::Clients;
 use crate::os::clock::{self, Timers};
 use crate::os::log::Log;
 use crate::os::peers::Outbound;
+use crate::os::socket::{Listener, Source};
 use crate::os::workers::Workers;
+use crate::os::{EXIT_TO_RESTART, Setup};
 use crate::{
     ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Span,
     TimerId, WallTime,
 };
-use mio::Registry;
+use mio::{Registry, Waker};
 use rustix::rand::{GetRandomFlags, getrandom};
-use std::fmt;
 use std::sync::Arc;
+use std::{fmt, io};
 
 pub struct RealHost {
     pub log: Log,
+    /// Whether the handlers' log lines are dropped.
+    pub is_quiet: bool,
     pub disk: Arc<dyn Disk>,
     pub registry: Registry,
     pub timers: Timers,
@@ -26,6 +29,25 @@ pub struct RealHost {
 }
 
 impl RealHost {
+    pub fn new(
+        setup: &Setup,
+        disk: Arc<dyn Disk>,
+        for_clients: Listener,
+        registry: &Registry,
+    ) -> io::Result<RealHost> {
+        let log = Log(setup.node);
+        Ok(RealHost {
+            log,
+            is_quiet: false,
+            disk,
+            registry: registry.try_clone()?,
+            timers: Timers::default(),
+            outbound: Outbound::new(setup),
+            clients: Clients::new(for_clients, setup, log),
+            workers: Workers::new(Waker::new(registry, Source::Workers.into())?),
+        })
+    }
+
     /// Hands queued output to the kernel. Peers come first, since other nodes wait on them.
     pub fn flush(&mut self) {
         self.outbound.flush(&self.registry, clock::now());
@@ -114,7 +136,9 @@ impl Host for RealHost {
 
 impl Instruments for RealHost {
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>) {
-        self.log.line(level, message);
+        if !self.is_quiet {
+            self.log.line(level, message);
+        }
     }
 }
 

@@ -19,7 +19,7 @@ mod workers;
 
 pub use descriptors::clients_max;
 pub use disk::Directory;
-pub use event_loop::run;
+pub use event_loop::{run, run_tool};
 pub use log::Log;
 pub use peers::Addresses;
 pub use socket::connect;

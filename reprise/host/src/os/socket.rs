@@ -75,11 +75,14 @@ pub fn connect(address: SocketAddr, timeout: Duration) -> io::Result<std::net::T
 
 /// A listening socket that remembers whether connections may be waiting.
 pub struct Listener {
-    socket: TcpListener,
+    socket: Option<TcpListener>,
     pub ready: bool,
 }
 
 impl Listener {
+    /// One that nobody can reach.
+    pub const NONE: Listener = Listener { socket: None, ready: false };
+
     pub fn bind(
         address: SocketAddr,
         registry: &Registry,
@@ -92,17 +95,14 @@ impl Listener {
             socket.listen(BACKLOG)?;
             let mut socket = TcpListener::from_std(socket.into());
             registry.register(&mut socket, source.into(), Interest::READABLE)?;
-            Ok(Listener { socket, ready: true })
+            Ok(Listener { socket: Some(socket), ready: true })
         };
         once_released(ErrorKind::AddrInUse, bind).map_err(|error| HostError::Listen(address, error))
     }
 
     /// After an error, such as a lack of file descriptors, the next turn tries again.
     pub fn accept(&mut self, registry: &Registry, source: Source) -> Option<Stream> {
-        if !self.ready {
-            return None;
-        }
-        let accepted = self.socket.accept();
+        let accepted = self.socket.as_ref().filter(|_| self.ready)?.accept();
         self.ready = !matches!(&accepted, Err(error) if error.kind() == ErrorKind::WouldBlock);
         Stream::new(accepted.ok()?.0, registry, source).ok()
     }

@@ -41,6 +41,13 @@ impl Workers {
         Some(answer)
     }
 
+    /// Waits for every task to end, and drops the answers.
+    pub fn drain(&mut self) {
+        while self.idle.len() < self.threads.len() {
+            self.idle.push(self.finished.recv().expect("this holds a sender").0);
+        }
+    }
+
     fn add_thread(&mut self) -> usize {
         let (assign, tasks) = channel::<Task>();
         let (thread, finish, waker) = (self.threads.len(), self.finish.clone(), self.waker.clone());

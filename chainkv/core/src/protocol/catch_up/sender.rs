@@ -1,21 +1,21 @@
 //! The other side of catching up: serving the log, or a snapshot, to whoever asks. Each request
 //! says all that its answer depends on, so a peer can change senders at any time.
 
-use crate::chain::NodeSet;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
 use crate::storage::{Cursor, Store};
-use crate::{Message, NODES, Position, Status};
+use crate::streams::PARTIES;
+use crate::{Message, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
 #[derive(Default)]
 pub(in crate::protocol) struct Sender {
     /// The peers for which an IO task is reading.
-    reading_for: NodeSet,
+    reading_for: [bool; PARTIES],
     /// For each peer that is being rebuilt, the index after which it needs the log. This lasts
     /// while the peer is away, so that it can resume; `log_pin_bytes` bounds the cost.
-    pins: [Option<u64>; NODES],
+    pins: [Option<u64>; PARTIES],
 }
 
 impl Sender {
@@ -26,6 +26,10 @@ impl Sender {
 
     pub(in crate::protocol) fn on_keep(&mut self, store: &Store, from: NodeId, after: u64) {
         self.pins[from.index()] = Some(after.max(store.log.base().index));
+    }
+
+    pub(in crate::protocol) fn unpin(&mut self, backup: NodeId) {
+        self.pins[backup.index()] = None;
     }
 
     pub(in crate::protocol) fn on_status(&mut self, from: NodeId, status: &Status) {
@@ -101,9 +105,9 @@ impl Sender {
     }
 
     fn begin_reading(&mut self, io: &mut Io<'_>, peer: NodeId) -> bool {
-        let is_busy = self.reading_for.contains(peer);
+        let is_busy = self.reading_for[peer.index()];
         sometimes!(io.host, is_busy, "fetch.already_under_way");
-        self.reading_for.insert(peer);
+        self.reading_for[peer.index()] = true;
         !is_busy
     }
 
@@ -115,7 +119,7 @@ impl Sender {
         peer: NodeId,
         answer: Option<Message>,
     ) {
-        self.reading_for.remove(peer);
+        self.reading_for[peer.index()] = false;
         if let Some(answer) = answer {
             io.send(peer, answer);
         }

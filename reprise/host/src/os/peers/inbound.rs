@@ -4,7 +4,7 @@ use super::{Hello, QUEUE_BYTES, Rejection};
 use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::socket::{Listener, Source, Stream};
-use crate::os::{HostError, Setup, Tls, clock};
+use crate::os::{Setup, Tls, clock};
 use crate::{Instant, NodeId, Span};
 use bytes::{Buf, BytesMut};
 use mio::Registry;
@@ -48,15 +48,15 @@ pub struct PeerStream {
 }
 
 impl Inbound {
-    pub fn listen(setup: &Setup, registry: &Registry) -> Result<Inbound, HostError> {
-        Ok(Inbound {
-            listener: Listener::bind(setup.peer_listen, registry, Source::PeerListener)?,
+    pub fn new(listener: Listener, setup: &Setup) -> Inbound {
+        Inbound {
+            listener,
             setup: setup.clone(),
             links: BTreeMap::new(),
             unidentified_max: Descriptors::share_out().unidentified_peers,
             next: 0,
             warned_at: None,
-        })
+        }
     }
 
     pub fn note(&mut self, link: u64, event: &mio::event::Event) {
