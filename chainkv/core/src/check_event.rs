@@ -23,8 +23,8 @@ pub enum CheckEvent {
     Applied { request: RequestId, index: u64, executed: u32, reply_hash: u64 },
     /// As the tail, it received a read, perhaps from its own gateway.
     ReadArrived(ReadId),
-    /// As the tail, it is about to answer a read, under the lease or after a renewal round.
-    ReadServed { read: ReadId, leased: bool },
+    /// As the tail, it is about to answer a read: under the lease, after a renewal round, or both.
+    ReadServed { read: ReadId, leased: bool, after_round: bool },
     /// It is about to give a client reads of the state after the log's entry `index`.
     ReadAnswered { conn: ConnId, first_command: u64, count: u32, index: u64, leased: bool },
     /// As the tail, it took a lease from this renewal round.

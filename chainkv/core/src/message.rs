@@ -186,9 +186,9 @@ layout!(struct ReadId { boot, number });
 /// How a read proves that it is fresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
-    /// By the lease if there is one, otherwise clock-free.
+    /// Clock-free, unless the tail has a lease and its machine is never frozen.
     Auto,
-    /// By the lease, or not at all.
+    /// By the lease, or not at all. On a machine that may be frozen, by a renewal round as well.
     Lease,
     /// By a renewal round that began after it arrived.
     ClockFree,

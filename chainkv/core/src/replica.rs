@@ -46,6 +46,11 @@ impl Replica {
         self.protocol.has_role(role)
     }
 
+    /// Whether it was told that its machine is never frozen, and relies on that.
+    pub fn is_never_frozen(&self) -> bool {
+        self.protocol.is_never_frozen()
+    }
+
     /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
     pub fn status(&self) -> String {
         self.protocol.describe()

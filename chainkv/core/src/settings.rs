@@ -14,6 +14,9 @@ pub struct Config {
     pub cluster: u64,
     /// Sizes and timeouts.
     pub settings: Settings,
+    /// The operator's word that this machine never stands still with all its clocks. As the tail,
+    /// the node then answers reads by its lease alone. It is no setting, since safety rests on it.
+    pub never_frozen: bool,
     /// What clients must know.
     pub secrets: Secrets,
     /// The embedded engine.

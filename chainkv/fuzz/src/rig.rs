@@ -57,7 +57,14 @@ pub fn config(node: usize, settings: Settings) -> Config {
         Secrets { operator_password: password.clone(), password, metrics_token },
     );
     let cluster = xxhash_rust::xxh3::xxh3_64(b"orders");
-    Config { node, cluster, settings, secrets, open_engine: chainkv_engine::open }
+    Config {
+        node,
+        cluster,
+        settings,
+        never_frozen: true,
+        secrets,
+        open_engine: chainkv_engine::open,
+    }
 }
 
 impl Rig {

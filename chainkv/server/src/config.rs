@@ -90,6 +90,8 @@ pub struct NodeFile {
     pub password_file: Option<PathBuf>,
     pub operator_password_file: Option<PathBuf>,
     pub metrics_token_file: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_frozen: bool,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub settings: BTreeMap<String, u64>,
@@ -125,7 +127,9 @@ impl NodeFile {
             };
             let (setup, settings) = (file.setup(folder)?, settings(&file.settings)?);
             let (node, cluster, open_engine) = (setup.node, setup.cluster, chainkv_engine::open);
-            anyhow::Ok((setup, Config { node, cluster, settings, secrets, open_engine }))
+            let never_frozen = file.never_frozen;
+            let config = Config { node, cluster, settings, never_frozen, secrets, open_engine };
+            anyhow::Ok((setup, config))
         };
         load().with_context(|| format!("cannot use {}", path.display()))
     }

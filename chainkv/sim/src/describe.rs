@@ -74,6 +74,7 @@ pub fn node(replica: &Replica) -> String {
         "protocol",
         "damage_found",
         "quorum",
+        "never_frozen",
         "slow_nodes",
         "sync_ms",
         "round_trip_ms",

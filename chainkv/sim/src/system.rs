@@ -10,7 +10,7 @@ use chainkv_core::{CheckEvent, Config, Message, NODES, Replica, Role, Secrets, S
 use reprise::linearizability::History;
 use reprise::plan::{PlanError, Setting, Violation};
 use reprise::{
-    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, Setup, Span, Spec,
+    ClientEvent, Clients, Damage, Host, Inspector, NodeId, Observation, Rng, Setup, Span, Spec,
     Survival, System, TimerId,
 };
 use std::collections::BTreeMap;
@@ -45,6 +45,8 @@ const PASSWORD: &str = "sesame";
 /// One run of five replicas under load.
 pub struct ChainKv {
     config: Config,
+    /// The share of boots at which a node is told that its machine is never frozen.
+    never_frozen_percent: u64,
     workload: Workload,
     record: Record,
     checks: Checks,
@@ -92,7 +94,11 @@ impl System for ChainKv {
             settings: settings
                 // `patrol` does nothing, but old plans name it.
                 .chain(["password", "transactions", "backup", "patrol"].map(switch))
-                .chain([long_values, Setting { max: 100, ..switch("transfer_ids") }])
+                .chain([long_values])
+                .chain(
+                    ["transfer_ids", "never_frozen_percent"]
+                        .map(|name| Setting { max: 100, ..switch(name) }),
+                )
                 .chain(
                     ["scan_every_ms", "restart_every_ms"]
                         .map(|name| Setting { max: 600_000, ..switch(name) }),
@@ -117,19 +123,35 @@ impl System for ChainKv {
             operator_password: password.map(|_| OPERATOR_PASSWORD.as_bytes().into()),
             metrics_token: None,
         };
-        let config = Config { node: NodeId(0), cluster: CLUSTER, settings, secrets, open_engine };
+        let config = Config {
+            node: NodeId(0),
+            cluster: CLUSTER,
+            settings,
+            never_frozen: false,
+            secrets,
+            open_engine,
+        };
         Ok(ChainKv {
             workload: Workload::new(setup, &settings, options)?,
             record: Record::new(),
             checks: Checks::new(setup, &config),
             stats: Stats::default(),
+            never_frozen_percent: setup.settings["never_frozen_percent"],
             config,
         })
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
-        let config = self.config.clone();
-        move |node, host| Replica::boot(host, Config { node, ..config.clone() })
+        let (config, percent) = (self.config.clone(), self.never_frozen_percent);
+        move |node, host| {
+            // A machine's clock starts at random. Asking the host for a number would alter boot IDs.
+            let never_frozen = Rng::new(host.now().0.as_micros()).below(100) < percent;
+            Replica::boot(host, Config { node, never_frozen, ..config.clone() })
+        }
+    }
+
+    fn is_never_frozen(node: &Replica) -> bool {
+        node.is_never_frozen()
     }
 
     fn drive(

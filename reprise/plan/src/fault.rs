@@ -156,6 +156,9 @@ pub enum Action {
     Pause,
     /// As a pause, but the monotonic clock stops too. The wall clock runs on.
     Suspend,
+    /// As a pause, but both clocks stop too, as when a virtual machine is frozen. The wall clock is
+    /// set right two seconds after the thaw.
+    Freeze,
 
     /// The process is killed as by a crash, and restarts on the next version of its program, if
     /// there is one.

@@ -56,6 +56,7 @@ fault_kinds! {
     PowerLoss = "power_loss",
     Pause = "pause",
     Suspend = "suspend",
+    Freeze = "freeze",
     Upgrade = "upgrade",
     Downgrade = "downgrade",
     Terminate = "terminate",

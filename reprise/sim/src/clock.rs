@@ -124,6 +124,21 @@ impl WallClock {
         }
     }
 
+    /// Stands still, and then runs on from where it stopped.
+    pub fn suspend(&mut self, from: u64, until: u64) {
+        if from < until {
+            let error = self.error(from);
+            self.steer(from, error, -MILLION, error - (until - from) as i64);
+        }
+    }
+
+    /// Cuts any suspension short.
+    pub fn resume(&mut self, now: u64) {
+        if self.stretches.iter().rev().nth(1).is_some_and(|stretch| stretch.drift == -MILLION) {
+            self.steer(now, self.error(now), 0, 0);
+        }
+    }
+
     /// The least distance between an error of this clock and one of another, from `since` to `now`.
     pub fn least_distance(&self, other: &WallClock, since: u64, now: u64) -> u64 {
         let gap = |mine: (i64, i64), theirs: (i64, i64)| (mine.0 - theirs.1).max(theirs.0 - mine.1);

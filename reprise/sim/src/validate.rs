@@ -207,6 +207,7 @@ impl FaultCheck<'_> {
             | Action::PowerLoss
             | Action::Pause
             | Action::Suspend
+            | Action::Freeze
             | Action::Upgrade
             | Action::Downgrade
             | Action::Terminate

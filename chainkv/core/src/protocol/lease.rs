@@ -1,4 +1,5 @@
-//! The tail's lease, which lets it answer reads without contacting other nodes.
+//! The tail's lease. On a machine that is never frozen, it lets the tail answer reads without
+//! contacting other nodes.
 //!
 //! In a *renewal round*, the tail asks every member whether it is still in the epoch. If all are,
 //! no later chain can have fixed its quorum before the requests were sent, and a later head waits

@@ -1,6 +1,6 @@
 //! Reads at the tail. The tail's state holds every acknowledged write, as long as no later chain
-//! has started. Either a valid lease proves that, or a renewal round that began after the read
-//! arrived.
+//! has started. A renewal round that began after the read arrived proves that. A valid lease does
+//! too, but only on a machine that is never frozen: no clock of its own would show such a pause.
 
 use super::Protocol;
 use super::lease::ClockReading;
@@ -62,11 +62,13 @@ pub(super) struct Read {
     commands: Vec<u8>,
     /// Whether its last commands were cut off, for its gateway to send again.
     is_cut: bool,
+    /// Whether it waits for a round that must grant the lease too.
+    needs_lease: bool,
 }
 
 impl Read {
     pub(super) fn new(from: NodeId, id: ReadId, commands: Vec<u8>) -> Read {
-        Read { from, id, commands, is_cut: false }
+        Read { from, id, commands, is_cut: false, needs_lease: false }
     }
 }
 
@@ -84,6 +86,13 @@ enum Then {
     /// A renewal round of this epoch has authorised the read. The state can only have become newer
     /// since.
     Answer(Epoch),
+}
+
+/// What shows that no later chain had started when a read arrived.
+#[derive(Clone, Copy, PartialEq)]
+enum Proof {
+    Lease,
+    Round,
 }
 
 #[derive(Default)]
@@ -132,10 +141,19 @@ impl Protocol {
         read: Read,
         mode: ReadMode,
     ) -> Result<(), StorageError> {
-        match mode {
-            ReadMode::ClockFree => self.begin_read(io, read, mode),
-            _ => self.resume_read(io, read, Then::Begin(mode)),
+        match self.may_read_locally(mode) {
+            true => self.resume_read(io, read, Then::Begin(mode)),
+            false => self.begin_read(io, read, mode),
         }
+    }
+
+    pub(crate) fn is_never_frozen(&self) -> bool {
+        self.store.config.never_frozen
+    }
+
+    /// Whether a lease alone is enough for such a read.
+    fn may_read_locally(&self, mode: ReadMode) -> bool {
+        self.is_never_frozen() && mode != ReadMode::ClockFree
     }
 
     /// Goes on with a read once its keys are in memory.
@@ -199,7 +217,7 @@ impl Protocol {
             Then::Answer(epoch) if within(&mut self.membership, epoch).is_none() => {}
             Then::Answer(_) => {
                 let replies = self.store.read(io.host, &read.commands)?;
-                self.answer_read(io, &read, replies, false);
+                self.answer_read(io, &read, replies, Proof::Round);
             }
         }
         Ok(())
@@ -208,7 +226,7 @@ impl Protocol {
     fn begin_read(
         &mut self,
         io: &mut Io<'_>,
-        read: Read,
+        mut read: Read,
         mode: ReadMode,
     ) -> Result<(), StorageError> {
         if self.serving_tail().is_none() {
@@ -223,10 +241,17 @@ impl Protocol {
         }
         emit!(io.host, CheckEvent::ReadArrived(read.id));
         let skip_lease = mode == ReadMode::Auto && buggify!(io.host, "read.skip_lease");
-        if mode != ReadMode::ClockFree && !skip_lease {
-            match self.try_lease_read(io, &read)? {
-                Ok(()) => return Ok(()),
-                Err(why) if mode == ReadMode::Lease => {
+        let is_local = self.may_read_locally(mode) && !skip_lease;
+        if is_local || mode == ReadMode::Lease {
+            // Read the values before checking the lease, so that a pause after the check is harmless.
+            let replies = is_local.then(|| self.store.read(io.host, &read.commands)).transpose()?;
+            match (self.check_lease(io), replies) {
+                (Ok(()), Some(replies)) => {
+                    self.answer_read(io, &read, replies, Proof::Lease);
+                    return Ok(());
+                }
+                (Ok(()), None) => read.needs_lease = true,
+                (Err(why), _) if mode == ReadMode::Lease => {
                     // A chain change alone should fail no read, so only a late retry is refused.
                     let (from, id) = (read.from, read.id);
                     let waiting = &mut self.serving_tail().expect("checked above").reads;
@@ -235,7 +260,7 @@ impl Protocol {
                     }
                     return Ok(());
                 }
-                Err(_) => sometimes!(io.host, "read.falls_back"),
+                (Err(_), _) => sometimes!(io.host, "read.falls_back"),
             }
         }
         let tail = self.serving_tail().expect("checked above");
@@ -248,29 +273,19 @@ impl Protocol {
         Ok(())
     }
 
-    fn try_lease_read(
-        &mut self,
-        io: &mut Io<'_>,
-        read: &Read,
-    ) -> Result<Result<(), Refusal>, StorageError> {
-        // Read the values before checking the lease, so that a pause after the check is harmless.
-        let replies = self.store.read(io.host, &read.commands)?;
+    fn check_lease(&mut self, io: &mut Io<'_>) -> Result<(), Refusal> {
         let lease = &mut self.serving_tail().expect("only the tail reads").lease;
         let was_held = lease.refusal().is_none();
         let verdict = lease.check(ClockReading::now(io.host));
-        match verdict {
-            Ok(()) => self.answer_read(io, read, replies, true),
-            Err(why) if was_held => {
-                sometimes!(io.host, why == Refusal::Expired, "lease.expired");
-                sometimes!(io.host, why == Refusal::ClocksDisagree, "lease.clocks_disagree");
-                info!(io.host, "lost the lease: {why}");
-            }
-            Err(_) => {}
+        if let (Err(why), true) = (verdict, was_held) {
+            sometimes!(io.host, why == Refusal::Expired, "lease.expired");
+            sometimes!(io.host, why == Refusal::ClocksDisagree, "lease.clocks_disagree");
+            info!(io.host, "lost the lease: {why}");
         }
-        Ok(verdict)
+        verdict
     }
 
-    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, mut replies: Vec<u8>, leased: bool) {
+    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, mut replies: Vec<u8>, proof: Proof) {
         if read.is_cut && Reply::take_partial(&mut &replies[..]).is_none() {
             replies =
                 command::partial(Command::decode_all(&read.commands).count() as u32, &replies);
@@ -278,7 +293,9 @@ impl Protocol {
         if replies.len() >= LONG_BYTES {
             self.reads.long_bytes += replies.len();
         }
-        emit!(io.host, CheckEvent::ReadServed { read: read.id, leased });
+        let after_round = proof == Proof::Round;
+        let leased = !after_round || read.needs_lease;
+        emit!(io.host, CheckEvent::ReadServed { read: read.id, leased, after_round });
         let (to, id, index) = (read.from, read.id, self.store.applied().index);
         let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
         if !Command::decode_all(&read.commands).next().is_some_and(|first| first.is_scan()) {
@@ -364,6 +381,12 @@ impl Protocol {
                 info!(io.host, "took no lease from round {round}: {why}");
             }
             Some(_) => {}
+        }
+        if let Some(why) = tail.lease.refusal() {
+            for read in tail.reads.this_round.extract_if(.., |read| read.needs_lease) {
+                sometimes!(io.host, "read.refused_after_round");
+                io.send(read.from, Message::ReadRefused { read: read.id, why });
+            }
         }
         let more_are_waiting = !tail.reads.next_round.is_empty();
         let for_first_round = mem::take(&mut tail.reads.for_first_round);

@@ -82,6 +82,7 @@ impl Protocol {
             ("voter", flag(self.voter)),
             ("blank", flag(log.is_blank())),
             ("lease", flag(has_lease)),
+            ("never_frozen", flag(self.is_never_frozen())),
             ("promised", format!("{:?}", log.promised())),
             ("last_position", format!("{:?}", log.last_position())),
             ("last_index", log.last().index.to_string()),

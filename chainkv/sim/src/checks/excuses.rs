@@ -77,9 +77,11 @@ pub fn untouched(world: &dyn Inspector, since: Span) -> Option<Nodes> {
             Action::Partition { clients, .. } if fired.far_side.len() < fired.nodes.len() => {
                 &[&fired.far_side, if *clients { fired.nodes } else { &[] }]
             }
-            Action::Partition { .. } | Action::Pause | Action::Suspend | Action::DiskStall => {
-                &[fired.nodes]
-            }
+            Action::Partition { .. }
+            | Action::Pause
+            | Action::Suspend
+            | Action::Freeze
+            | Action::DiskStall => &[fired.nodes],
             action if kills(action) => &[fired.nodes],
             _ => return None,
         };

@@ -5,7 +5,7 @@
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
 //! - A lease read needs such a round from less than a lease before it arrived, during which any two
 //!   members' clocks could be read within the bound of each other; and no later chain may have
-//!   started.
+//!   started. One that waited for a round needs that very round to have confirmed the skew.
 //!
 //! It does not check the value that was read, and reads that are refused.
 
@@ -14,7 +14,7 @@ use super::rising_map::RisingMap;
 use crate::record::{EventTime, Hint, Record};
 use chainkv_core::{Chain, Epoch, Message, NODES, ReadId, ReadMode};
 use reprise::linearizability::OpId;
-use reprise::plan::Violation;
+use reprise::plan::{Action, Violation};
 use reprise::{Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -127,6 +127,8 @@ impl Leases {
             let skew = world.least_skew(a, b, round.began.at);
             (skew > SKEW_BOUND).then_some((a, b, skew))
         });
+        // The tail compares the others' clocks through its own, so it cannot see skew across a freeze.
+        round.skewed.take_if(|_| was_frozen(world, node, round.began.at, round.suspended_before));
         let is_later = |known: &Option<Round>| known.is_none_or(|old| old.ordinal < round.ordinal);
         if is_later(&tail.complete) {
             tail.complete = Some(*round);
@@ -205,16 +207,23 @@ impl Leases {
         chains: &Chains,
         node: NodeId,
         read: ReadId,
-        leased: bool,
+        (leased, after_round): (bool, bool),
     ) -> Result<(), Violation> {
         let tail = &mut self.tails[node.index()];
         tail.answers_due += 1;
-        if leased {
+        if !after_round {
             return tail.check_lease(world, chains, node);
         }
         let arrival = tail.arrivals.get(&read.boot.0).and_then(|reads| reads.get(read.number));
-        if tail.complete.zip(arrival).is_some_and(|(round, &begun)| round.ordinal > begun) {
+        let is_fresh = |round: Option<Round>| {
+            round.zip(arrival).is_some_and(|(round, &begun)| round.ordinal > begun)
+        };
+        if is_fresh(if leased { tail.confirmed } else { tail.complete }) {
             return Ok(());
+        } else if is_fresh(tail.complete) {
+            let summary = format!("{node} served a lease read after a round that showed skew");
+            let symptom = "lease read without a lease";
+            return Err(violation(node, symptom, summary, tail.complete.as_ref()));
         }
         let summary =
             format!("{node} served a read before completing a round begun after it arrived");
@@ -278,6 +287,14 @@ impl Tail {
         }
         Ok(())
     }
+}
+
+/// Whether all of a node's clocks have stood still at some time from `since` on.
+fn was_frozen(world: &dyn Inspector, node: NodeId, since: Span, suspended_before: Span) -> bool {
+    world.suspended_for(node) > suspended_before
+        && world.fired_faults().iter().any(|fired| {
+            *fired.action == Action::Freeze && fired.nodes.contains(&node) && fired.until >= since
+        })
 }
 
 /// A client that asked for one kind of read must not be given the other.

@@ -262,8 +262,8 @@ impl Checks {
                 self.leases.read_arrived(world, node, read);
                 Ok(())
             }
-            CheckEvent::ReadServed { read, leased } => {
-                self.leases.read_served(world, &self.chains, node, read, leased)
+            CheckEvent::ReadServed { read, leased, after_round } => {
+                self.leases.read_served(world, &self.chains, node, read, (leased, after_round))
             }
             CheckEvent::LeaseGranted { round } => self.leases.granted(node, round),
             CheckEvent::DamageFound => {

@@ -35,7 +35,7 @@ impl Silence {
         let last = self.last_heartbeat[node.index()].replace(now);
         let Some(since) = last.filter(|&last| now > last + self.gap_max) else { return Ok(()) };
         let stopped_it = |fired: &FiredFault<'_>| {
-            matches!(fired.action, Action::Pause | Action::Suspend)
+            matches!(fired.action, Action::Pause | Action::Suspend | Action::Freeze)
                 && fired.nodes.contains(&node)
                 && fired.until + self.gap_max >= since
         };

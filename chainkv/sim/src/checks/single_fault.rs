@@ -116,7 +116,12 @@ fn only_victim(view: &View<'_>, faults: &[FiredFault<'_>]) -> Option<(NodeId, Sp
         _ if fault.nodes != [node] => false,
         Action::DiskSlow { .. } => true,
         _ if faults.len() > 1 => false,
-        Action::Crash | Action::PowerLoss | Action::Wipe | Action::Pause | Action::Suspend => true,
+        Action::Crash
+        | Action::PowerLoss
+        | Action::Wipe
+        | Action::Pause
+        | Action::Suspend
+        | Action::Freeze => true,
         Action::DiskStall | Action::JobStall | Action::Partition { from: None, .. } => true,
         Action::Reorder { pick, .. } => {
             matches!(pick, Pick { per_million: Chance::CERTAIN, to: None, kind: None })

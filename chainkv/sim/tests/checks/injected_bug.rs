@@ -121,6 +121,10 @@ impl<S: InjectedBug> System for WithBug<S> {
         self.0.stats(stats);
     }
 
+    fn is_never_frozen(node: &BuggyNode<S>) -> bool {
+        ChainKv::is_never_frozen(&node.replica)
+    }
+
     fn has_role(node: &BuggyNode<S>, role: &str) -> bool {
         ChainKv::has_role(&node.replica, role)
     }

@@ -46,6 +46,28 @@ fn a_tail_that_slept_through_its_lease_serves_nothing_stale() {
     play(story.wait("5s").reaches("lease.clocks_disagree"));
 }
 
+/// The tail wakes with a lease that both its clocks call valid, and hears of no later chain.
+#[test]
+fn a_tail_that_was_frozen_with_all_its_clocks_serves_nothing_stale() {
+    let story = Story::new().wait("5s").partition("tail").inject("tail", Action::Freeze).wait("6s");
+    let story = story.resume("tail").wait("2s").heal().wait("5s");
+    let profile = "settings.never_frozen_percent = 0\nworkload.rate = 200";
+    Simulation::new()
+        .profile(profile)
+        .check_story(&story.reaches("read.waits_for_next_round"), 0..8);
+}
+
+/// The lease from before the step lets the read in, and its own round then shows the skew.
+#[test]
+fn a_lease_read_is_refused_if_its_round_shows_skew() {
+    let step = Action::ClockBreak { micros: 2_000_000 };
+    let story = Story::new().wait("5s").inject("head", step).wait("2s");
+    let profile = "settings.never_frozen_percent = 0\nworkload.rate = 1000\nworkload.clients = 16";
+    Simulation::new()
+        .profile(profile)
+        .check_story(&story.reaches("read.refused_after_round"), 0..8);
+}
+
 /// A crash would stop writes until the node's silence is noticed, which takes over a second.
 #[test]
 fn a_rolling_restart_holds_up_no_request() {

@@ -116,10 +116,12 @@ impl Story {
         self.inject(who, Action::Pause)
     }
 
-    /// Wakes what an earlier step paused or suspended.
+    /// Wakes what an earlier step paused, suspended or froze.
     #[track_caller]
     pub fn resume(self, who: impl Who) -> Story {
-        self.end("resume", Some(who.target()), |it| matches!(it, Action::Pause | Action::Suspend))
+        self.end("resume", Some(who.target()), |it| {
+            matches!(it, Action::Pause | Action::Suspend | Action::Freeze)
+        })
     }
 
     /// Cuts these nodes off from the others, both ways. Clients still reach them.

@@ -70,6 +70,12 @@ pub trait System: Sized {
         false
     }
 
+    /// Whether a process that has just booted relies on its machine never being frozen with all its
+    /// clocks. The fault `freeze` then only suspends it.
+    fn is_never_frozen(_node: &Self::Node) -> bool {
+        false
+    }
+
     /// A message's index in [`Spec::message_kinds`]. It must be cheap, and accept any bytes.
     fn message_kind(_bytes: &[u8]) -> Option<usize> {
         None

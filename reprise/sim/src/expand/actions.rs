@@ -49,6 +49,7 @@ impl Expansion<'_> {
             FaultKind::Downgrade => (5, Action::Downgrade),
             FaultKind::Pause => (2, Action::Pause),
             FaultKind::Suspend => (2, Action::Suspend),
+            FaultKind::Freeze => (2, Action::Freeze),
             FaultKind::BreakConnections => (20, Action::BreakConnections),
             FaultKind::DiskStall => (5, Action::DiskStall),
             FaultKind::DiskSlow => (35, slow_disk(rule, rng)),

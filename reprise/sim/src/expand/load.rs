@@ -21,7 +21,11 @@ fn ends_process(fault: &Fault) -> bool {
 fn takes_node_away(fault: &Fault) -> bool {
     let silences = matches!(
         fault.action,
-        Action::Pause | Action::Suspend | Action::Partition { .. } | Action::DiskStall
+        Action::Pause
+            | Action::Suspend
+            | Action::Freeze
+            | Action::Partition { .. }
+            | Action::DiskStall
     );
     ends_process(fault) || silences && fault.lasts >= Span::millis(500)
 }

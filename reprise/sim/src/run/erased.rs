@@ -42,6 +42,7 @@ pub(super) trait Processes {
     fn boot(&mut self, node: NodeId, host: &mut dyn Host) -> bool;
     fn running(&mut self, node: NodeId) -> &mut dyn Node;
     fn kill(&mut self, node: NodeId);
+    fn is_never_frozen(&self, node: NodeId) -> bool;
     fn has_role(&self, node: NodeId, role: &str) -> bool;
     /// A bit for each of the first 32 of `roles` that the node has.
     fn roles(&self, node: NodeId, roles: &[&str]) -> u32;
@@ -71,6 +72,10 @@ impl<S: System, B: Fn(NodeId, &mut dyn Host) -> Option<S::Node>> Processes for P
 
     fn kill(&mut self, node: NodeId) {
         self.processes[node.index()] = None;
+    }
+
+    fn is_never_frozen(&self, node: NodeId) -> bool {
+        self.processes[node.index()].as_ref().is_some_and(S::is_never_frozen)
     }
 
     fn has_role(&self, node: NodeId, role: &str) -> bool {

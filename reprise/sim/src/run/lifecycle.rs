@@ -37,6 +37,7 @@ impl Simulation<'_, '_> {
             host.exit(format_args!("it did not start"));
         }
         host.leave();
+        self.world.machine(node).is_never_frozen = self.processes.is_never_frozen(node);
         self.watch_roles(node, !first);
         self.states[node.index()] = None;
         self.trace_state(node);

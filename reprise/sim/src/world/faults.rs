@@ -227,7 +227,11 @@ impl World<'_> {
             };
         }
         match fault.action {
-            Action::Crash | Action::PowerLoss | Action::Pause | Action::Suspend => {
+            Action::Crash
+            | Action::PowerLoss
+            | Action::Pause
+            | Action::Suspend
+            | Action::Freeze => {
                 let waits = self.defer_into_handler(index, node);
                 if !waits {
                     self.land(index, node);
@@ -283,15 +287,17 @@ impl World<'_> {
     /// Pauses or kills a process between two of its handlers.
     pub fn land(&mut self, fault: usize, node: NodeId) {
         match self.faults[fault].fault.action {
-            Action::Pause | Action::Suspend => drop(self.freeze(fault, node, self.now)),
+            Action::Pause | Action::Suspend | Action::Freeze => {
+                self.freeze(fault, node, self.now);
+            }
             _ => self.schedule(self.now, Due::Kill { node, fault: Some(fault) }),
         }
     }
 
-    /// Pauses or suspends a process, and returns when it wakes.
+    /// Pauses, suspends or freezes a process, and returns when it wakes.
     pub(super) fn freeze(&mut self, fault: usize, node: NodeId, from: u64) -> Option<u64> {
         let until = self.begin_effect(fault, from);
-        let suspend = self.faults[fault].fault.action == Action::Suspend;
+        let action = &self.faults[fault].fault.action;
         let still_from = self.machine(node).local_time.max(from);
         if self.machine(node).power != Power::Running || until == from {
             return None;
@@ -299,7 +305,15 @@ impl World<'_> {
         // The drive cuts off in advance a process that is never to wake. That cannot be taken back,
         // and need not be: such a process reads no clock again, so it is merely paused.
         let is_cut = self.machine(node).mount.drive().is_cut();
-        if suspend && !self.suspend_clock(node, still_from, until) && !is_cut {
+        let is_done = match action {
+            Action::Pause => true,
+            Action::Freeze if !self.machine(node).is_never_frozen => {
+                self.freeze_clocks(node, still_from, until);
+                true
+            }
+            _ => self.suspend_clock(node, still_from, until),
+        };
+        if !is_done && !is_cut {
             self.withhold(fault, node);
             return None;
         }
@@ -355,7 +369,9 @@ fn lasts_a_while(action: &Action) -> bool {
         | DiskSlow | JobStall | Preempt | ThreadStall | DiskFull | ClockOffset | ClockDrift
         | ClockBreak | Buggify => true,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
-        Crash | PowerLoss | Pause | Suspend | Upgrade | Downgrade | Wipe | Rollback => false,
+        Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
+            false
+        }
         Terminate | BreakConnections | SyncFailure | ReadError | WriteError | BitRot
         | MisdirectedWrite => false,
     }

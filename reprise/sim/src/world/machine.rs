@@ -56,6 +56,8 @@ pub(crate) struct Machine {
     pub held_until: u64,
     pub held: VecDeque<QueuedEvent>,
     pub was_paused: bool,
+    /// As [`System::is_never_frozen`](crate::System::is_never_frozen) said of its process.
+    pub is_never_frozen: bool,
     /// When the plan is next certain to kill it.
     pub killed_at: Option<u64>,
     pub countdowns: Vec<Countdown>,
@@ -111,6 +113,7 @@ impl Machine {
             held_until: 0,
             held: VecDeque::new(),
             was_paused: false,
+            is_never_frozen: false,
             killed_at: None,
             countdowns: Vec::new(),
             monotonic: MonotonicClock::default(),
@@ -154,6 +157,8 @@ impl Machine {
         self.outputs.clear();
         (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);
+        self.wall.resume(now);
+        self.is_never_frozen = false;
     }
 }
 

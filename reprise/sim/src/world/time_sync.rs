@@ -93,4 +93,15 @@ impl World<'_> {
         self.retime_timers(node, from);
         true
     }
+
+    /// Stops both of a node's clocks for a while. Its wall clock then stays behind until time
+    /// synchronisation notices.
+    pub fn freeze_clocks(&mut self, node: NodeId, from: u64, until: u64) {
+        let (machine, noticed_at) = (self.machine(node), until + STEADY_MARGIN);
+        machine.time_sync.steady_until = machine.time_sync.steady_until.max(noticed_at);
+        machine.monotonic.suspend(from, until);
+        machine.wall.suspend(from, until);
+        self.retime_timers(node, from);
+        self.schedule(noticed_at, Due::AdjustClocks(node));
+    }
 }

@@ -102,7 +102,7 @@ impl World<'_> {
     fn start_countdown(&mut self, node: NodeId, fault: usize, calls_left: u32, here: bool) {
         let on_expiry = match &self.faults[fault].fault.action {
             action if here && kills_in_place(action) => OnExpiry::Kills,
-            Action::Pause | Action::Suspend if here => OnExpiry::Freezes,
+            Action::Pause | Action::Suspend | Action::Freeze if here => OnExpiry::Freezes,
             _ => OnExpiry::Nothing,
         };
         let machine = self.machine(node);

@@ -45,6 +45,15 @@ fn a_suspension_stops_only_the_monotonic_clock_and_keeps_the_wall_clock_true_aro
     assert_eq!(story.outcome.faults[2].struck, None);
 }
 
+#[test]
+fn a_freeze_stops_both_clocks_until_the_wall_clock_is_set_right() {
+    let story = tell::<Ticker>(&plan(json!([
+        { "at": "500ms", "lasts": "500ms", "target": { "nodes": [0] }, "do": "freeze" },
+    ])));
+    assert_eq!(gain(&story, "monotonic", 400, 5000), -500_000);
+    assert_eq!([gain(&story, "wall", 400, 2900), gain(&story, "wall", 400, 3300)], [-500_000, 0]);
+}
+
 /// Checks its timers against its monotonic clock, and has the world check the skew.
 struct ClockChecker(reprise_host::Instant);
 

@@ -17,6 +17,7 @@ const PROFILE: &str = r#"
 duration = "20s"
 calm = "3s"
 settings.width = [1, 64]
+faults.freeze.percent = 50
 faults.terminate.percent = 50
 faults.read_error.percent = 50
 faults.write_error.percent = 50

@@ -1,6 +1,6 @@
 //! Injected bugs that `durability` must catch.
 
-use super::{fires, quick_restart, quiet};
+use super::{LOCAL_READS, fires, quick_restart, quiet, with};
 use crate::injected_bug::InjectedBug;
 use chainkv_core::{SegmentFormat, segment_number};
 use reprise::{Disk, File, NodeId};
@@ -17,7 +17,7 @@ impl InjectedBug for SkipsSync {
 
 #[test]
 fn durability_catches_a_missing_sync_with_no_fault_at_all() {
-    fires::<SkipsSync>(&quiet(), "durability", "acknowledged but on no disk");
+    fires::<SkipsSync>(&with(quiet(), LOCAL_READS), "durability", "acknowledged but on no disk");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Injected bugs that `lease` must catch.
 
-use super::{fires, quiet};
+use super::{LOCAL_READS, fires, quiet, with};
 use crate::injected_bug::{Inbox, InjectedBug};
 use crate::plan;
 use chainkv_core::{CheckEvent, Message};
@@ -39,7 +39,7 @@ fn lease_catches_a_lease_that_lasts_too_long() {
         "at": "10s", "lasts": "3s", "target": "all",
         "do": { "loss": { "per_million": 1_000_000, "kind": "renewed" } },
     }]));
-    fires::<SlowClocks>(&plan, "lease", "lease read after the lease expired");
+    fires::<SlowClocks>(&with(plan, LOCAL_READS), "lease", "lease read after the lease expired");
 }
 
 #[test]
@@ -100,11 +100,12 @@ fn lease_catches_a_lease_read_that_passes_for_clock_free() {
         fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
             Some(match event {
                 CheckEvent::ReadServed { read, .. } => {
-                    CheckEvent::ReadServed { read, leased: false }
+                    CheckEvent::ReadServed { read, leased: false, after_round: true }
                 }
                 other => other,
             })
         }
     }
-    fires::<HidesLeaseReads>(&quiet(), "lease", "clock-free read without a fresh round");
+    let plan = with(quiet(), LOCAL_READS);
+    fires::<HidesLeaseReads>(&plan, "lease", "clock-free read without a fresh round");
 }

@@ -64,6 +64,9 @@ use reprise::Span;
 use reprise::plan::{Plan, Violation};
 use serde_json::json;
 
+/// Settings under which every tail reads by its lease alone.
+const LOCAL_READS: &[(&str, u64)] = &[("never_frozen_percent", 100)];
+
 /// The plan must pass on the real store, and break this property under the injected bug.
 #[track_caller]
 fn fires<S: InjectedBug>(plan: &Plan, property: &str, symptom: &str) -> Violation {

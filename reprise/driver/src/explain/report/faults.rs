@@ -167,6 +167,7 @@ fn action(case: &Case<'_>, action: &Action, who: &str, lasts: Span) -> String {
         Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),
         Action::Pause => format!("pause of {who} {during}, clocks running on"),
         Action::Suspend => format!("suspension of {who} {during}, monotonic clock stopped"),
+        Action::Freeze => format!("freeze of {who} {during}, both clocks stopped"),
         Action::Partition { from, one_way, clients } => {
             let others = from.as_ref().map_or("the other nodes".into(), target);
             let clients = if *clients { "clients cut off too" } else { "clients still served" };

@@ -122,6 +122,7 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         | Action::MisdirectedWrite => {
             vec![Action::Crash]
         }
+        Action::Freeze => vec![Action::Crash, partition, Action::Pause, Action::Suspend],
         Action::Suspend | Action::DiskStall => vec![Action::Crash, partition, Action::Pause],
         Action::Corrupt(pick) => vec![Action::Crash, partition, Action::Loss(pick.clone())],
         &Action::ClockBreak { micros } => vec![Action::ClockOffset { micros }],

@@ -37,7 +37,7 @@ impl Mutator<'_> {
         self.hand_over(at, at, at);
         let mut apart = (nodes.len() - 1) / 2;
         let mut lasts = self.cut_off(&nodes[..apart], at);
-        let freezes = [FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend];
+        let freezes = [FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend, FaultKind::Freeze];
         if let Some(action) = self.plain(&freezes).filter(|_| self.rng.percent(60)) {
             // It wakes on the new side of the partition, and carries on with what it was doing.
             let lasts = lasts + self.reaction_times(1, 25);

@@ -82,7 +82,7 @@ fn mislead(mutator: &mut Mutator<'_>, reader: NodeId, moment: &Moment, lasts: Sp
     let before = at.saturating_sub(mutator.reaction_times(0, 25));
     match mutator.rng.below(4) {
         0 => {
-            let Some(action) = mutator.plain(&[FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend]) else { return };
+            let Some(action) = mutator.plain(&[FaultKind::Pause, FaultKind::Suspend, FaultKind::Suspend, FaultKind::Freeze]) else { return };
             let frozen_for = mutator.share_of(lasts, 30, 100);
             mutator.add(at, frozen_for, only_reader, action);
         }

@@ -85,7 +85,8 @@ fn a_bad_profile_is_refused_by_its_field_and_an_odd_one_blames_no_correct_system
 fn actions() -> Value {
     let pick = json!({"per_million": 500000, "to": {"nodes": [1]}});
     json!([
-        "crash", "power_loss", "pause", "suspend", "terminate", {"partition": {"one_way": true}},
+        "crash", "power_loss", "pause", "suspend", "freeze", "terminate",
+        {"partition": {"one_way": true}},
         {"loss": pick}, {"corrupt": pick}, {"duplicate": pick}, {"clog": pick},
         {"reorder": {"pick": pick, "by": "1s"}}, "swizzle", "break_connections", "disk_stall",
         {"disk_slow": {"by": "300ms"}}, "job_stall", "sync_failure", "disk_full", "bit_rot",
