@@ -4,6 +4,7 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
@@ -111,6 +112,21 @@ static void threads(void) {
 static void hoard(void) {
     memset(mmap(0, 5L << 30, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, 5L << 30);
     wait_for_ever(0);
+}
+
+// After this answer its driver has no reason to look at it.
+static void refuse_with_own_id(void) {
+    sprintf(achieved, "={\"refused\":{\"field\":\"id\",\"problem\":\"%d\"}}\n", getpid());
+    say(achieved);
+    poll(0, 0, 300);
+}
+static void threads_when_idle(void) { refuse_with_own_id(); threads(); }
+static void hoard_when_idle(void) { refuse_with_own_id(); hoard(); }
+
+static void outlive_the_first_thread(void) {
+    pthread_t thread;
+    pthread_create(&thread, 0, wait_for_ever, 0);
+    syscall(SYS_exit, 0);
 }
 
 static void sleep_for_ever(void) { wait_for_ever(0); }

@@ -9,7 +9,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const BRIEF: Duration = Duration::from_secs(1);
@@ -72,13 +72,43 @@ fn a_build_that_spawns_threads_is_ended() {
     assert!(said.contains("threads of its own"), "{said}");
 }
 
+/// A hostile executable that calls itself a build of executables.
+fn marked(folder: &TempDir, definition: &str) -> Build {
+    let mut bytes = std::fs::read(hostile::compile(folder.path(), &[definition])).unwrap();
+    bytes.extend(reprise_plan::protocol::EXECUTABLES_MARK);
+    std::fs::write(folder.path().join("marked"), bytes).unwrap();
+    import(folder, folder.path().join("marked"))
+}
+
+#[test]
+fn a_build_that_has_answered_is_still_held_to_its_limits() {
+    for (mischief, reason) in [("threads", "threads of its own"), ("hoard", "more memory")] {
+        let folder = tempfile::tempdir().unwrap();
+        let build = marked(&folder, &format!("MISCHIEF={mischief}_when_idle"));
+        let mut runner = confined(&build, Timeouts::default());
+        let refusal = runner.catalog().unwrap_err().to_string();
+        let id: u32 = refusal.rsplit(' ').next().unwrap().parse().expect(&refusal);
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !std::fs::read_to_string(format!("/proc/{id}/stat")).unwrap().contains(") Z ") {
+            assert!(Instant::now() < deadline, "{mischief}: it was never ended");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let said = runner.catalog().unwrap_err().to_string();
+        assert!(said.contains(reason), "{said}");
+    }
+}
+
+#[test]
+fn a_build_cannot_hide_its_memory_by_ending_its_first_thread() {
+    let timeouts = Timeouts { to_answer: Duration::from_secs(30), ..Timeouts::default() };
+    let said = complaint("MISCHIEF=outlive_the_first_thread", timeouts);
+    assert!(said.contains("keep being killed"), "{said}");
+}
+
 #[test]
 fn a_build_of_executables_may_reserve_much_memory_but_is_ended_if_it_uses_it() {
     let folder = tempfile::tempdir().unwrap();
-    let mut bytes = std::fs::read(hostile::compile(folder.path(), &["MISCHIEF=hoard"])).unwrap();
-    bytes.extend(reprise_plan::protocol::EXECUTABLES_MARK);
-    std::fs::write(folder.path().join("marked"), bytes).unwrap();
-    let build = import(&folder, folder.path().join("marked"));
+    let build = marked(&folder, "MISCHIEF=hoard");
     let said = confined(&build, Timeouts::default()).catalog().unwrap_err().to_string();
     assert!(said.contains("more memory than a farm allows"), "{said}");
 }

@@ -2,6 +2,7 @@
 
 use crate::sandbox::launcher::{ADDRESS_SPACE_BYTES, LAUNCH, PROBE};
 use reprise_driver::runner::{Build, Supervisor, Wait};
+use rustix::process::{Pid, Signal, kill_process};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -87,15 +88,9 @@ impl Supervisor for Sandbox {
         child.recv().expect("every order is answered")
     }
 
-    fn inspect(&self, process: u32, wait: Wait) -> Result<(), String> {
+    fn check_wait(&self, wait: Wait) -> Result<(), String> {
         let Timeouts { to_start, to_answer } = self.timeouts;
         match wait {
-            _ if threads(process) > Some(THREADS_MAX) => {
-                Err("the build started threads of its own, which a farm does not allow".into())
-            }
-            _ if memory_bytes(process) > Some(ADDRESS_SPACE_BYTES) => {
-                Err("the build used more memory than a farm allows".into())
-            }
             Wait::ToStart(waited) if waited > to_start => {
                 Err(format!("the build was not ready after {to_start:?}; is it a reprise build?"))
             }
@@ -105,22 +100,27 @@ impl Supervisor for Sandbox {
             _ => Ok(()),
         }
     }
-}
 
-/// Its pages, in memory or swapped out, and its page tables.
-fn memory_bytes(process: u32) -> Option<u64> {
-    let status = std::fs::read(format!("/proc/{process}/status")).ok()?;
-    let kibibytes = |line: &str| {
-        let (name, value) = line.split_once(':')?;
-        let counts = ["VmRSS", "VmSwap", "VmPTE"].contains(&name);
-        value.trim().strip_suffix(" kB")?.parse::<u64>().ok().filter(|_| counts)
-    };
-    Some(String::from_utf8_lossy(&status).lines().filter_map(kibibytes).sum::<u64>() << 10)
-}
-
-fn threads(process: u32) -> Option<u64> {
-    // The build chooses its name, which may be any bytes.
-    let line = std::fs::read(format!("/proc/{process}/stat")).ok()?;
-    let after_name = line.rsplit(|&byte| byte == b')').next()?;
-    str::from_utf8(after_name).ok()?.split_whitespace().nth(17)?.parse().ok()
+    fn check_usage(&self, process: u32) -> Result<(), String> {
+        let Ok(status) = std::fs::read(format!("/proc/{process}/status")) else { return Ok(()) };
+        // The build chooses its name, which may be any bytes. The kernel escapes a newline.
+        let status = String::from_utf8_lossy(&status);
+        let field = |name: &str| {
+            status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
+        };
+        let number = |name| field(name).and_then(|text| text.parse::<u64>().ok()).unwrap_or(0);
+        if number("Threads:") > THREADS_MAX {
+            return Err("the build started threads of its own, which a farm does not allow".into());
+        }
+        // Its pages, in memory or swapped out, and its page tables.
+        if (number("VmRSS:") + number("VmSwap:") + number("VmPTE:")) << 10 > ADDRESS_SPACE_BYTES {
+            return Err("the build used more memory than a farm allows".into());
+        }
+        // Once the first thread has ended, the status has no sizes. An honest process is then on its
+        // way out, and killing it changes neither that nor its exit status.
+        if let (Some("Z"), Some(pid)) = (field("State:"), Pid::from_raw(process.cast_signed())) {
+            let _ = kill_process(pid, Signal::KILL);
+        }
+        Ok(())
+    }
 }

@@ -81,10 +81,20 @@ impl Process {
             Some(supervisor) => supervisor.spawn(command)?,
             None => while_spawning(|| spawn_with_retries(command))?,
         };
-        let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), child.id()));
         let socket = BufReader::with_capacity(64 << 10, ours);
         let (charged, stopped_ticks) = Default::default();
-        Ok(Process { child, socket, watch, recording, charged, stopped_ticks, retired: false })
+        let mut process = Process {
+            child,
+            socket,
+            watch: None,
+            recording,
+            charged,
+            stopped_ticks,
+            retired: false,
+        };
+        let watch = supervisor.map(|supervisor| Watch::new(Arc::clone(supervisor), &process.child));
+        process.watch = watch.transpose()?;
+        Ok(process)
     }
 
     /// Gives `None` if the process ends without a message.
@@ -126,7 +136,7 @@ impl Process {
                     return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
                 }
                 [.., b'\n'] => sink(&line)?,
-                _ => return Ok(None),
+                _ => return self.watch.as_ref().map_or(Ok(()), Watch::verdict).map(|()| None),
             }
         }
     }
@@ -179,6 +189,7 @@ impl Process {
     pub fn end(&mut self) -> String {
         // This does not change the status of a process that is already on its way out.
         let _ = self.child.kill();
+        self.watch.iter_mut().for_each(Watch::stop);
         self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
     }
 }

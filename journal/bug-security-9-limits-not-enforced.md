@@ -1,0 +1,22 @@
+# security-9: a build escaped its limits on memory and threads
+
+## How it showed
+
+A build kept 4.5 GiB once its first thread had ended, or once it had answered. After answering, it also kept 200 threads.
+
+## Cause
+
+The sandbox read the first thread's status, which has no sizes once that thread has ended. And it looked at a process only while waiting for it.
+
+## Fix
+
+Each confined process has a thread in the driver that checks it ten times a second, from its start until it is reaped. A process whose first thread has
+ended is killed, since an honest one is then exiting anyway. The systemd unit sets `MemoryMax`.
+
+## Test
+
+`sandbox::a_build_that_has_answered_is_still_held_to_its_limits` and `sandbox::a_build_cannot_hide_its_memory_by_ending_its_first_thread`, in `reprise/cli/tests/farm`.
+
+## Cost
+
+One sleeping thread for each confined process.
