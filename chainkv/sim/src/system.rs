@@ -171,7 +171,8 @@ impl System for ChainKv {
         let driven = self.workload.drive(clients, &mut self.record, &self.checks.chains, event);
         self.workload.answered.iter().for_each(|&op| self.stats.answered(&self.record, op));
         let out_of_step = source.filter(|_| driven.is_err());
-        clients.reported(driven)?;
+        clients
+            .reported(driven.map_err(|violation| checks::replies::refile(clients, violation)))?;
         for &op in &self.workload.answered {
             clients.reported(self.checks.answered(clients, &self.record, op))?;
         }

@@ -11,11 +11,14 @@ use crate::model::{Command, Reply, Value};
 use crate::record::Record;
 use crate::workload::resp::Frame;
 use chainkv_core::ReadMode;
-use reprise::NodeId;
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
+use reprise::{Inspector, NodeId};
 
 pub const PROPERTY: (&str, &str) = ("replies", "Each command gets one well-formed reply.");
+
+const NOBODY_WROTE: &str = "value that nobody wrote";
+const WRONG_SHAPE: &str = "reply of the wrong shape";
 
 const NOT_AN_INTEGER: &[u8] = b"ERR value is not an integer or out of range";
 const OVERFLOW: &[u8] = b"ERR increment or decrement would overflow";
@@ -30,13 +33,13 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
             format!("{} answered {command} with {}", details.node, describe::frame(frame));
         record.cite(&[op], Violation::new(PROPERTY.0, symptom, summary))
     };
-    let value = |frame: Frame<'_>| frame.value().ok_or_else(|| broken("value that nobody wrote"));
+    let value = |frame: Frame<'_>| frame.value().ok_or_else(|| broken(NOBODY_WROTE));
     Ok(Outcome::Returned(match (command, frame) {
         (Get(_), Frame::Bulk(_) | Frame::Nil) => Reply::Value(value(frame)?),
         (GetMany(keys), Frame::Array(elements)) => {
             let values = elements.all().map(value).collect::<Result<Box<[_]>, _>>()?;
             if values.len() != keys.len() {
-                return Err(broken("reply of the wrong shape"));
+                return Err(broken(WRONG_SHAPE));
             }
             Reply::Values(values)
         }
@@ -65,8 +68,19 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
                 _ => Err(broken("unexpected error")),
             };
         }
-        _ => return Err(broken("reply of the wrong shape")),
+        _ => return Err(broken(WRONG_SHAPE)),
     }))
+}
+
+/// An answer that the model cannot even express never enters the history, but no order of the
+/// operations explains it. So it breaks `linearizability` too, which counts if only that is reported.
+pub fn refile(world: &dyn Inspector, violation: Violation) -> Violation {
+    let is_impossible = violation.property == PROPERTY.0
+        && [NOBODY_WROTE, WRONG_SHAPE].contains(&&*violation.symptom);
+    if is_impossible && !world.reports(PROPERTY.0) {
+        return Violation { property: super::linearizability::PROPERTY.0.into(), ..violation };
+    }
+    violation
 }
 
 /// Whether an error blames the lease, so that another node would do no better.

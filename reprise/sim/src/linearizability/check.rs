@@ -1,12 +1,13 @@
 //! Checks a history, trying the cheapest method first.
 
 use crate::linearizability::diagnose::{blame_refusal, diagnose};
+use crate::linearizability::merge::merge;
 use crate::linearizability::order::{self, DeadEnd, took_effect};
 use crate::linearizability::partition::{Part, parts};
 use crate::linearizability::refute::refute;
 use crate::linearizability::search::{Item, Searched, search};
 use crate::linearizability::window::fails_near;
-use crate::linearizability::{History, Model, OpId, Symptom, Verdict};
+use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdict};
 
 /// Search steps that take a few tenths of a second, and a few tens of megabytes, at most.
 pub const DEFAULT_BUDGET: u64 = 6_000_000;
@@ -18,28 +19,53 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
     {
         return Verdict::Linearizable;
     }
-    let with_dead_end = |part: Part| {
+    let (mut unordered, mut ordered) = (parts(history), Vec::new());
+    loop {
+        match order_each(history, unordered, &mut budget) {
+            Ok(more) => ordered.extend(more),
+            Err(verdict) => return verdict,
+        }
+        let Err(cycle) = merge(history, ordered.iter().map(|(_, order)| &order[..])) else {
+            return Verdict::Linearizable;
+        };
+        let is_in_cycle =
+            |(part, _): &mut (Part, _)| cycle.iter().any(|id| part.ops.binary_search(id).is_ok());
+        let tangled: Vec<_> = ordered.extract_if(.., is_in_cycle).collect();
+        assert!(tangled.len() > 1, "one part's order has no cycle");
+        unordered = vec![Part::join(history, tangled.into_iter().map(|(part, _)| part))];
+    }
+}
+
+/// Finds an order for each part, or gives the verdict on one that has none.
+fn order_each<M: Model>(
+    history: &History<M>,
+    parts: Vec<Part>,
+    budget: &mut u64,
+) -> Result<Vec<(Part, Vec<OpId>)>, Verdict> {
+    let (mut ordered, mut suspects) = (Vec::new(), Vec::new());
+    for part in parts {
         let order = order::hinted(history, &part.ops, &part.returns, took_effect);
-        order::replay(history, &order).err().map(|dead_end| (part, dead_end))
-    };
-    let mut suspects: Vec<_> = parts(history).into_iter().filter_map(with_dead_end).collect();
+        match order::replay(history, &order) {
+            Ok(()) => ordered.push((part, order)),
+            Err(dead_end) => suspects.push((part, dead_end)),
+        }
+    }
     suspects.sort_by_key(|(_, dead_end)| history.op(dead_end.culprit).returned);
 
     let mut undecided = None;
-    for (part, dead_end) in &suspects {
+    for (part, dead_end) in suspects {
         // One hard part must not starve the others, any of which may hold a proof.
-        let mut share = budget / 2;
-        budget -= share;
-        match decide(history, part, dead_end, &mut share) {
-            Some(Verdict::Linearizable) => {}
-            Some(verdict) => return verdict,
+        let mut share = *budget / 2;
+        *budget -= share;
+        match decide(history, &part, &dead_end, &mut share) {
+            Some(Ok(order)) => ordered.push((part, order)),
+            Some(Err(proof)) => return Err(Verdict::Violated(proof)),
             None => _ = undecided.get_or_insert((part, dead_end)),
         }
-        budget += share;
+        *budget += share;
     }
-    undecided.map_or(Verdict::Linearizable, |(part, dead_end)| {
-        Verdict::Undecided(blame_refusal(history, part, diagnose(history, part, dead_end)))
-    })
+    let Some((part, dead_end)) = undecided else { return Ok(ordered) };
+    Err(Verdict::Undecided(blame_refusal(history, &part, diagnose(history, &part, &dead_end))))
 }
 
 /// What an operation would have given if the system had acted in the order that it hinted.
@@ -53,14 +79,15 @@ pub fn hinted_output<M: Model>(history: &History<M>, id: OpId) -> M::Output {
     history.model.apply(&mut cells, history.input(id))
 }
 
-/// Checks one part, whose hinted order failed. `None` if the budget runs out.
+/// Finds an order for one part, whose hinted order failed, or proves that there is none. `None` if
+/// the budget runs out.
 fn decide<M: Model>(
     history: &History<M>,
     part: &Part,
     hinted: &DeadEnd,
     budget: &mut u64,
-) -> Option<Verdict> {
-    let violated = |found| Some(Verdict::Violated(blame_refusal(history, part, found)));
+) -> Option<Result<Vec<OpId>, Contradiction>> {
+    let violated = |found| Some(Err(blame_refusal(history, part, found)));
     let explain = |dead_end| violated(diagnose(history, part, dead_end));
     if let Some(proof) = refute(history, part) {
         // A value that no write produced is better explained by the order that led up to it.
@@ -81,7 +108,7 @@ fn decide<M: Model>(
 
     let items = part.ops.iter().map(|&id| Item { id, required: history.op(id).output().is_some() });
     match search(history, items, history.fresh_cells(), budget) {
-        Searched::Found => Some(Verdict::Linearizable),
+        Searched::Found(order) => Some(Ok(order)),
         Searched::Exhausted(furthest) if furthest.culprit == hinted.culprit => explain(hinted),
         Searched::Exhausted(furthest) => explain(&furthest),
         Searched::OutOfBudget => None,

@@ -79,8 +79,8 @@ impl<M: Model> History<M> {
         OpId(self.ops.len() as u32 - 1)
     }
 
-    /// Records a pipelined call. Those of a stream's operations that return, and are linked by
-    /// shared keys, must take effect in the order of their calls. Number streams from zero.
+    /// Records a pipelined call. Those of a stream's operations that return must take effect in the
+    /// order of their calls. Number streams from zero.
     pub fn call_on(&mut self, stream: u32, input: M::Input) -> OpId {
         let id = self.call(input);
         self.ops[id.0 as usize].stream = Some(stream);

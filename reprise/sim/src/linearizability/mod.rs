@@ -10,6 +10,8 @@
 //! 3. `refute`: look for a few operations that cannot all be right, whatever the others did;
 //! 4. `window`: search a short stretch of time around the failure;
 //! 5. `search`: search the whole part.
+//! 6. `merge`: if every part has an order, merge those under the order of each stream. Parts whose
+//!    orders do not merge are joined, and checked again as one.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
@@ -18,6 +20,7 @@ mod cells;
 mod check;
 mod diagnose;
 mod history;
+mod merge;
 mod model;
 mod order;
 mod partition;

@@ -1,4 +1,4 @@
-//! Splits a history into parts that share no key. It is linearizable if and only if each part is.
+//! Splits a history into parts that share no key. It is linearizable only if each part is.
 
 use crate::linearizability::{History, Key, Model, OpId};
 use std::collections::BTreeMap;
@@ -10,6 +10,19 @@ pub(crate) struct Part {
     pub ops: Vec<OpId>,
     /// Those with an output, in the order of their returns.
     pub returns: Vec<OpId>,
+}
+
+impl Part {
+    pub fn join<M: Model>(history: &History<M>, parts: impl Iterator<Item = Part>) -> Part {
+        let mut whole = Part::default();
+        for part in parts {
+            whole.ops.extend(part.ops);
+            whole.returns.extend(part.returns);
+        }
+        whole.ops.sort_unstable();
+        whole.returns.sort_unstable_by_key(|&id| history.op(id).returned);
+        whole
+    }
 }
 
 pub(crate) fn parts<M: Model>(history: &History<M>) -> Vec<Part> {

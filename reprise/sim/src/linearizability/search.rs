@@ -17,7 +17,7 @@ pub(crate) struct Item {
 }
 
 pub(crate) enum Searched {
-    Found,
+    Found(Vec<OpId>),
     /// There is no order. This one came furthest.
     Exhausted(DeadEnd),
     OutOfBudget,
@@ -128,7 +128,9 @@ impl<'a, M: Model> Search<'a, M> {
         // The move just taken back, if the search is returning to a place.
         let mut tried: Option<Rank> = None;
         while self.steps < budget {
-            let Some(&(deadline, due)) = self.deadlines.first() else { return Searched::Found };
+            let Some(&(deadline, due)) = self.deadlines.first() else {
+                return Searched::Found(self.order());
+            };
             self.open_until(deadline);
             let moved = match tried {
                 None => self.is_new_place() && (self.place(false, None) || self.place(true, None)),
@@ -140,8 +142,10 @@ impl<'a, M: Model> Search<'a, M> {
             }
             if furthest.as_ref().is_none_or(|(reached, _)| *reached < deadline) {
                 self.steps += self.path.len() as u64 / 16;
-                let prefix = self.path.iter().map(|made| self.entries[made.rank.2].id).collect();
-                furthest = Some((deadline, DeadEnd { prefix, culprit: self.entries[due].id }));
+                furthest = Some((
+                    deadline,
+                    DeadEnd { prefix: self.order(), culprit: self.entries[due].id },
+                ));
             }
             tried = self.take_back();
             if tried.is_none() {
@@ -149,6 +153,10 @@ impl<'a, M: Model> Search<'a, M> {
             }
         }
         Searched::OutOfBudget
+    }
+
+    fn order(&self) -> Vec<OpId> {
+        self.path.iter().map(|made| self.entries[made.rank.2].id).collect()
     }
 
     fn rank(&self, at: usize) -> Rank {

@@ -1,6 +1,7 @@
 //! The checker against an independent one, and against histories whose fault is known.
 
 mod bank;
+mod brute_force;
 mod jepsen;
 mod simulated;
 mod stories;

@@ -11,6 +11,10 @@ fn replies_catches_a_value_with_a_damaged_byte() {
         }
     });
     fires::<CorruptsValues>(&quiet(), "replies", "value that nobody wrote");
+
+    let mut narrow = quiet();
+    narrow.report.properties = vec!["linearizability".into()];
+    fires::<CorruptsValues>(&narrow, "linearizability", "value that nobody wrote");
 }
 
 #[test]
@@ -64,7 +68,10 @@ fn a_bad_reply_that_is_not_reported_neither_ends_the_run_nor_confuses_the_client
     });
     let mut plan = quiet();
     plan.report.properties = vec!["linearizability".into()];
+    let (property, symptom) = ("linearizability".into(), "value that nobody wrote".into());
+    plan.report.ignore = vec![reprise::plan::IgnoredSymptom { property, symptom }];
     let outcome = crate::run::<WithBug<CorruptsValues>>(&plan);
     assert_eq!(outcome.violation, None);
+    assert!(outcome.ignored.is_some());
     assert!(outcome.simulated >= plan.calm_at + plan.calm_for);
 }

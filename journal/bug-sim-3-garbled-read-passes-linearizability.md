@@ -1,0 +1,11 @@
+# SIM-3: with `--properties linearizability`, a store that returned garbage passed
+
+**How it showed.** Reads returned bytes that nobody wrote. All 12 seeds failed as `replies`, and all passed when only `linearizability` was reported.
+
+**Cause.** The model cannot express such a value, so the read entered the history as unanswered.
+
+**Fix.** A value that nobody wrote, or an answer of the wrong shape, is reported under `linearizability` when `replies` is not reported.
+
+**Test.** `replies_catches_a_value_with_a_damaged_byte` in `chainkv/sim/tests/checks/firing/replies.rs`, which now also runs with that one property.
+
+**Cost.** None.

@@ -1,0 +1,111 @@
+//! The checker against a search of every order, on small histories with pipelines across keys.
+
+use crate::bank::{Ask, Bank};
+use reprise::Rng;
+use reprise::linearizability::{
+    Cells, DEFAULT_BUDGET, History, Model, OpId, Outcome, Verdict, check,
+};
+
+const KEYS: u64 = 3;
+const STREAMS: u64 = 3;
+
+/// Whether some order of the operations that are not yet `placed` explains all their outputs.
+fn has_order(history: &History<Bank>, streams: &[u32], placed: u32, cells: &Cells<i64>) -> bool {
+    let is_open = |id: &OpId| placed & 1 << id.0 == 0;
+    let has_returned = |id: &OpId| matches!(history.outcome(*id), Outcome::Returned(_));
+    let due = || history.ids().filter(is_open).filter(has_returned);
+    due().next().is_none()
+        || history.ids().filter(is_open).any(|id| {
+            let is_pipelined_after = |first: OpId| {
+                first < id
+                    && has_returned(&id)
+                    && streams[first.0 as usize] == streams[id.0 as usize]
+            };
+            if due().any(|first| history.precedes(first, id) || is_pipelined_after(first)) {
+                return false;
+            }
+            let mut cells = cells.clone();
+            let output = Bank.apply(&mut cells, history.input(id));
+            let fits = match history.outcome(id) {
+                Outcome::Returned(told) => *told == output,
+                Outcome::Unknown => true,
+                Outcome::Refused => false,
+            };
+            fits && has_order(history, streams, placed | 1 << id.0, &cells)
+        })
+}
+
+/// A history of a store that keeps real time, but only sometimes the order of a stream.
+fn random_history(rng: &mut Rng) -> (History<Bank>, Vec<u32>) {
+    let (mut history, mut streams, mut cells) = (History::new(Bank), Vec::new(), Cells::new(0));
+    let (mut waiting, mut done) = (Vec::<OpId>::new(), Vec::new());
+    let (operations, hints) = (4 + rng.below(7) as usize, rng.below(3));
+    for step in 1.. {
+        let (key, value) = (rng.below(KEYS) as u32, step as i64);
+        match rng.below(8) {
+            0..=3 if streams.len() < operations => {
+                let ask = match rng.below(10) {
+                    0..=3 => Ask::Get(vec![key]),
+                    4..=6 => Ask::Put(vec![key], value),
+                    7 => Ask::Add(key, value),
+                    8 => Ask::Swap { key, old: 0, new: value },
+                    _ => Ask::Get(vec![key, (key + 1) % KEYS as u32]),
+                };
+                streams.push(rng.below(STREAMS) as u32);
+                waiting.push(history.call_on(streams[streams.len() - 1], ask));
+            }
+            4 | 5 if !waiting.is_empty() => {
+                let id = waiting.remove(rng.below(waiting.len() as u64) as usize);
+                done.push((id, Bank.apply(&mut cells, history.input(id))));
+                match hints {
+                    0 => history.hint(id, step),
+                    1 => history.hint(id, rng.below(50)),
+                    _ => {}
+                }
+            }
+            6 if !done.is_empty() => {
+                // A stream's replies come in the order of its calls.
+                let (id, _) = done[rng.below(done.len() as u64) as usize];
+                let is_earlier = |first: &OpId| {
+                    *first < id && streams[first.0 as usize] == streams[id.0 as usize]
+                };
+                if !waiting.iter().chain(done.iter().map(|it| &it.0)).any(is_earlier) {
+                    let (_, output) = done.extract_if(.., |it| it.0 == id).next().unwrap();
+                    if rng.below(10) > 0 {
+                        history.finish(id, output);
+                    }
+                }
+            }
+            _ if streams.len() == operations && waiting.is_empty() && done.is_empty() => break,
+            _ => {}
+        }
+    }
+    (history, streams)
+}
+
+#[test]
+fn the_checker_agrees_with_brute_force_on_pipelines_across_keys() {
+    let mut violated = 0;
+    for seed in 0..60_000 {
+        let (history, streams) = random_history(&mut Rng::new(seed));
+        let is_good = has_order(&history, &streams, 0, &Cells::new(0));
+        match check(&history, DEFAULT_BUDGET) {
+            Verdict::Linearizable if is_good => {}
+            Verdict::Violated(_) if !is_good => violated += 1,
+            verdict => panic!("seed {seed}: {verdict:?}"),
+        }
+    }
+    assert!((5_000..55_000).contains(&violated), "{violated}");
+}
+
+#[test]
+fn pipelined_writes_of_different_keys_take_effect_in_order() {
+    let mut history = History::new(Bank);
+    let writes = [0, 1].map(|key| history.call_on(0, Ask::Put(vec![key], 1)));
+    for (key, found) in [(1, 1), (0, 0)] {
+        let read = history.call_on(1, Ask::Get(vec![key]));
+        history.finish(read, vec![found]);
+    }
+    writes.into_iter().for_each(|write| history.finish(write, vec![]));
+    assert!(matches!(check(&history, DEFAULT_BUDGET), Verdict::Violated(_)));
+}
