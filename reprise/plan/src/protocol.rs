@@ -9,8 +9,10 @@ use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shar
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
-/// Raised whenever a driver could no longer understand older builds.
-pub const VERSION: u32 = 1;
+/// Raised whenever older drivers could no longer understand a build.
+pub const VERSION: u32 = 2;
+/// The oldest version that a driver still understands.
+pub const VERSION_MIN: u32 = 1;
 
 /// The last bytes of a build that holds executables. It needs more of a sandbox than others do.
 pub const EXECUTABLES_MARK: &[u8; 16] = b"reprise bundle 1";
@@ -20,6 +22,14 @@ pub const NOTHING_DESCRIPTOR: i32 = 3;
 
 /// The first byte of a reply's line.
 pub const REPLY_MARK: u8 = b'=';
+
+/// The trace events after this line are provisional, since the run may start again. They stand once
+/// [`RELEASE_LINE`] or the reply follows.
+pub const HOLD_LINE: &[u8] = b"hold\n";
+/// The provisional events stand.
+pub const RELEASE_LINE: &[u8] = b"release\n";
+/// The provisional events are void, and others follow in their place.
+pub const DISCARD_LINE: &[u8] = b"discard\n";
 
 /// What to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,6 +33,15 @@ pub trait Watcher {
     /// Called after each handler that the trace options select.
     fn traced(&mut self, _event: TraceEvent) {}
 
+    /// Says whether the events that are traced from now on are provisional. Those that are still
+    /// provisional when the run ends stand too.
+    fn set_provisional(&mut self, _is_provisional: bool) {}
+
+    /// Called when the run starts again, because a kill fell while a handler or job was waiting.
+    /// The provisional events are void, and tracing resumes in their place. All other calls begin
+    /// anew from the first event.
+    fn restarting(&mut self) {}
+
     /// Whether to call the methods below, asked once at the start.
     fn wants_samples(&self) -> bool {
         false

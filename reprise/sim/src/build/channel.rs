@@ -22,6 +22,10 @@ pub fn send_event(event: &TraceEvent) {
     with_writer(|writer| write_line(writer, event));
 }
 
+pub fn send_line(line: &[u8]) {
+    with_writer(|writer| writer.write_all(line));
+}
+
 pub fn send_plan(plan: &Plan) {
     with_writer(|writer| write_line(writer, plan).and_then(|()| writer.flush()));
 }

@@ -3,9 +3,9 @@
 
 use crate::build::crash_report::{self, die};
 use crate::build::recorder::FlightRecorder;
-use crate::build::{channel, logging, watchdog};
+use crate::build::{channel, logging, output, watchdog};
 use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
-use reprise_plan::protocol::{Cause, Limits, Tracing};
+use reprise_plan::protocol::{Cause, DISCARD_LINE, HOLD_LINE, Limits, RELEASE_LINE, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 
 /// The most events at one instant of simulated time.
@@ -46,6 +46,15 @@ impl<'a> Observer<'a> {
     /// Makes the run a trial that ends after this event.
     pub fn stop_after(&mut self, event: u64) {
         self.stop_at = self.stop_at.min(event.saturating_add(1));
+    }
+
+    fn send(&self, send: impl FnOnce()) {
+        if let Tracing::Send(_) = self.tracing {
+            // Waiting for a slow reader is neither a leak nor a hang.
+            crash_report::set_armed(false);
+            send();
+            crash_report::set_armed(true);
+        }
     }
 }
 
@@ -102,11 +111,17 @@ impl Watcher for Observer<'_> {
     }
 
     fn traced(&mut self, event: TraceEvent) {
-        if let Tracing::Send(_) = self.tracing {
-            // Waiting for a slow reader is neither a leak nor a hang.
-            crash_report::set_armed(false);
-            channel::send_event(&event);
-            crash_report::set_armed(true);
-        }
+        self.send(|| channel::send_event(&event));
+    }
+
+    fn set_provisional(&mut self, is_provisional: bool) {
+        self.send(|| channel::send_line(if is_provisional { HOLD_LINE } else { RELEASE_LINE }));
+    }
+
+    fn restarting(&mut self) {
+        self.send(|| channel::send_line(DISCARD_LINE));
+        self.recorder.begin_run();
+        (self.now, self.first_of_now) = (Span::ZERO, 0);
+        output::count_afresh();
     }
 }

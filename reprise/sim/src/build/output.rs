@@ -30,6 +30,11 @@ pub fn allow(limit: u64) {
     OUTPUT.with_borrow_mut(|output| (output.limit, output.written) = (limit, 0));
 }
 
+/// Starts counting afresh, under the same limit.
+pub fn count_afresh() {
+    OUTPUT.with_borrow_mut(|output| output.written = 0);
+}
+
 pub fn absorb(bytes: &[u8]) {
     let passed_limit = OUTPUT.with_borrow_mut(|output| {
         let kept = &bytes[bytes.len().saturating_sub(TAIL_BYTES)..];

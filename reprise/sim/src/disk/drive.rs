@@ -23,6 +23,10 @@ pub(crate) struct Drive {
     /// A handler cannot be stopped halfway, so once its process is dead, the rest of it and the
     /// destructors run against this throwaway copy.
     scratch_copy: Option<FileSystem>,
+    /// When the dead process first waited. Time passes for it from then on, but not for the machine.
+    pub first_dead_wait: Option<u64>,
+    /// When the latest change or sync was done.
+    pub last_change: u64,
     pub device_faults: DeviceFaults,
     pub instructions: Instructions,
     pub report: Report,
@@ -77,8 +81,11 @@ pub(crate) struct Instructions {
     pub calls_left: Option<u32>,
     /// The process dies after this many more calls of at least this impact.
     pub dies_within: Option<(Impact, u32)>,
-    /// The process will be killed at this time, so a call that blocks until then never returns.
+    /// The process will be killed at this time, so a handler's call that blocks until then never
+    /// returns.
     pub killed_at: Option<u64>,
+    /// The same for the job that is running, if one is.
+    pub job_killed_at: Option<u64>,
     pub awaited_call: Option<super::crash_points::AwaitedCall>,
 }
 
@@ -199,7 +206,8 @@ impl Drive {
     /// Waits for a sync, and returns the time afterwards.
     pub(super) fn block(&mut self, now: u64) -> u64 {
         if self.is_cut() {
-            return now;
+            self.first_dead_wait.get_or_insert(now);
+            return now + self.device_faults.latency.typical.max(1);
         }
         let DeviceFaults { luck, latency, draws, .. } = &mut self.device_faults;
         let mut takes = latency.draw(draws.next(*luck, now));
@@ -225,7 +233,8 @@ impl Drive {
         let stall = self.stall(now);
         self.report.effects.extend(stall.map(|(fault, _)| (fault, if_stalled)));
         let done = stall.map_or(now, |(_, until)| until) + takes;
-        if self.instructions.killed_at.is_some_and(|killed_at| killed_at <= done) {
+        let Instructions { killed_at, job_killed_at, .. } = self.instructions;
+        if job_killed_at.or(killed_at).is_some_and(|killed_at| killed_at <= done) {
             self.cut();
             return now;
         }

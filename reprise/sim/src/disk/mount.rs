@@ -157,6 +157,9 @@ impl Mount {
 
         let mut digest = Digest(self.digest.load(Relaxed));
         if !drive.is_cut() {
+            if impact > Impact::Read {
+                drive.last_change = self.now();
+            }
             digest.add(content.0 ^ u64::from(result.is_ok()));
             if let Some(annotator) = &drive.instructions.tracing {
                 let stack = annotator.stack();
@@ -248,6 +251,7 @@ impl Disk for Directory {
             || "sync the directory".into(),
             |drive, _| {
                 self.0.set_now(drive.block(self.0.now()));
+                drive.fail_once(|it| &mut it.failing_sync, "a sync failed")?;
                 drive.view().sync_names();
                 Ok(())
             },

@@ -37,6 +37,12 @@ impl Watcher for Fingerprinter<'_> {
         self.supervisor.os_shim()
     }
 
+    fn restarting(&mut self) {
+        self.supervisor.restarting();
+        (self.latest_node, self.diverged) = (NodeId(0), None);
+        self.fingerprint.0.clear();
+    }
+
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
         let samples = &mut self.fingerprint.0;

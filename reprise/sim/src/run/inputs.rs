@@ -4,7 +4,9 @@
 use super::Simulation;
 use crate::digest::hash_bytes;
 use crate::disk::sync_error;
-use crate::world::{Context, Due, Flow, Input, Power, QueuedEvent, Step, Task};
+use crate::world::{
+    Context, Due, Flow, Input, NEVER, Power, QueuedEvent, Step, Task, UnfinishedJob,
+};
 use crate::{Arrival, ClientEvent, Directed, Observation};
 use reprise_host::{ConnId, DiskError, Event, NodeId, Span};
 use reprise_plan::{Actor, Effect, EventKind};
@@ -223,25 +225,33 @@ impl Simulation<'_, '_> {
             self.begin_fault(Actor::Node(node), fault, Some(queued.cause));
             self.world.took_effect(fault, || "a job stalled".into());
             self.world.queue.push(until, queued.due, queued.cause);
-        } else {
-            self.run_job(node, job);
+        } else if !self.world.is_held_back(node, job) {
+            self.run_job(node, job, NEVER);
         }
     }
 
     /// Runs a job as one event. The time that it spends waiting for the disk delays only its
-    /// answer.
-    pub(super) fn run_job(&mut self, node: NodeId, id: u32) {
+    /// answer. It is cut off at a wait that lasts until `killed_at`.
+    pub(super) fn run_job(&mut self, node: NodeId, id: u32, killed_at: u64) {
         self.world.counts.jobs += 1;
         let machine = self.world.machine(node);
         let place = machine.jobs.iter().position(|job| job.id == id).expect("the job was spawned");
         let (job, calls) = (machine.jobs.remove(place), machine.mount.calls());
+        machine.mount.inspect().instructions.job_killed_at = Some(killed_at);
         let label = if job.is_io_task { "io_task" } else { "job" };
         self.begin(Actor::Node(node), EventKind::Job, label, id.into(), Some(job.cause));
         let mut host = Context::enter(&mut self.world, self.checks, node, Task::Job);
         let output = (job.work)(&mut host);
         host.leave();
 
-        let machine = self.world.machine(node);
+        let (began, machine) = (self.world.now, &mut self.world.machines[node.index()]);
+        machine.mount.inspect().instructions.job_killed_at = None;
+        let last_change = std::mem::take(&mut machine.mount.inspect().last_change);
+        if last_change > began {
+            machine.unfinished_jobs.retain(|job| job.last_change > began);
+            machine.unfinished_jobs.push(UnfinishedJob { id, began, last_change });
+            self.world.recorder.hold_trace(last_change);
+        }
         machine.job_calls += machine.mount.calls() - calls;
         machine.outputs.push((id, job.is_io_task, output));
         let (at, life) = (machine.mount.now() + job.remaining, machine.life);

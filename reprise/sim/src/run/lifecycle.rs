@@ -3,7 +3,7 @@
 use super::Simulation;
 use crate::disk::{Impact, PowerCut};
 use crate::luck::{Purpose, mix};
-use crate::world::{Context, Due, Power, Task};
+use crate::world::{Context, Due, NEVER, Power, Task, UnfinishedJob};
 use crate::{Damage, DamageKind, Observation, Rng, Survival};
 use reprise_host::{Host, NodeId, Span};
 use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
@@ -45,19 +45,28 @@ impl Simulation<'_, '_> {
 
     /// Ends a process, for a fault or because it exited. A fault also acts on a node that is down.
     pub(super) fn kill(&mut self, node: NodeId, fault: Option<usize>, cause: u64) {
-        let (now, calm_at) = (self.world.now, self.world.calm_at);
-        let machine = self.world.machine(node);
-        let is_dying = machine.power == Power::Dying;
-        if now < machine.local_time {
-            let later = machine.local_time;
-            self.world.queue.push(later, Due::Kill { node, fault }, cause);
-            return;
+        let now = self.world.now;
+        let striking = fault.filter(|_| now < self.world.calm_at);
+        let mut held_jobs = Vec::new();
+        if let Some(fault) = striking {
+            let damage = damage_by(&self.world.faults[fault].fault.action);
+            if damage.is_some_and(|kind| self.fault_budget(node, kind) == Survival::Nothing) {
+                return self.world.withhold(fault, node);
+            }
+            let Some(jobs) = self.world.meet_kill(node, fault) else { return };
+            held_jobs = jobs;
         }
-        match fault {
-            Some(fault) if now < calm_at => self.kill_by_fault(node, fault, cause),
-            // A pause may have put the kill off until the calm, but the process is already cut off.
+        let machine = self.world.machine(node);
+        let (is_dying, later) = (machine.power == Power::Dying, machine.local_time);
+        match (striking, fault) {
+            _ if now < later => {
+                self.world.queue.push(later, Due::Kill { node, fault }, cause);
+            }
+            (Some(fault), _) => self.kill_by_fault(node, fault, &held_jobs, cause),
+            // The kill was put off until the calm, but the process is already cut off.
             _ if is_dying => self.exit(node, cause),
-            _ => {}
+            (None, Some(fault)) => self.world.withhold(fault, node),
+            (None, None) => {}
         }
     }
 
@@ -75,19 +84,11 @@ impl Simulation<'_, '_> {
         self.observe(Observation::Down { node, crashed: false });
     }
 
-    fn kill_by_fault(&mut self, node: NodeId, index: usize, cause: u64) {
+    fn kill_by_fault(&mut self, node: NodeId, index: usize, held: &[UnfinishedJob], cause: u64) {
         let action = &self.world.faults[index].fault.action;
-        let damage = match action {
-            Action::Wipe => Some(DamageKind::Wipe),
-            Action::Rollback { .. } => Some(DamageKind::Rollback),
-            _ => None,
-        };
-        match damage {
-            Some(kind) if self.fault_budget(node, kind) == Survival::Nothing => {
-                return self.world.withhold(index, node);
-            }
-            Some(_) => {}
-            None => self.interrupt_job(node, index),
+        let damage = damage_by(action);
+        if damage.is_none() {
+            self.interrupt_job(node, index, held);
         }
 
         self.begin_fault(Actor::Node(node), index, Some(cause));
@@ -197,9 +198,15 @@ impl Simulation<'_, '_> {
     }
 
     /// A job that is pending when its process dies was partly done: run it up to some disk call.
-    fn interrupt_job(&mut self, node: NodeId, fault: usize) {
+    /// One that was held back for this kill gets as far as it would have by now.
+    fn interrupt_job(&mut self, node: NodeId, fault: usize, held: &[UnfinishedJob]) {
         let (now, mut rng) = (self.world.now, self.world.fault_rng(fault, node, 4));
         let machine = self.world.machine(node);
+        if machine.power == Power::Running
+            && let Some(job) = held.iter().find(|it| machine.jobs.iter().any(|job| job.id == it.id))
+        {
+            return self.run_job(node, job.id, now + (now - job.began));
+        }
         let Some(id) = rng.pick(&machine.jobs).map(|job| job.id) else { return };
         let mut drive = machine.mount.drive();
         if machine.power == Power::Running && drive.stall(now).is_none() {
@@ -208,7 +215,7 @@ impl Simulation<'_, '_> {
                 false => (Impact::Write, rng.log_uniform(1, 300) as u32),
             });
             drop(drive);
-            self.run_job(node, id);
+            self.run_job(node, id, NEVER);
         }
     }
 
@@ -268,5 +275,14 @@ impl Simulation<'_, '_> {
         self.world.survival = self.fault_budget(node, kind);
         self.world.damage.push(damage);
         self.observe(Observation::Damaged(damage));
+    }
+}
+
+/// What a fault that kills a process also does to its disk, beyond losing unsynced changes.
+fn damage_by(action: &Action) -> Option<DamageKind> {
+    match action {
+        Action::Wipe => Some(DamageKind::Wipe),
+        Action::Rollback { .. } => Some(DamageKind::Rollback),
+        _ => None,
     }
 }

@@ -15,7 +15,9 @@ use crate::disk::Holders;
 use crate::luck::{Purpose, mix};
 use crate::renamed::Renamed;
 use crate::validate::validate;
-use crate::world::{Due, Flow, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World};
+use crate::world::{
+    Due, Flow, Foresight, NodeSet, Outgoing, QueuedEvent, SimulatedOs, SystemHooks, World,
+};
 use crate::{ClientEvent, Inspector, Observation, OsCalls, Setup, System, Watcher, catalog};
 use erased::{ProcessTable, Processes};
 use reprise_host::{ConnId, NodeId, Span};
@@ -41,8 +43,25 @@ pub(crate) fn run_in<S: System>(
     watcher: &mut dyn Watcher,
 ) -> Result<Outcome, PlanError> {
     let settings = validate(plan, catalog)?;
+    let mut foresight = Foresight::default();
+    loop {
+        if let Some(outcome) = attempt::<S>(catalog, plan, &settings, watcher, &mut foresight)? {
+            return Ok(outcome);
+        }
+        watcher.restarting();
+    }
+}
+
+/// Gives no outcome if the run must start again, with what it has added to `foresight`.
+fn attempt<S: System>(
+    catalog: &Catalog,
+    plan: &Plan,
+    settings: &BTreeMap<String, u64>,
+    watcher: &mut dyn Watcher,
+    foresight: &mut Foresight,
+) -> Result<Option<Outcome>, PlanError> {
     if S::OS_CALLS == OsCalls::Forbidden {
-        return run_valid::<S>(catalog, plan, &settings, watcher, None);
+        return run_valid::<S>(catalog, plan, settings, watcher, foresight, None);
     }
     let advice =
         "it simulates OS clock and entropy calls, so run it through `reprise` or `reprise::test`";
@@ -51,8 +70,8 @@ pub(crate) fn run_in<S: System>(
     // These two last until the first event, for `System::new`.
     os_shim.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
     os_shim.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
-    let outcome =
-        run_valid::<S>(catalog, plan, &settings, watcher, Some(SimulatedOs::new(os_shim)));
+    let os_calls = Some(SimulatedOs::new(os_shim));
+    let outcome = run_valid::<S>(catalog, plan, settings, watcher, foresight, os_calls);
     os_shim.end_run();
     outcome
 }
@@ -62,8 +81,9 @@ fn run_valid<S: System>(
     plan: &Plan,
     settings: &BTreeMap<String, u64>,
     watcher: &mut dyn Watcher,
+    foresight: &mut Foresight,
     os_calls: Option<Box<SimulatedOs>>,
-) -> Result<Outcome, PlanError> {
+) -> Result<Option<Outcome>, PlanError> {
     let mut system = S::new(&Setup {
         settings,
         workload: &plan.workload,
@@ -72,14 +92,20 @@ fn run_valid<S: System>(
     })?;
     let mut processes =
         ProcessTable::<S, _>::new(system.booter(), catalog.nodes + S::machines().client_machines);
-    let mut world = World::new(plan, catalog, settings, SystemHooks::of::<S>(), watcher);
+    let hooks = SystemHooks::of::<S>();
+    let mut world = World::new(plan, catalog, settings, hooks, watcher, std::mem::take(foresight));
     world.recorder.os_calls = os_calls;
-    let mut outcome = simulate(world, &mut system, &mut processes);
-    system.stats(&mut outcome.stats);
+    let mut outcome = simulate(world, &mut system, &mut processes, foresight);
+    outcome.iter_mut().for_each(|outcome| system.stats(&mut outcome.stats));
     Ok(outcome)
 }
 
-fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Processes) -> Outcome {
+fn simulate(
+    world: World<'_>,
+    checks: &mut dyn Checks,
+    processes: &mut dyn Processes,
+    foresight: &mut Foresight,
+) -> Option<Outcome> {
     let arrivals = Arrivals::new(world.plan, world.hooks.spec.operations);
     let states = vec![None; world.machines.len()];
     let mut simulation =
@@ -90,7 +116,8 @@ fn simulate(world: World<'_>, checks: &mut dyn Checks, processes: &mut dyn Proce
     {
         resume_unwind(panic);
     }
-    simulation.outcome()
+    *foresight = std::mem::take(&mut simulation.world.foresight);
+    (!simulation.world.must_restart).then(|| simulation.outcome())
 }
 
 struct Simulation<'s, 'a> {
@@ -178,6 +205,7 @@ impl Simulation<'_, '_> {
                 self.world.lift(fault);
             }
             Due::Kill { node, fault } => self.kill(node, fault, queued.cause),
+            Due::Foreseen(node) => self.world.confirm_foreseen_kill(node),
             Due::Damage { fault, node } if !calm => self.damage(fault, node, queued.cause),
             Due::AdjustClocks(node) => {
                 self.begin(Actor::Node(node), EventKind::Fault, "time_sync", 0, None);

@@ -35,6 +35,8 @@ pub(crate) enum Due {
         node: NodeId,
         fault: Option<usize>,
     },
+    /// A foreseen kill of this node should have come by now.
+    Foreseen(NodeId),
     Damage {
         fault: usize,
         node: NodeId,
@@ -135,6 +137,7 @@ impl Due {
             Due::Arrival { source } => (12, source as u32 & 0xffff),
             Due::Directed(_) => (12, 0xffff),
             Due::ClientTimer(_) => (13, 0),
+            Due::Foreseen(_) => (13, 1),
             Due::End => (14, 0),
         };
         class << 16 | party

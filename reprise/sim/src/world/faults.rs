@@ -22,6 +22,7 @@ pub(crate) struct FaultState<'a> {
     pub(super) message_kind: Option<u16>,
 
     pub(super) prober: Option<NodeId>,
+    pub(super) probed_in_job: bool,
     pub(super) nodes: NodeSet,
     /// The nodes at the other end of the links that it affects.
     pub(super) far_side: NodeSet,
@@ -55,6 +56,7 @@ impl<'a> FaultState<'a> {
             site,
             message_kind: message_kind.map(|kind| kind as u16),
             prober: None,
+            probed_in_job: false,
             nodes: NodeSet::default(),
             far_side: NodeSet::default(),
             done: NodeSet::default(),
@@ -110,8 +112,9 @@ impl World<'_> {
         (self.plan.starts_at + self.hooks.machines.warm_up..self.plan.calm_at).contains(&fault.at)
     }
 
-    /// Works out when each node is next certain to be killed.
-    fn predict_kills(&mut self) {
+    /// Works out when each node is next to be killed. The plan tells of the commonest kills, which
+    /// saves the run from starting again for them.
+    pub(super) fn predict_kills(&mut self) {
         for node in self.nodes() {
             let certain = self.faults.iter().filter(|state| {
                 kills_in_place(&state.fault.action)
@@ -121,7 +124,8 @@ impl World<'_> {
                     && self.is_in_time(state.fault)
                     && self.fixed_targets(state.fault, None).contains(node)
             });
-            let killed_at = certain.map(|state| state.fault.at.as_micros()).min();
+            let planned = certain.map(|state| state.fault.at.as_micros());
+            let killed_at = planned.chain(self.next_foreseen_kill(node)).min();
             let machine = self.machine(node);
             machine.killed_at = killed_at;
             machine.mount.drive().instructions.killed_at = killed_at;

@@ -65,6 +65,7 @@ impl<'c, 'a> Context<'c, 'a> {
         if machine.local_time > now {
             let until = machine.local_time;
             world.block(node, until);
+            world.recorder.hold_trace(until);
         }
     }
 
@@ -97,6 +98,14 @@ impl<'c, 'a> Context<'c, 'a> {
     #[inline]
     fn local_time(&self) -> u64 {
         self.world.machines[self.node.index()].local_time
+    }
+
+    /// The time that the clocks are read at. A killed handler's waits still take time, or a loop
+    /// that syncs until a deadline would never end.
+    #[inline]
+    fn clock_time(&self, is_alive: bool) -> u64 {
+        let machine = &self.world.machines[self.node.index()];
+        if is_alive { machine.local_time } else { machine.local_time.max(machine.mount.now()) }
     }
 
     /// If the handler has waited, and so is ahead of the world's time, schedules the send for that
@@ -202,7 +211,7 @@ impl World<'_> {
 impl Host for Context<'_, '_> {
     fn now(&mut self) -> Instant {
         let alive = self.step();
-        let reading = self.world.machines[self.node.index()].monotonic.read(self.local_time());
+        let reading = self.world.machines[self.node.index()].monotonic.read(self.clock_time(alive));
         if alive {
             self.world.recorder.call(b'n', reading, || format!("now: {}", Span::micros(reading)));
         }
@@ -211,7 +220,7 @@ impl Host for Context<'_, '_> {
 
     fn wall_time(&mut self) -> WallTime {
         let alive = self.step();
-        let reading = self.world.machines[self.node.index()].wall.read(self.local_time());
+        let reading = self.world.machines[self.node.index()].wall.read(self.clock_time(alive));
         if alive {
             self.world
                 .recorder
@@ -263,7 +272,9 @@ impl Host for Context<'_, '_> {
         let from = self.node;
         assert!(to != from && to.0 < self.world.node_count, "{from} cannot connect to {to}");
         if !self.step() {
-            return Some(ConnId(u64::MAX));
+            let machine = self.world.machine(from);
+            machine.dead_connections += 1;
+            return Some(ConnId(u64::MAX - machine.dead_connections));
         }
         self.world.recorder.call(b'o', to.0.into(), || format!("connect to {to}"));
         Some(self.world.connect_for_events(Party::Node(from), to, PEER_PORT))

@@ -3,12 +3,12 @@
 //! The simulator runs a handler to completion, even if the handler waits for a pause or a sync on
 //! the way. The machine's local time is then *ahead* of the world's, and what the handler sends
 //! leaves at that later time. What it wrote or emitted cannot be undone, so the process must not
-//! die before the world has caught up. A kill at a time known from the plan cuts the handler short
-//! at the wait; any other kill is delayed until the wait ends.
+//! die before the world has caught up. So the handler is cut short at a wait in which it will be
+//! killed: see [`foresight`](super::foresight).
 
 use super::timers::Timer;
 use super::triggers::Countdown;
-use super::{Due, Input, NEVER, QueuedEvent, World};
+use super::{Due, Input, NEVER, QueuedEvent, UnfinishedJob, World};
 use crate::clock::{MonotonicClock, WallClock};
 use crate::disk::{Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
@@ -58,7 +58,7 @@ pub(crate) struct Machine {
     pub was_paused: bool,
     /// As [`System::is_never_frozen`](crate::System::is_never_frozen) said of its process.
     pub is_never_frozen: bool,
-    /// When the plan is next certain to kill it.
+    /// When it is next known to be killed.
     pub killed_at: Option<u64>,
     pub countdowns: Vec<Countdown>,
 
@@ -72,6 +72,7 @@ pub(crate) struct Machine {
     pub directory: Arc<dyn Disk>,
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
+    pub unfinished_jobs: Vec<UnfinishedJob>,
     /// Each with its job's ID, and whether that was an IO task.
     pub outputs: Vec<(u32, bool, Box<dyn Any + Send>)>,
     pub jobs_spawned: u32,
@@ -87,6 +88,8 @@ pub(crate) struct Machine {
     pub io_task_draws: Draws,
     /// The fault that last stalled its jobs, and when that ends.
     pub job_stall: Option<(usize, u64)>,
+    /// How many connections killed handlers have asked for.
+    pub dead_connections: u64,
 }
 
 pub(crate) struct PendingJob {
@@ -125,6 +128,7 @@ impl Machine {
             mount,
             stray_write: None,
             jobs: Vec::new(),
+            unfinished_jobs: Vec::new(),
             outputs: Vec::new(),
             jobs_spawned: 0,
             io_tasks_started: 0,
@@ -135,6 +139,7 @@ impl Machine {
             job_draws: Draws::default(),
             io_task_draws: Draws::default(),
             job_stall: None,
+            dead_connections: 0,
         }
     }
 
@@ -154,6 +159,7 @@ impl Machine {
         self.held.clear();
         self.timers.clear();
         self.jobs.clear();
+        self.unfinished_jobs.clear();
         self.outputs.clear();
         (self.disk_work, self.job_calls) = (DiskWork::default(), 0);
         self.monotonic.resume(now);

@@ -8,6 +8,7 @@ mod connections;
 mod directed;
 mod due;
 mod faults;
+mod foresight;
 mod host;
 mod host_machine;
 mod hostless;
@@ -30,6 +31,7 @@ mod wheel;
 
 pub(crate) use directed::{Director, Step};
 pub(crate) use due::{Due, Flow, Input, Outgoing};
+pub(crate) use foresight::{Foresight, UnfinishedJob};
 pub(crate) use host::Context;
 pub(crate) use machine::{Power, Task};
 pub(crate) use os_calls::SimulatedOs;
@@ -78,11 +80,13 @@ pub(crate) struct World<'a> {
     client_draws: Vec<Draws>,
     pub faults: Vec<faults::FaultState<'a>>,
     pub sites: sites::Sites,
+    pub foresight: Foresight,
 
     pub damage: Vec<Damage>,
     pub survival: Survival,
-    /// Whether a violation, reported or not, has ended the run.
+    /// Whether a violation, reported or not, has ended the run, or it must restart.
     pub stopped: bool,
+    pub must_restart: bool,
     pub violation: Option<Violation>,
     pub ignored: OnceCell<Violation>,
     pub counts: Counts,
@@ -162,6 +166,7 @@ impl<'a> World<'a> {
         settings: &'a BTreeMap<String, u64>,
         hooks: SystemHooks,
         watcher: &'a mut dyn Watcher,
+        foresight: Foresight,
     ) -> World<'a> {
         let machines = hooks.machines;
         let nodes = usize::from(catalog.nodes + machines.client_machines);
@@ -192,9 +197,11 @@ impl<'a> World<'a> {
                 .map(|fault| faults::FaultState::new(fault, catalog))
                 .collect(),
             sites: sites::Sites::new(plan, catalog, machines.probes),
+            foresight,
             damage: Vec::new(),
             survival: Survival::Everything,
             stopped: false,
+            must_restart: false,
             violation: None,
             ignored: OnceCell::new(),
             counts: Counts::default(),
@@ -203,6 +210,7 @@ impl<'a> World<'a> {
         for change in &plan.luck_changes {
             world.schedule(change.at.as_micros(), Due::Luck(change.luck.0));
         }
+        world.schedule_foreseen_kills();
         world.schedule_faults();
         world.schedule_writes_before_faults();
         for node in world.machine_ids() {

@@ -18,6 +18,10 @@ pub(crate) struct Recorder<'a> {
     pub events: u64,
     /// The event being handled, if it is traced.
     pub traced: Option<Box<TraceEvent>>,
+    /// While set, the traced events are provisional: a kill up to this time could restart the run.
+    provisional_until: Option<u64>,
+    /// How many events came before the provisional ones.
+    pub settled_events: u64,
     /// Present if the system's OS calls are simulated.
     pub os_calls: Option<Box<SimulatedOs>>,
 }
@@ -36,12 +40,32 @@ impl<'a> Recorder<'a> {
             digest: Digest::default(),
             events: 0,
             traced: None,
+            provisional_until: None,
+            settled_events: 0,
             os_calls: None,
         }
     }
 
     pub fn wants_states(&self) -> bool {
         self.options.as_ref().is_some_and(|options| options.states)
+    }
+
+    /// Makes the trace provisional, from the present event until that time.
+    #[inline]
+    pub fn hold_trace(&mut self, until: u64) {
+        if self.options.is_some() {
+            if self.provisional_until.is_none() {
+                self.settled_events = self.current();
+                self.watcher.set_provisional(true);
+            }
+            self.provisional_until = self.provisional_until.max(Some(until));
+        }
+    }
+
+    /// Takes up the trace of an abandoned attempt after its settled events.
+    pub fn resume_trace(&mut self, settled_events: u64, provisional_until: u64) {
+        self.hold_trace(provisional_until);
+        self.settled_events = settled_events;
     }
 
     /// The number of the event being handled.
@@ -89,6 +113,9 @@ impl<'a> Recorder<'a> {
     fn begin_tracing(&mut self, handler: &Handler) {
         // These belong to an event that was not chosen.
         self.discard_logged();
+        if self.provisional_until.take_if(|until| *until < handler.at.as_micros()).is_some() {
+            self.watcher.set_provisional(false);
+        }
         let Some(TraceOptions { nodes, window, .. }) = &self.options else { return };
         let chosen = |nodes: &Vec<_>| nodes.iter().any(|&node| handler.actor == Actor::Node(node));
         if nodes.as_ref().is_none_or(chosen)
@@ -212,7 +239,7 @@ impl<'a> Recorder<'a> {
     #[cold]
     fn hand_over(&mut self) {
         self.add_logged();
-        if let Some(event) = self.traced.take() {
+        if let Some(event) = self.traced.take().filter(|it| it.number >= self.settled_events) {
             self.watcher.traced(TraceEvent { hash: TraceHash(self.digest.0), ..*event });
         }
     }

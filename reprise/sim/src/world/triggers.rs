@@ -58,6 +58,7 @@ impl World<'_> {
             let fault = self.faults[index].fault;
             let trigger = fault.on.as_ref().expect("it waited for a probe");
             self.faults[index].prober = Some(node);
+            self.faults[index].probed_in_job = task == Task::Job;
             let here = trigger.delay.as_micros() == 0
                 && self.fixed_targets(fault, Some(node)).contains(node);
             self.start_countdown(node, index, trigger.after_calls, here);
@@ -133,12 +134,12 @@ impl World<'_> {
     #[cold]
     pub(super) fn catch_up(&mut self, node: NodeId, task: Task, boundary: Boundary) {
         let machine = self.machine(node);
-        let (report, cut) = {
+        let (report, cut, cut_at) = {
             let mut drive = machine.mount.drive();
-            (std::mem::take(&mut drive.report), drive.is_cut())
+            (std::mem::take(&mut drive.report), drive.is_cut(), drive.first_dead_wait)
         };
         if task == Task::Handler {
-            machine.local_time = machine.mount.now();
+            machine.local_time = cut_at.unwrap_or(machine.mount.now());
         }
         for countdown in &mut machine.countdowns {
             countdown.calls_left = countdown.calls_left.saturating_sub(report.calls);

@@ -133,7 +133,12 @@ pub struct Story {
     pub events: Vec<TraceEvent>,
 }
 
-struct TraceCollector(Vec<TraceEvent>);
+#[derive(Default)]
+struct TraceCollector {
+    events: Vec<TraceEvent>,
+    /// How many events came before the latest provisional ones.
+    settled: usize,
+}
 
 impl Watcher for TraceCollector {
     fn trace_options(&self) -> Option<TraceOptions> {
@@ -141,16 +146,25 @@ impl Watcher for TraceCollector {
     }
 
     fn traced(&mut self, event: TraceEvent) {
-        self.0.push(event);
+        self.events.push(event);
+    }
+
+    fn set_provisional(&mut self, _: bool) {
+        self.settled = self.events.len();
+    }
+
+    fn restarting(&mut self) {
+        self.events.truncate(self.settled);
     }
 }
 
 /// Runs a plan with tracing, and checks that it runs the same without.
 pub fn tell<T: Toy>(plan: &Plan) -> Story {
-    let mut collector = TraceCollector(Vec::new());
+    let mut collector = TraceCollector::default();
     let outcome = reprise::run::<Lab<T>>(plan, &mut collector).unwrap();
     assert_eq!(reprise::run::<Lab<T>>(plan, &mut ()).unwrap(), outcome);
-    Story { outcome, events: collector.0 }
+    assert!(collector.events.iter().map(|event| event.number).eq(0..outcome.events));
+    Story { outcome, events: collector.events }
 }
 
 impl Story {

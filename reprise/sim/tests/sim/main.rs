@@ -14,3 +14,4 @@ mod reporting;
 mod specialists;
 mod tcp;
 mod ticker;
+mod waits;

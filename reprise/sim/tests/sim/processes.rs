@@ -148,12 +148,12 @@ fn what_a_paused_handler_would_have_done_dies_with_it() {
 }
 
 #[test]
-fn a_kill_that_nobody_could_foresee_waits_for_the_paused_handler() {
+fn a_triggered_kill_cuts_a_paused_handler_short() {
     let on = json!({ "probe": "committer.begins", "delay": "1s" });
     let power_loss = json!({ "at": "0s", "on": on, "target": "prober", "do": "power_loss" });
     let story = tell::<Committer>(&plan(json!([after_calls(1, "pause"), power_loss])));
-    assert_eq!(heard(&story), ["prepare", "committed 20"]);
-    assert_eq!(story.count(0, "recovered 5", 3000, 3100), 1);
+    assert_eq!(heard(&story), ["prepare"]);
+    assert_eq!(story.numbers(0, "recovered"), [(ms(2000), 0)]);
 }
 
 #[test]

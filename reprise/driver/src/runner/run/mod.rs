@@ -20,6 +20,7 @@ mod runner;
 mod search;
 mod stopped;
 mod supervisor;
+mod trace_filter;
 mod trace_text;
 mod two_machines;
 

@@ -4,7 +4,8 @@ use super::RunError;
 use super::recording::Recording;
 use super::stopped::{StoppedTicks, status, while_spawning};
 use super::supervisor::{Supervisor, TICK, Watch};
-use reprise_plan::protocol::{CrashReport, REPLY_MARK, Reply, Request, VERSION};
+use super::trace_filter::TraceFilter;
+use reprise_plan::protocol::{CrashReport, REPLY_MARK, Reply, Request, VERSION, VERSION_MIN};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -49,7 +50,7 @@ impl Process {
             Process::spawn(command, supervisor, variant).map_err(|error| failed(&error))?;
         let errors = process.child.stderr.take();
         match process.receive(&mut |_| Ok(()))? {
-            Some(Reply::Ready { version: VERSION }) => Ok(process),
+            Some(Reply::Ready { version: VERSION_MIN..=VERSION }) => Ok(process),
             Some(_) => Err(failed(&"it was made by another version of reprise; use that version")),
             None => {
                 let status = process.end();
@@ -127,15 +128,16 @@ impl Process {
     }
 
     fn receive(&mut self, sink: Sink<'_>) -> Result<Option<Reply<'static>>, RunError> {
-        let mut line = Vec::new();
+        let (mut line, mut trace) = (Vec::new(), TraceFilter::new(sink));
         loop {
             line.clear();
             self.read_line(&mut line)?;
             match &line[..] {
                 [REPLY_MARK, reply @ .., b'\n'] => {
+                    trace.release()?;
                     return serde_json::from_slice(reply).map(Some).map_err(misunderstood);
                 }
-                [.., b'\n'] => sink(&line)?,
+                [.., b'\n'] => trace.take(&line)?,
                 _ => return self.watch.as_ref().map_or(Ok(()), Watch::verdict).map(|()| None),
             }
         }

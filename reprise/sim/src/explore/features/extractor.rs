@@ -30,6 +30,9 @@ struct Node {
 
 pub(in crate::explore) struct Extractor<'a> {
     supervisor: &'a mut dyn Watcher,
+    catalog: &'a Catalog,
+    plan: &'a Plan,
+    wanted: &'a [Signal],
     /// A bit for each signal that is wanted.
     signals: u32,
     probe_names: Vec<u64>,
@@ -66,13 +69,16 @@ pub(in crate::explore) struct Extractor<'a> {
 impl<'a> Extractor<'a> {
     pub fn new(
         supervisor: &'a mut dyn Watcher,
-        catalog: &Catalog,
-        signals: &[Signal],
-        plan: &Plan,
+        catalog: &'a Catalog,
+        signals: &'a [Signal],
+        plan: &'a Plan,
         idle_gap: Span,
     ) -> Extractor<'a> {
         Extractor {
             supervisor,
+            catalog,
+            plan,
+            wanted: signals,
             signals: signals.iter().fold(0, |bits, &signal| bits | 1 << signal as u32),
             probe_names: catalog.probes.iter().map(|it| hash_bytes(it.name.as_bytes())).collect(),
             clients: plan.workload.clients,
@@ -226,6 +232,12 @@ impl<'a> Extractor<'a> {
 impl Watcher for Extractor<'_> {
     fn os_shim(&self) -> Option<&'static dyn OsShim> {
         self.supervisor.os_shim()
+    }
+
+    fn restarting(&mut self) {
+        self.supervisor.restarting();
+        let supervisor = std::mem::replace(&mut self.supervisor, Box::leak(Box::new(())));
+        *self = Extractor::new(supervisor, self.catalog, self.wanted, self.plan, self.idle_gap);
     }
 
     fn entering(&mut self, handler: &Handler) {

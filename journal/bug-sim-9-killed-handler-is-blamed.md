@@ -1,0 +1,11 @@
+# SIM-9: what a killed handler would have done next was reported as a panic or a hang
+
+**How it showed.** After a crash inside it, a handler that asserted that two connections differ panicked, and one that synced until 20 ms had passed never ended.
+
+**Cause.** The rest of a killed handler still runs, and got answers that no host gives: one ID for every connection, and syncs that took no time.
+
+**Fix.** It gets a new ID for each connection. Its syncs take time on the clocks that it reads, though not for the machine, so the kill is not put off.
+
+**Test.** `a_killed_handler_never_gets_the_same_connection_twice` and `time_passes_in_the_rest_of_a_killed_handler_but_does_not_put_off_the_kill` in `reprise/sim/tests/sim/waits.rs`.
+
+**Cost.** None seen.

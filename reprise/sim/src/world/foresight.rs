@@ -1,0 +1,111 @@
+//! Kills that fall while a handler or job waits.
+//!
+//! A handler or job runs to its end at once, even if it waits for the disk or through a pause, so
+//! its later effects are ahead of the world's time. They cannot be undone: the checks have seen
+//! them. If a kill then falls within the wait, the run starts again, knowing of that kill. It is
+//! the same run up to that handler, which is now cut off at its wait. A job is instead held back
+//! until the kill and cut off then, because handlers go on meanwhile and may share its memory.
+//!
+//! What was cut off may have been what led to the kill. The run then starts once more, and lets
+//! that kill wait until the handler or job is done.
+
+use super::{Due, Power, World};
+use reprise_host::NodeId;
+
+/// What the abandoned attempts at a run have shown.
+#[derive(Clone, Default)]
+pub(crate) struct Foresight {
+    kills: Vec<ForeseenKill>,
+    /// How many events no later attempt can change. They are not traced again.
+    pub settled_events: u64,
+}
+
+#[derive(Clone)]
+struct ForeseenKill {
+    node: NodeId,
+    at: u64,
+    /// The jobs that it falls in. There are none if it falls in a handler.
+    jobs: Vec<UnfinishedJob>,
+    /// Whether this attempt has yet to reach it.
+    is_ahead: bool,
+    /// Whether it failed to come once it was foreseen.
+    is_mistaken: bool,
+}
+
+/// A job that has run, but whose last change to the disk lies in the future.
+#[derive(Clone, Copy)]
+pub(crate) struct UnfinishedJob {
+    pub id: u32,
+    pub began: u64,
+    pub last_change: u64,
+}
+
+impl World<'_> {
+    pub(super) fn schedule_foreseen_kills(&mut self) {
+        for kill in &mut self.foresight.kills {
+            kill.is_ahead = !kill.is_mistaken;
+            self.queue.push(kill.at, Due::Foreseen(kill.node), 0);
+        }
+        if let Some(last) = self.foresight.kills.iter().map(|kill| kill.at).max() {
+            self.recorder.resume_trace(self.foresight.settled_events, last);
+        }
+    }
+
+    fn kills_ahead(&self, node: NodeId) -> impl Iterator<Item = &ForeseenKill> {
+        self.foresight.kills.iter().filter(move |kill| kill.is_ahead && kill.node == node)
+    }
+
+    /// When a kill is next foreseen to fall in one of this node's handlers.
+    pub(super) fn next_foreseen_kill(&self, node: NodeId) -> Option<u64> {
+        self.kills_ahead(node).filter(|kill| kill.jobs.is_empty()).map(|kill| kill.at).min()
+    }
+
+    pub fn is_held_back(&self, node: NodeId, job: u32) -> bool {
+        self.kills_ahead(node).any(|kill| kill.jobs.iter().any(|held| held.id == job))
+    }
+
+    /// Meets a kill that falls now. Returns the jobs that were held back for it, or `None` if the
+    /// run must start again.
+    pub fn meet_kill(&mut self, node: NodeId, fault: usize) -> Option<Vec<UnfinishedJob>> {
+        let (now, machine) = (self.now, &self.machines[node.index()]);
+        let is_this = |kill: &ForeseenKill| (kill.node, kill.at) == (node, now);
+        let is_known = |in_handler: bool| {
+            self.foresight.kills.iter().any(|it| is_this(it) && it.jobs.is_empty() == in_handler)
+        };
+        let in_handler = now < machine.local_time;
+        // Holding a job back would hold back a kill that the job itself set off.
+        let can_hold = machine.power == Power::Running && !self.faults[fault].probed_in_job;
+        let unfinished = |job: &&UnfinishedJob| can_hold && !in_handler && now < job.last_change;
+        let jobs: Vec<_> = machine.unfinished_jobs.iter().filter(unfinished).copied().collect();
+        if (in_handler || !jobs.is_empty()) && !is_known(in_handler) {
+            let kill = ForeseenKill { node, at: now, jobs, is_ahead: true, is_mistaken: false };
+            self.foresight.kills.push(kill);
+            self.start_again();
+            return None;
+        }
+
+        let mut held = Vec::new();
+        for kill in self.foresight.kills.iter_mut().filter(|it| it.is_ahead && is_this(it)) {
+            kill.is_ahead = false;
+            held.extend(&kill.jobs);
+        }
+        self.predict_kills();
+        Some(held)
+    }
+
+    /// Comes after all else that happens at the time of a foreseen kill.
+    pub fn confirm_foreseen_kill(&mut self, node: NodeId) {
+        let is_missing = |kill: &ForeseenKill| kill.is_ahead && kill.node == node;
+        let missing =
+            self.foresight.kills.iter_mut().find(|it| it.at == self.now && is_missing(it));
+        if let Some(kill) = missing {
+            kill.is_mistaken = true;
+            self.start_again();
+        }
+    }
+
+    fn start_again(&mut self) {
+        self.foresight.settled_events = self.recorder.settled_events;
+        (self.stopped, self.must_restart) = (true, true);
+    }
+}

@@ -1,0 +1,201 @@
+//! Kills that fall while a handler or job waits for the disk.
+
+use crate::lab::{Story, Toy, ms, one_fault, plan, tell};
+use crate::say;
+use reprise_host::{Event, File, Host, Node, NodeId, TimerId, sometimes};
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+/// Every node ticks ten times a second. At 1 s the leader, node 0, writes a record and syncs it, in
+/// a job if `IN_JOB`. At 2 s node 1 hits a probe.
+struct Saver<const IN_JOB: bool> {
+    node: NodeId,
+    file: Arc<dyn File>,
+    ticks: u64,
+}
+
+impl<const IN_JOB: bool> Toy for Saver<IN_JOB> {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Self> {
+        let disk = host.disk();
+        let old = disk.open("data").ok();
+        old.iter().for_each(|file| say!(host, "recovered {}", file.size().unwrap()));
+        let ticks = if old.is_some() { 100 } else { 0 };
+        let file = old.unwrap_or_else(|| disk.create("data").unwrap());
+        disk.sync().unwrap();
+        host.set_timer(TimerId(0), ms(100));
+        Some(Saver { node, file, ticks })
+    }
+
+    fn leads(&self) -> bool {
+        self.node == NodeId(0)
+    }
+}
+
+impl<const IN_JOB: bool> Node for Saver<IN_JOB> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Timer(timer) = event else { return say!(host, "heard") };
+        say!(host, "tick");
+        host.set_timer(timer, ms(100));
+        self.ticks += 1;
+        let file = self.file.clone();
+        let save = move || file.write(0, b"record").and_then(|()| file.sync()).unwrap();
+        match (self.node.0, self.ticks) {
+            (0, 10) if IN_JOB => host.spawn(Box::new(move |_| {
+                save();
+                Box::new(())
+            })),
+            (0, 10) => {
+                save();
+                host.send(NodeId(1), b"saved");
+            }
+            (1, 20) => sometimes!(host, "saver.elsewhere"),
+            _ => {}
+        }
+    }
+}
+
+/// Ways to kill node 0 at about 2 s, so that it loses all that is unsynced.
+fn power_losses() -> [Value; 5] {
+    let aims = [
+        json!({ "target": { "nodes": [0] } }),
+        json!({ "target": { "role": "leader" } }),
+        json!({ "target": "all" }),
+        json!({ "target": { "nodes": [0] }, "at": "0s", "on": { "probe": "saver.elsewhere" } }),
+        json!({ "target": { "role": "leader" }, "at": "0s", "on": { "probe": "saver.elsewhere" } }),
+    ];
+    aims.map(|aim| {
+        let mut fault =
+            json!({ "at": "2s", "do": "power_loss", "crash_point": { "unsynced": ["dropped"] } });
+        fault.as_object_mut().unwrap().extend(aim.as_object().unwrap().clone());
+        fault
+    })
+}
+
+fn after<T: Toy>(action: &Value, lasts: &str, kill: &Value) -> Story {
+    let hold_up =
+        json!({ "at": "500ms", "lasts": lasts, "target": { "nodes": [0] }, "do": action });
+    tell::<T>(&plan(json!([hold_up, kill])))
+}
+
+fn assert_record_lost(story: &Story, kill: &Value) {
+    let recovered = story.numbers(0, "recovered");
+    assert!(matches!(recovered[..], [(at, 0)] if at < ms(2100)), "{recovered:?} after {kill}");
+    assert_eq!(story.said(1, "heard"), [], "after {kill}");
+}
+
+#[test]
+fn a_stalled_sync_never_outlives_a_power_loss_however_that_is_aimed() {
+    for kill in &power_losses() {
+        // The longer stall lasts until the calm.
+        for lasts in ["3s", "10s"] {
+            assert_record_lost(&after::<Saver<false>>(&json!("disk_stall"), lasts, kill), kill);
+        }
+    }
+}
+
+#[test]
+fn a_wipe_or_an_upgrade_cuts_a_stalled_handler_short() {
+    for action in ["wipe", "upgrade"] {
+        let kill = json!({ "at": "2s", "target": { "nodes": [0] }, "do": action });
+        let story = after::<Saver<false>>(&json!("disk_stall"), "3s", &kill);
+        assert_eq!(story.outcome.faults[1].between.unwrap().0, ms(2000), "{action}");
+        assert_eq!(story.count(1, "heard", 0, 4000), 0, "{action}");
+    }
+}
+
+#[test]
+fn a_power_loss_cuts_a_slow_job_short_and_handlers_run_until_then() {
+    for kill in &power_losses() {
+        let story = after::<Saver<true>>(&json!({ "disk_slow": { "by": "2s" } }), "3s", kill);
+        assert_record_lost(&story, kill);
+        assert_eq!(story.count(0, "tick", 1050, 1950), 9, "before {kill}");
+    }
+}
+
+/// What it does holds only if a killed handler still gets answers that a host could give.
+struct Trusting;
+
+impl Toy for Trusting {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Trusting> {
+        host.set_timer(TimerId(0), ms(1500));
+        Some(Trusting)
+    }
+}
+
+impl Node for Trusting {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Timer(_) = event else { return };
+        sometimes!(host, "trusting.begins");
+        let (file, began) = (host.disk().create("gauge").unwrap(), host.now());
+        for syncs in 0.. {
+            assert!(syncs < 100_000, "syncs take no time");
+            file.sync().unwrap();
+            if host.now().since(began) > ms(20) {
+                break;
+            }
+        }
+        say!(host, "synced");
+    }
+}
+
+#[test]
+fn time_passes_in_the_rest_of_a_killed_handler_but_does_not_put_off_the_kill() {
+    let on = json!({ "probe": "trusting.begins" });
+    let story = tell::<Trusting>(&plan(json!([
+        { "at": "0s", "on": on, "lasts": "10s", "target": "all", "do": "crash" },
+    ])));
+    assert_eq!(story.outcome.faults[0].between, Some((ms(1500), ms(1500))));
+}
+
+struct Connector;
+
+impl Toy for Connector {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Connector> {
+        if node == NodeId(0) {
+            host.set_timer(TimerId(0), ms(1500));
+        }
+        Some(Connector)
+    }
+}
+
+impl Node for Connector {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        if let Event::Timer(_) = event {
+            sometimes!(host, "connector.begins");
+            assert_ne!(host.connect(NodeId(1)), host.connect(NodeId(2)));
+        }
+    }
+}
+
+#[test]
+fn a_killed_handler_never_gets_the_same_connection_twice() {
+    let on = json!({ "probe": "connector.begins" });
+    let story = tell::<Connector>(&plan(
+        json!([{ "at": "0s", "on": on, "target": "prober", "do": "crash" }]),
+    ));
+    assert_eq!(story.outcome.stats["crashes_mid_task"], 1);
+}
+
+/// At 1.5 s it makes a file and syncs the directory twice.
+struct Namer;
+
+impl Toy for Namer {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Namer> {
+        host.set_timer(TimerId(0), ms(1500));
+        Some(Namer)
+    }
+}
+
+impl Node for Namer {
+    fn handle(&mut self, host: &mut dyn Host, _: Event<'_>) {
+        let disk = host.disk();
+        disk.create("marker").unwrap();
+        say!(host, "synced {:?}", [disk.sync().is_ok(), disk.sync().is_ok()]);
+    }
+}
+
+#[test]
+fn a_sync_failure_fails_a_sync_of_the_directory() {
+    let story = tell::<Namer>(&one_fault(json!("sync_failure")));
+    assert_eq!(story.said(0, "synced")[0].1, "[false, true]");
+}
