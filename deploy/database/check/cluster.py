@@ -48,12 +48,12 @@ class Machine:
         options = f"size={DISK_MIB}m,uid={pwd.getpwnam('postgres').pw_uid},mode=700"
         subprocess.run(["mount", "-t", "tmpfs", "-o", options, "none", self.disk], check=True)
 
-    def start(self):
+    def start(self, **environment):
         secrets = {"FARM_PASSWORD": PASSWORD, "FARM_ADMIN_PASSWORD": PASSWORD, "HOME": str(self.disk)}
         with self.log.open("a") as log:
             self.process = subprocess.Popen(
                 [*self.command, "--name", self.member.name, "--dir", self.disk], cwd=self.disk,
-                user="postgres", group=self.group, extra_groups=[], env=os.environ | secrets,
+                user="postgres", group=self.group, extra_groups=[], env=os.environ | secrets | environment,
                 stdout=log, stderr=log)
 
     def processes(self):

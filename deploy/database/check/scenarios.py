@@ -1,7 +1,12 @@
 """What is done to a loaded cluster. Each scenario leaves all three members started."""
 
+import base64
+import contextlib
+import socket
 import ssl
+import threading
 import time
+from pathlib import Path
 
 from clients import accepts_writes
 from cluster import PASSWORD, nobody_reaps, settle, wait_for
@@ -149,6 +154,30 @@ def all_lose_power_after_a_failover(clients, former, *others):
     start(former, *others)
 
 
+def a_cold_start_is_abandoned_by_a_leader_with_a_fast_clock(clients, fast, *others):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    # The primary goes last, so its log is the longest.
+    kill(*others)
+    time.sleep(1)
+    fast.kill()
+    start(*others)
+    fast.start(LD_PRELOAD=str(library), FAKETIME="+1h")
+    state = lambda: (web.ask(fast.member.status, "/") or {}).get("state")
+    leads = lambda: state() in ("leading a cold start", "serving")
+    wait_for("a cold start", lambda: leads() or any(accepts_writes(it.member) for it in others))
+    kill(fast, *others)
+
+    fast.photograph_disk()
+    fast.empty_disk()
+    start(fast, *others)
+    clients.progress()
+    settle([fast, *others])
+
+    kill(fast, *others)
+    fast.put_back_old_disk()
+    start(fast, *others)
+
+
 def the_disk_of_the_primary_fills(clients, primary, *_):
     primary.fill_disk()
     wait_for("the primary to step down", lambda: not web.ask(primary.member.patroni, "/primary"))
@@ -182,6 +211,59 @@ def a_client_with_no_certificate_calls_etcd(_, primary, *others):
             assert not web.ask(address, "/version", tls=tls), f"{address} answered a client with no certificate"
 
 
+def a_stranger_listens_on_the_ports_of_a_dead_primary(_, primary, *others):
+    heard = []
+
+    def overhear(caller):
+        with caller, contextlib.suppress(OSError):
+            request = caller.recv(4096)
+            if request.endswith(b"\x04\xd2\x16\x2f"):
+                caller.sendall(b"N")  # No TLS here.
+                request = caller.recv(4096)
+            if b"user\0replicator" in request or b"user\0postgres" in request:
+                caller.sendall(b"R\0\0\0\x08\0\0\0\x03")  # The password, in the clear.
+                request = caller.recv(4096)
+            heard.append(request)
+
+    def listen(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=overhear, args=[listener.accept()[0]], daemon=True).start()
+
+    primary.kill()
+    listeners = [socket.create_server((primary.member.host, primary.member.port + it)) for it in (0, 1)]
+    for listener in listeners:
+        threading.Thread(target=listen, args=[listener], daemon=True).start()
+    await_successor(*others)
+    for listener in listeners:
+        listener.shutdown(socket.SHUT_RDWR)
+        listener.close()
+    primary.start()
+    assert any(it.startswith(b"GET /patroni") for it in heard), "no member called"
+    for form in (PASSWORD.encode(), base64.b64encode(f"postgres:{PASSWORD}".encode())):
+        assert not any(form in it for it in heard), "the administrator's password was overheard"
+
+
+def strangers_hold_silent_connections(clients, *machines):
+    # Long enough for a member to give up on a Patroni that does not answer.
+    end = time.monotonic() + 60
+
+    def hold(host, port):
+        while time.monotonic() < end:
+            with contextlib.suppress(OSError), socket.create_connection((host, port), 15) as caller:
+                caller.recv(1)
+            time.sleep(0.2)
+
+    patronis = [machine.running("patroni")[0] for machine in machines]
+    strangers = [threading.Thread(target=hold, args=[it.member.host, it.member.port + offset])
+                 for it in machines for offset in (1, 4) for _ in range(30)]
+    for stranger in strangers:
+        stranger.start()
+    for stranger in strangers:
+        stranger.join()
+    assert all(it.is_running() for it in patronis), "a member gave up on a healthy Patroni"
+
+
 ALL = [
     primary_is_killed,
     primary_is_frozen_and_returns,
@@ -199,7 +281,10 @@ ALL = [
     the_only_synchronous_standby_gets_an_old_disk_as_the_primary_dies,
     all_lose_power_and_only_one_disk_is_current,
     all_lose_power_after_a_failover,
+    a_cold_start_is_abandoned_by_a_leader_with_a_fast_clock,
     the_disk_of_the_primary_fills,
     every_disk_fills,
     a_client_with_no_certificate_calls_etcd,
+    a_stranger_listens_on_the_ports_of_a_dead_primary,
+    strangers_hold_silent_connections,
 ]

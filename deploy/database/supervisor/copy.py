@@ -4,12 +4,13 @@ import os
 import re
 import shutil
 import subprocess
-import time
 
-from . import child
+from . import certificate, child
 
 # Inside the data directory, so that it is copied with the data.
 GENERATION = "farm_generation"
+# Outside it, so that it outlasts a copy.
+PROMISE = "promised_generation"
 EMPTY = [-1, 0, 0]
 SEGMENT_BYTES = 16 << 20
 
@@ -27,28 +28,71 @@ def position(settings):
         # From a place, and not of one file, or a record that runs into the next would be missed.
         command = [settings.programs / "pg_waldump", f"--path={segment.parent}",
                    f"--timeline={timeline}", f"--start={high:X}/{low * SEGMENT_BYTES:X}"]
-        dump = subprocess.run(command, capture_output=True).stdout
-        if records := re.findall(rb"^rmgr: .*? lsn: (\w+)/(\w+),", dump, re.MULTILINE):
-            high, low = (int(half, 16) for half in records[-1])
-            return [generation, timeline, high << 32 | low]
+        dump = subprocess.run(command, capture_output=True)
+        if dump.returncode < 0:
+            raise OSError(f"pg_waldump was killed while it read {segment}")
+        if records := re.findall(r"^rmgr: .*? lsn: (\w+/\w+),", dump.stdout.decode("latin-1"), re.M):
+            # A standby fetches a new timeline's first file from its start. Until it has passed the
+            # point where that timeline began, it has more in the file of the timeline before.
+            if place(records[-1]) >= beginning(data, timeline):
+                return [generation, timeline, place(records[-1])]
     return EMPTY
 
 
-def begin_generation(settings):
+def place(text):
+    high, low = (int(half, 16) for half in text.split("/"))
+    return high << 32 | low
+
+
+def beginning(data, timeline):
+    """The place at which a timeline left its parent."""
+    history = data / "pg_wal" / f"{timeline:08X}.history"
+    forks = re.findall(r"^\d+\t(\w+/\w+)", history.read_text(), re.M) if history.exists() else []
+    return place(forks[-1]) if forks else 0
+
+
+def highest_generation(settings):
+    """The highest that this member has promised or followed."""
+    files = [settings.directory / PROMISE, settings.data / GENERATION]
+    return max((int(file.read_text()) for file in files if file.exists()), default=0)
+
+
+def promise(settings, generation):
+    store(settings.directory / PROMISE, generation)
+
+
+def begin_generation(settings, generation):
     """Ranks this copy, and all that are made from it, above every earlier one.
 
-    Timelines cannot, since a number is used again if the only disk that knew it is away.
+    Timelines cannot, since a number is used again if the only disk that knew it is away. For that
+    reason too, all three members must have promised the generation first.
     """
     if position(settings) == EMPTY:
         if any(settings.data.glob("*")):
             raise OSError(f"no member has a readable log; to start afresh, remove {settings.data}")
         create(settings)
-    file = settings.data / GENERATION
-    generation = max(int(file.read_text()) + 1, int(time.time()))
-    file.with_suffix(".new").write_text(str(generation))
+    set_later_timelines_aside(settings)
+    store(settings.data / GENERATION, generation)
+
+
+def set_later_timelines_aside(settings):
+    """PostgreSQL would prefer their files, and end its recovery where they end."""
+    _, timeline, _ = position(settings)
+    log, aside = settings.data / "pg_wal", settings.directory / "aside"
+    # Segments first: without its history file, a timeline would seem to be whole.
+    for pattern in ("[0-9A-F]" * 24, "[0-9A-F]" * 8 + ".history"):
+        for file in log.glob(pattern):
+            if int(file.name[:8], 16) > timeline:
+                aside.mkdir(exist_ok=True)
+                shutil.move(file, aside / file.name)
+        sync(log)
+
+
+def store(file, number):
+    file.with_suffix(".new").write_text(str(number))
     sync(file.with_suffix(".new"))
     file.with_suffix(".new").replace(file)
-    sync(settings.data)
+    sync(file.parent)
 
 
 def create(settings):
@@ -80,8 +124,10 @@ def start_fetching(settings, primary):
                "--checkpoint=fast", "--wal-method=stream", "--no-manifest",
                # With a slot it reports log as flushed, and a lone primary takes it for a standby.
                "--no-slot"]
-    secrets = {"PGPASSWORD": settings.admin_password, "PGCONNECT_TIMEOUT": "10"}
-    return child.start(command, env=os.environ | secrets)
+    options = {"password": settings.admin_password, "connect_timeout": "10",
+               **certificate.postgres_client(settings.directory)}
+    environment = {f"PG{name.upper()}": value for name, value in options.items()}
+    return child.start(command, env=os.environ | environment)
 
 
 def clear_incoming(settings):

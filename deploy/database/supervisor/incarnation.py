@@ -1,6 +1,7 @@
 """One incarnation of a member: it waits, catches up and serves, until it has to start over."""
 
 import fcntl
+import json
 import logging
 import os
 import secrets
@@ -9,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from . import certificate, child, copy, etcd, patroni, web
+from . import certificate, child, copy, etcd, patroni, server, web
 from .watch import Observation, Watch
 
 TICK_SECONDS = 0.5
@@ -33,8 +34,12 @@ def run_forever(settings):
         fcntl.flock(os.open(".", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         sys.exit(f"another member is running in {settings.directory}")
-    incarnation = Incarnation(settings)
-    web.publish(settings.listening(settings.me.status), lambda: incarnation.status)
+    api = patroni.reserve_address()
+    incarnation = Incarnation(settings, api)
+    server.start(settings.listening(settings.me.status), ["/"],
+                 lambda _: (200, json.dumps(incarnation.status).encode() + b"\n"))
+    server.start(settings.listening(settings.me.patroni), patroni.PUBLIC_PATHS,
+                 lambda path: web.request(api, path))
     while True:
         try:
             incarnation.run()
@@ -42,13 +47,14 @@ def run_forever(settings):
             logging.warning("starting over: %s", reason)
         finally:
             incarnation.end()
-        incarnation = Incarnation(settings)
+        incarnation = Incarnation(settings, api)
         time.sleep(1)
 
 
 class Incarnation:
-    def __init__(self, settings):
+    def __init__(self, settings, api):
         self.settings = settings
+        self.api = api
         self.status = {"life": secrets.token_hex(8), "state": "starting"}
         self.etcd = self.patroni = self.fetch = None
         # From the first look that found none, so that time spent frozen does not count.
@@ -70,10 +76,13 @@ class Incarnation:
             time.sleep(1)
         hosts = [member.host for member in settings.members]
         certificate.install(settings.directory, settings.admin_password, hosts)
-        self.become("waiting", position=copy.position(settings))
+        self.become("waiting", position=copy.position(settings),
+                    generation=copy.highest_generation(settings))
 
-        if self.enter_etcd() == settings.me.name:
-            copy.begin_generation(settings)
+        cold = self.enter_etcd()
+        if cold and cold["leader"] == settings.me.name:
+            self.await_promises(cold)
+            copy.begin_generation(settings, cold["generation"])
             while not etcd.configure_patroni(settings, patroni.rules()):
                 self.tick()
             self.become("leading a cold start")
@@ -89,14 +98,15 @@ class Incarnation:
         child.stop(self.etcd, grace_seconds=3)
 
     def enter_etcd(self):
-        """Returns who must lead, if this is a cold start."""
+        """Returns the cold start that it takes part in, if any."""
         while True:
             # In this order: a cold start is published before it can have a primary.
             leadership = self.leadership()
             if cold := self.cold_start():
+                copy.promise(self.settings, cold["generation"])
                 self.become("in a cold start", cold_start=cold)
                 self.etcd = etcd.bootstrap(self.settings, "-".join(cold["lives"]))
-                return cold["leader"]
+                return cold
             if leadership and (joined := etcd.join(self.settings, leadership.leader)):
                 self.become("joining etcd")
                 self.etcd, learner = joined
@@ -108,6 +118,9 @@ class Incarnation:
     def cold_start(self):
         """An incarnation takes part in one at most, so of any two only one can gather a majority."""
         statuses = {member.name: web.ask(member.status, "/") for member in self.settings.members}
+        if any(status and "position" in status and "generation" not in status
+               for status in statuses.values()):
+            raise StartOver("another member runs an older version; stop all three, and upgrade them")
         for status in filter(None, statuses.values()):
             if self.status["life"] in status.get("cold_start", {}).get("lives", []):
                 return status["cold_start"]
@@ -116,7 +129,16 @@ class Incarnation:
         return {
             "lives": [status["life"] for status in statuses.values()],
             "leader": max(statuses, key=lambda name: statuses[name]["position"]),
+            "generation": max(status["generation"] for status in statuses.values()) + 1,
         }
+
+    def await_promises(self, cold):
+        """A member shows that it takes part only once it has promised the generation."""
+        for member in self.settings.others:
+            while (status := web.ask(member.status, "/") or {}).get("cold_start") != cold:
+                if status and status["life"] not in cold["lives"]:
+                    raise StartOver(f"{member.name} has left the cold start")
+                self.tick()
 
     def catch_up(self):
         """Copies from one primary, begun and ended within one leadership."""
@@ -135,7 +157,7 @@ class Incarnation:
 
     def serve(self):
         """Leaves things to Patroni, until it ends or hangs, or its copy cannot follow the primary."""
-        self.patroni = patroni.start(self.settings)
+        self.patroni = patroni.start(self.settings, self.api)
         watch = Watch()
         while self.patroni.poll() is None:
             if leadership := self.tick():
@@ -147,11 +169,11 @@ class Incarnation:
         self.stop_database()
 
     def look(self, leadership):
-        health = patroni.health(self.settings.me) or {}
+        health = patroni.health(self.api) or {}
         follows = leadership is not None and leadership.leader != self.settings.me
         return Observation(
             healthy=bool(health),
-            responsive=patroni.is_responsive(self.settings),
+            responsive=patroni.is_responsive(self.settings, self.api),
             streaming=health.get("replication_state") == "streaming",
             replayed=health.get("xlog", {}).get("replayed_location"),
             primary_log_end=patroni.log_end(leadership.leader) if follows else None)

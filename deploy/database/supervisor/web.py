@@ -2,14 +2,12 @@
 
 import http.client
 import json
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 TIMEOUT_SECONDS = 3
 
 
-def fetch(address, path, body=None, tls=None):
-    """The bytes of an answer with status 200."""
+def request(address, path, body=None, tls=None):
+    """The answer's status and bytes."""
     if tls is None:
         connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
     else:
@@ -20,11 +18,17 @@ def fetch(address, path, body=None, tls=None):
         else:
             connection.request("POST", path, json.dumps(body))
         reply = connection.getresponse()
-        return reply.read() if reply.status == 200 else None
+        return reply.status, reply.read()
     except (OSError, http.client.HTTPException):
         return None
     finally:
         connection.close()
+
+
+def fetch(address, path, body=None, tls=None):
+    """The bytes of an answer with status 200."""
+    status, answer = request(address, path, body, tls) or (None, None)
+    return answer if status == 200 else None
 
 
 def ask(address, path, body=None, tls=None):
@@ -32,22 +36,3 @@ def ask(address, path, body=None, tls=None):
         return json.loads(fetch(address, path, body, tls) or "null")
     except ValueError:
         return None
-
-
-def publish(address, current):
-    """Answers every GET with `current()`, from a thread."""
-
-    class Handler(BaseHTTPRequestHandler):
-        timeout = TIMEOUT_SECONDS
-
-        def do_GET(self):
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(json.dumps(current()).encode() + b"\n")
-
-        def log_message(self, *_):
-            pass
-
-    host, _, port = address.rpartition(":")
-    server = ThreadingHTTPServer((host, int(port)), Handler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
