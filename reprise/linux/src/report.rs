@@ -35,6 +35,13 @@ pub enum Report {
         /// The thread that raised the signal, at its first fault.
         stack: Stack,
     },
+    /// A process that it started died of a fault or an abort. The others run on.
+    ChildCrashed {
+        /// The signal, such as `SIGSEGV`.
+        signal: &'static str,
+        /// The thread that raised the signal, at its first fault.
+        stack: Stack,
+    },
     /// Some of its threads wait for each other, and nothing can wake them.
     Deadlock {
         /// The threads that wait.

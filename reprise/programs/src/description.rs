@@ -25,8 +25,16 @@ pub struct Description {
     pub settings: Vec<reprise::Setting>,
     /// The reference profile, as TOML.
     pub profile: String,
-    /// The SDK assertions that the trial run declared as probes, each with its file and line.
+    pub trial: Trial,
+}
+
+/// What the programs did in the trial run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trial {
+    /// The SDK assertions that they declared as probes, each with its file and line.
     pub probes: BTreeMap<String, (String, u32)>,
+    /// When each machine that printed a history began it.
+    pub first_calls: BTreeMap<u8, reprise_host::Span>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

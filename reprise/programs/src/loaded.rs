@@ -50,7 +50,7 @@ pub fn load(bundle: Bundle<&'static [u8]>) -> Result<(), PackError> {
         image,
         initial_files: description.machines.iter().map(initial_files).collect(),
         client_ports: (0..description.nodes).map(client_port).collect(),
-        probes: description.probes.iter().map(probe).collect(),
+        probes: description.trial.probes.iter().map(probe).collect(),
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");

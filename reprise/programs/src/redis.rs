@@ -69,41 +69,74 @@ enum Frame<'a> {
     Array(Vec<Frame<'a>>),
 }
 
-/// Takes a whole frame from the front of `bytes`, if there is one.
-fn take_frame<'a>(bytes: &mut &'a [u8]) -> Option<Frame<'a>> {
-    let end = bytes.windows(2).position(|pair| pair == b"\r\n")?;
-    let (line, rest) = (str::from_utf8(&bytes[..end]).ok()?, &bytes[end + 2..]);
-    *bytes = rest;
-    match line.split_at_checked(1)? {
-        ("+" | ":", text) => Some(Frame::Simple(text)),
-        ("-", text) => Some(Frame::Error(text)),
-        ("$" | "*", "-1") => Some(Frame::Bulk(None)),
-        ("$", length) => {
-            let (bulk, rest) = rest.split_at_checked(length.parse().ok()?)?;
-            *bytes = rest.get(2..)?;
-            Some(Frame::Bulk(Some(bulk)))
-        }
-        ("*", count) => {
-            let items = (0..count.parse::<usize>().ok()?).map(|_| take_frame(bytes));
-            items.collect::<Option<_>>().map(Frame::Array)
-        }
-        _ => None,
+/// Why some bytes do not start with a frame.
+enum NoFrame {
+    /// More bytes may yet make one.
+    Incomplete,
+    Malformed,
+}
+
+const LINE_END: &[u8] = b"\r\n";
+
+fn find_line_end(bytes: &[u8]) -> Option<usize> {
+    bytes.windows(2).position(|pair| pair == LINE_END)
+}
+
+/// Takes a whole frame from the front of `bytes`.
+fn take_frame<'a>(bytes: &mut &'a [u8]) -> Result<Frame<'a>, NoFrame> {
+    use NoFrame::{Incomplete, Malformed};
+    let (&kind, rest) = bytes.split_first().ok_or(Incomplete)?;
+    if !b"+:-$*".contains(&kind) {
+        return Err(Malformed);
     }
+    let end = find_line_end(rest).ok_or(Incomplete)?;
+    let text = rest[..end].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let number = || text.parse::<usize>().ok().filter(|_| text.len() == end).ok_or(Malformed);
+    *bytes = &rest[end + 2..];
+    match kind {
+        b'+' | b':' => Ok(Frame::Simple(text)),
+        b'-' => Ok(Frame::Error(text)),
+        _ if text == "-1" => Ok(Frame::Bulk(None)),
+        b'$' => {
+            let Some((bulk, rest)) = bytes.split_at_checked(number()?) else {
+                // No client writes a line break, so this length is too large for its value.
+                return Err(find_line_end(bytes).map_or(Incomplete, |_| Malformed));
+            };
+            let problem = if LINE_END.starts_with(rest) { Incomplete } else { Malformed };
+            let problem = find_line_end(bulk).map_or(problem, |_| Malformed);
+            *bytes = rest.strip_prefix(LINE_END).ok_or(problem)?;
+            Ok(Frame::Bulk(Some(bulk)))
+        }
+        _ => (0..number()?).map(|_| take_frame(bytes)).collect::<Result<_, _>>().map(Frame::Array),
+    }
+}
+
+/// Takes the frame that answers a request, past those for its other commands.
+fn take_reply<'a>(bytes: &mut &'a [u8]) -> Result<Frame<'a>, NoFrame> {
+    if options().password.is_some() {
+        take_frame(bytes)?;
+    }
+    let reply = take_frame(bytes)?;
+    if !matches!(reply, Frame::Bulk(Some(echo)) if echo == TRANSACTION.as_bytes()) {
+        return Ok(reply);
+    }
+    // Past the replies to `MULTI`, `GET` and `SET`, to that of `EXEC`.
+    (0..3).try_for_each(|_| take_frame(bytes).map(drop))?;
+    take_frame(bytes)
 }
 
 /// Gives nothing for an error that is not a known refusal, so that its outcome stays unknown.
 pub fn parse(mut bytes: &[u8]) -> Option<Reply> {
-    if options().password.is_some() {
-        take_frame(&mut bytes)?;
+    match take_reply(&mut bytes) {
+        Err(NoFrame::Incomplete) => None,
+        Ok(Frame::Error(text)) => {
+            let is_refusal = |word| options().refusals.iter().any(|refusal| refusal == word);
+            let is_refused = text.split(' ').next().is_some_and(is_refusal);
+            is_refused.then_some(Reply::Refused { leader: None })
+        }
+        Ok(reply) if bytes.is_empty() => value_in(&reply).map(Reply::Done),
+        Ok(_) | Err(NoFrame::Malformed) => Some(Reply::Done(GARBAGE)),
     }
-    let mut reply = take_frame(&mut bytes)?;
-    if matches!(reply, Frame::Bulk(Some(echo)) if echo == TRANSACTION.as_bytes()) {
-        // Past the replies to `MULTI`, `GET` and `SET`, to that of `EXEC`.
-        reply = std::iter::from_fn(|| take_frame(&mut bytes)).nth(3)?;
-    }
-    let Frame::Error(text) = reply else { return value_in(&reply).map(Reply::Done) };
-    let is_refusal = |word| options().refusals.iter().any(|refusal| refusal == word);
-    text.split(' ').next().is_some_and(is_refusal).then_some(Reply::Refused { leader: None })
 }
 
 fn value_in(frame: &Frame<'_>) -> Option<Value> {
@@ -115,7 +148,7 @@ fn value_in(frame: &Frame<'_>) -> Option<Value> {
             Some(value.filter(|&value| text_of(value) == text).unwrap_or(GARBAGE))
         }
         Frame::Array(items) if items.iter().any(|item| matches!(item, Frame::Error(_))) => None,
-        Frame::Array(items) => value_in(items.first()?),
+        Frame::Array(items) => items.first().map_or(Some(GARBAGE), value_in),
         Frame::Error(_) => None,
     }
 }
@@ -131,14 +164,34 @@ pub fn describe(mut bytes: &[u8]) -> Option<String> {
             Frame::Array(items) => items.iter().map(words).collect::<Vec<_>>().join(" "),
         }
     }
-    let mut parts = vec![words(&take_frame(&mut bytes)?)];
+    let mut parts = vec![words(&take_frame(&mut bytes).ok()?)];
     while !bytes.is_empty() {
         let rest = bytes;
-        let Some(frame) = take_frame(&mut bytes) else {
+        let Ok(frame) = take_frame(&mut bytes) else {
             parts.push(rest.escape_ascii().to_string());
             break;
         };
         parts.push(words(&frame));
     }
     Some(parts.join("; "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{NoFrame, take_frame};
+
+    #[test]
+    fn a_malformed_reply_is_told_from_one_that_has_not_all_arrived() {
+        let whole = b"*3\r\n$3\r\nabc\r\n$-1\r\n+OK\r\n";
+        assert!(take_frame(&mut &whole[..]).is_ok());
+        for end in 0..whole.len() {
+            assert!(matches!(take_frame(&mut &whole[..end]), Err(NoFrame::Incomplete)), "{end}");
+        }
+        let lengths = [1, 2, 4, 5, 6].map(|length| format!("${length}\r\nabc\r\n"));
+        for reply in lengths.iter().map(String::as_str).chain(["abc", "\r\n", "$x\r\n", "*-2\r\n"])
+        {
+            let frame = take_frame(&mut reply.as_bytes());
+            assert!(matches!(frame, Err(NoFrame::Malformed)), "{reply:?}");
+        }
+    }
 }

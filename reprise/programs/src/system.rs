@@ -2,6 +2,7 @@
 
 use crate::checks::exits::Exits;
 use crate::checks::history::{self, PrintedHistory};
+use crate::checks::liveness::{LIVENESS, Liveness};
 use crate::checks::{assertions, disk_model};
 use crate::loaded::loaded;
 use crate::node::{Pending, ProgramNode};
@@ -25,6 +26,7 @@ pub struct Programs {
     pending: Rc<RefCell<Pending>>,
     exits: Exits,
     history: PrintedHistory,
+    liveness: Liveness,
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
@@ -45,7 +47,7 @@ impl System for Programs {
             name: &description.name,
             nodes: description.nodes,
             operations: redis::operations(description.redis.as_ref()),
-            properties: &[LINEARIZABILITY, history::LIVENESS],
+            properties: &[LINEARIZABILITY, LIVENESS],
             settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
             ..Spec::default()
@@ -76,7 +78,8 @@ impl System for Programs {
         Ok(Programs {
             pending: Rc::default(),
             exits: Exits::new(setup, description.machines.len()),
-            history: PrintedHistory::new(setup),
+            history: PrintedHistory::new(),
+            liveness: Liveness::new(setup),
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
@@ -108,7 +111,7 @@ impl System for Programs {
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.check_at_end(world).map_err(|mut violation| {
-            if violation.property != history::LIVENESS.0 {
+            if violation.property != LIVENESS.0 {
                 return self.with_disk_model(world, violation);
             }
             // The calm may have been too short for a process that cannot start to fail often enough.
@@ -195,12 +198,13 @@ impl Programs {
                 {
                     Ok(())
                 }
-                Some(Report::Line { stream, text, .. }) => {
-                    self.read_line(world, node, *stream, text)
+                Some(Report::Line { stream: Stream::Sdk, text, is_whole }) => {
+                    self.read_assertion(world, node, text, *is_whole)
                 }
+                Some(Report::Line { text, .. }) => self.read_line(world, node, text),
                 Some(Report::Exited { code: 0, .. }) if node.0 >= loaded().description.nodes => {
                     self.pending.borrow_mut().finished.insert(node);
-                    self.history.finished(node);
+                    self.liveness.finished.insert(node);
                     Ok(())
                 }
                 Some(report) => self.exits.check(world, node, report),
@@ -210,18 +214,29 @@ impl Programs {
         }
     }
 
+    fn read_assertion(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        text: &str,
+        is_whole: bool,
+    ) -> Result<(), Violation> {
+        trial::note_assertion(text);
+        let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
+        self.liveness.asserted.extend(assertion.hit.then_some(node));
+        let probe = assertions::check(world, node, assertion)?;
+        self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
+        Ok(())
+    }
+
     fn read_line(
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
-        stream: Stream,
         text: &str,
     ) -> Result<(), Violation> {
-        if stream == Stream::Sdk {
-            trial::note_assertion(text);
-            let probe = assertions::check(world, node, text)?;
-            self.pending.borrow_mut().probes.extend(probe.and_then(|name| loaded().probe(&name)));
-        } else if let Some(entry) = text.strip_prefix(history::PREFIX) {
+        if let Some(entry) = text.strip_prefix(history::PREFIX) {
+            trial::note_history(node, world.now());
             self.history.read(world, node, entry)?;
         } else {
             self.log_lines += 1;
@@ -239,9 +254,10 @@ impl Programs {
     }
 
     fn check_at_end(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.liveness.had_faults = !world.fired_faults().is_empty();
         bug_first(self.check_so_far(world), || {
             world.reported(self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness()))?;
-            world.reported(self.history.check_liveness())
+            world.reported(self.history.check_liveness(&self.liveness))
         })
     }
 

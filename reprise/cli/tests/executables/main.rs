@@ -4,6 +4,8 @@
 #[allow(dead_code, reason = "the driver's other tests use the rest")]
 mod workdir;
 
+mod verdicts;
+
 use reprise_farm::fixtures::own_address;
 use serde_json::Value;
 use std::io::{BufRead, BufReader};

@@ -180,18 +180,35 @@ impl Running<'_> {
 
         let status = match end {
             End::Exited(code) => i32::from(code) << 8,
-            End::Killed(signal, _) => signal,
+            End::Killed(signal, stack) => {
+                if process.signals.is_crash(signal) {
+                    self.report_crash_of_child(signal, stack);
+                }
+                signal
+            }
         };
         self.zombies.push(Zombie { pid: process.pid, parent, status });
         self.wake_all(|wait| matches!(wait, Wait::Child | Wait::Lock) || wait == Wait::Vfork(id));
         self.signal_process(parent, libc::SIGCHLD);
     }
 
+    /// The refusal that a failure at this moment is put down to, if there is one.
+    fn take_recent_refusal(&mut self) -> Option<Report> {
+        let (report, at) = self.refused.take()?;
+        (self.clock.monotonic < at + BLAMED_ON_REFUSAL).then_some(report)
+    }
+
+    fn report_crash_of_child(&mut self, signal: i32, stack: Stack) {
+        match self.take_recent_refusal() {
+            Some(report) => self.halt(&report),
+            None => self.host.emit(&Report::ChildCrashed { signal: signal_name(signal), stack }),
+        }
+    }
+
     fn end_node(&mut self, end: End) {
-        let (now, terminated) = (self.clock.monotonic, self.is_terminated);
-        let refused = self.refused.take().filter(|(_, at)| now < at + BLAMED_ON_REFUSAL);
-        match (end, refused) {
-            (End::Exited(1..) | End::Killed(..), Some((report, _))) => self.halt(&report),
+        let terminated = self.is_terminated;
+        match (end, self.take_recent_refusal()) {
+            (End::Exited(1..) | End::Killed(..), Some(report)) => self.halt(&report),
             (End::Exited(code), _) => {
                 self.halt(&Report::Exited { code, terminated });
                 self.host.exit(format_args!("status {code}"));

@@ -164,7 +164,9 @@ impl Running<'_> {
             return true;
         }
         let stack = self.detailed_stack(self.current);
-        self.process_mut().signals.origin = Some((signal, stack));
+        let signals = &mut self.process_mut().signals;
+        signals.origin = Some((signal, stack));
+        signals.from_others &= !bit(signal);
         if self.thread().signals.mask & bit(signal) != 0 || self.process().signals.ignores(signal) {
             self.die_of(signal);
             return false;

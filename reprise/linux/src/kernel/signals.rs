@@ -17,6 +17,13 @@ pub(super) const UNBLOCKABLE: Set = bit(SIGKILL) | bit(SIGSTOP);
 /// There is no job control, so the signals that stop a process are ignored too.
 const IGNORED_BY_DEFAULT: Set =
     bit(SIGCHLD) | bit(SIGURG) | bit(SIGWINCH) | bit(SIGCONT) | 0xf << (SIGSTOP - 1);
+/// The signals of faults and of `abort`. Others, such as SIGPIPE, are ordinary ways for a child to end.
+const CRASHES: Set = bit(SIGABRT)
+    | bit(libc::SIGBUS)
+    | bit(libc::SIGFPE)
+    | bit(libc::SIGILL)
+    | bit(libc::SIGSEGV)
+    | bit(libc::SIGTRAP);
 pub(super) const DEFAULT: u64 = 0;
 const IGNORE: u64 = 1;
 
@@ -29,6 +36,8 @@ pub(super) struct ProcessSignals {
     pub pending: Set,
     /// Where a fault or an abort first happened. Crash handlers run elsewhere before the end.
     pub origin: Option<(i32, Stack)>,
+    /// The signals that other processes have sent it.
+    pub from_others: Set,
 }
 
 #[derive(Clone, Default)]
@@ -43,7 +52,12 @@ pub(super) struct ThreadSignals {
 
 impl Default for ProcessSignals {
     fn default() -> Self {
-        ProcessSignals { actions: [Action::default(); 65], pending: 0, origin: None }
+        ProcessSignals {
+            actions: [Action::default(); 65],
+            pending: 0,
+            origin: None,
+            from_others: 0,
+        }
     }
 }
 
@@ -54,6 +68,11 @@ impl ProcessSignals {
 
     pub fn forget_handlers(&mut self) {
         self.actions.iter_mut().filter(|it| it[0] != IGNORE).for_each(|it| *it = Action::default());
+    }
+
+    /// Whether dying of this signal is the process's own doing, and a bug.
+    pub fn is_crash(&self, signal: i32) -> bool {
+        CRASHES & !self.from_others & bit(signal) != 0
     }
 
     pub fn ignores(&self, signal: i32) -> bool {
@@ -204,6 +223,12 @@ impl Running<'_> {
         threads.into_iter().find(|&thread| takes_it(self, thread) && self.interrupt(thread));
     }
 
+    fn note_sender(&mut self, target: ProcessId, signal: i32) {
+        if target != self.current_process {
+            self.processes[target].signals.from_others |= bit(signal);
+        }
+    }
+
     /// A process group is taken to be the caller alone.
     pub(super) fn kill(&mut self, pid: i32, signal: i32) -> Answer {
         let named = self.processes.iter().find(|(_, process)| process.pid as i32 == pid);
@@ -211,7 +236,10 @@ impl Running<'_> {
         match (target, signal) {
             (_, ..=-1 | 65..) => return fail(EINVAL),
             (None, _) if !self.is_zombie(pid as u32) => return fail(ESRCH),
-            (Some(target), 1..) => self.signal_process(target, signal),
+            (Some(target), 1..) => {
+                self.note_sender(target, signal);
+                self.signal_process(target, signal);
+            }
             _ => {}
         }
         if self.threads.get(self.current).is_some() { Ok(0) } else { Err(Stop::NoReturn) }
@@ -226,6 +254,7 @@ impl Running<'_> {
                     self.process_mut().signals.origin =
                         Some((signal, self.detailed_stack(self.current)));
                 }
+                self.note_sender(self.threads[target].process, signal);
                 self.signal_thread(target, signal);
             }
             _ => return fail(EINVAL),

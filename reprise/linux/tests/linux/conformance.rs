@@ -33,11 +33,15 @@ fn conforms(options: &[&str]) {
                 expected.iter().zip(&run.lines).filter(|(a, b)| a != b).collect();
             assert!(differences.is_empty(), "{suite}, real and simulated: {differences:#?}");
             let last = run.lines.last();
-            assert_eq!(
-                run.reports,
-                [Report::Exited { code: 0, terminated: false }],
-                "{suite} after {last:?}"
-            );
+            let mut reports = &run.reports[..];
+            if suite == "processes" {
+                let [Report::ChildCrashed { signal: "SIGSEGV", .. }, rest @ ..] = reports else {
+                    panic!("the child that stores to a bad address is not reported: {reports:?}");
+                };
+                reports = rest;
+            }
+            let success = Report::Exited { code: 0, terminated: false };
+            assert_eq!(reports, [success], "{suite} after {last:?}");
             assert_eq!(run.lines.len(), expected.len());
             let again = program.simulate_with(suite, luck, faults, true);
             assert_eq!(

@@ -9,6 +9,8 @@ use serde::Deserialize;
 
 /// The SDKs write to the file that this variable names, and the simulator offers it as a device.
 pub const VARIABLE: (&str, &str) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "/dev/antithesis");
+/// A finding quotes this much of a line that cannot be read.
+const QUOTED_CHARACTERS: usize = 500;
 
 #[derive(Deserialize)]
 struct Line {
@@ -19,7 +21,7 @@ struct Line {
 pub struct Assertion {
     assert_type: Kind,
     pub message: String,
-    hit: bool,
+    pub hit: bool,
     must_hit: bool,
     condition: bool,
     #[serde(default)]
@@ -45,9 +47,8 @@ pub struct Location {
 }
 
 impl Assertion {
-    /// The SDKs also write lines about themselves and about the workload, which are not assertions.
-    pub fn parse(line: &str) -> Option<Assertion> {
-        serde_json::from_str(line).ok().map(|line: Line| line.antithesis_assert)
+    pub fn parse(line: &str) -> serde_json::Result<Assertion> {
+        serde_json::from_str(&quote_odd_numbers(line)).map(|line: Line| line.antithesis_assert)
     }
 
     /// Whether it ought to be reached and found true in some run, and so counts as a probe.
@@ -64,9 +65,52 @@ impl Assertion {
     }
 }
 
-/// Reports a broken assertion, or else gives the name of the probe that the line hits, if any.
-pub fn check(world: &dyn Inspector, node: NodeId, line: &str) -> Result<Option<String>, Violation> {
-    let Some(assertion) = Assertion::parse(line) else { return Ok(None) };
+/// Python writes `NaN` and `Infinity` bare, which JSON does not allow. This makes strings of them.
+fn quote_odd_numbers(line: &str) -> String {
+    let (mut quoted, mut rest, mut in_string) = (String::new(), line, false);
+    while let Some(first) = rest.chars().next() {
+        let mut words = ["NaN", "Infinity", "-Infinity"].into_iter();
+        if let Some(word) = words.find(|word| !in_string && rest.starts_with(word)) {
+            quoted.extend(["\"", word, "\""]);
+            rest = &rest[word.len()..];
+            continue;
+        }
+        in_string ^= first == '"';
+        let is_escape = rest.starts_with("\\\"") || rest.starts_with("\\\\");
+        let (piece, later) = rest.split_at(if is_escape { 2 } else { first.len_utf8() });
+        quoted.push_str(piece);
+        rest = later;
+    }
+    quoted
+}
+
+/// The assertion in a line, if it holds one. The SDKs also write lines about themselves and about
+/// the workload, and a process may end in the middle of a line. Any other line that cannot be read
+/// might be a broken assertion, so the run cannot pass.
+pub fn read(
+    world: &dyn Inspector,
+    node: NodeId,
+    line: &str,
+    is_whole: bool,
+) -> Result<Option<Assertion>, Violation> {
+    match Assertion::parse(line) {
+        Err(error) if is_whole && line.contains("\"antithesis_assert\"") => {
+            let summary = format!("{node} wrote an assertion that cannot be read: {error}.");
+            let mut violation =
+                Violation::new(Violation::UNSUPPORTED, "malformed assertion", summary);
+            violation.evidence.push(line.chars().take(QUOTED_CHARACTERS).collect());
+            Err(violation_on(world, node, violation))
+        }
+        parsed => Ok(parsed.ok()),
+    }
+}
+
+/// Reports a broken assertion, or else gives the name of the probe that it hits, if any.
+pub fn check(
+    world: &dyn Inspector,
+    node: NodeId,
+    assertion: Assertion,
+) -> Result<Option<String>, Violation> {
     if !assertion.is_broken() {
         let is_true = assertion.condition || matches!(assertion.assert_type, Kind::Reachability);
         return Ok((assertion.hit && is_true).then_some(assertion.message));

@@ -71,7 +71,38 @@ fn panic_symptom(line: &str) -> Option<String> {
         let file_and_line: Vec<&str> = place.split(':').take(2).collect();
         return Some(format!("at {}", file_and_line.join(":")));
     }
-    line.strip_prefix("panic: ").or_else(|| line.strip_prefix("fatal error: ")).map(shape)
+    if let Some((_, rest)) = line.split_once("panic serving ") {
+        // `net/http` names the client before the message.
+        return Some(shape(rest.split_once(": ").map_or(rest, |(_, message)| message)));
+    }
+    // A logger's prefix ends with a time, a level or a bracket. After an ordinary word, as in
+    // "on panic: restart", this is only prose.
+    let ends_prefix =
+        |it: char| it.is_ascii_digit() || it.is_ascii_uppercase() || "]:|".contains(it);
+    let is_prefix = |before: &str| {
+        before.is_empty()
+            || before.ends_with('"')
+            || before.ends_with([' ', '\t']) && before.trim_end().ends_with(ends_prefix)
+    };
+    let message = line.split_once("panic: ").filter(|(before, _)| is_prefix(before));
+    message.map(|(_, message)| message).or_else(|| line.strip_prefix("fatal error: ")).map(shape)
+}
+
+/// Go code that recovers from a panic logs it in words of its own, but usually with the stack. That
+/// has a frame of the runtime's, or at least follows some mention of a panic.
+fn recovered_panic_symptom(earlier: &VecDeque<String>, line: &str) -> Option<String> {
+    let has_frame = line.contains("runtime.gopanic")
+        || ["panic({0x", "panic(0x"].iter().any(|frame| line.contains(frame));
+    if !(has_frame || line.contains("goroutine ") && line.contains(" [running")) {
+        return None;
+    }
+    let words = |line: &str| {
+        let line = line.split("goroutine ").next()?;
+        let start = line.to_ascii_lowercase().find("panic")?;
+        Some(shape(&line[start..]))
+    };
+    let lines = earlier.iter().map(String::as_str).chain([line]);
+    lines.rev().take(2).find_map(words).or(has_frame.then(|| "recovered".into()))
 }
 
 impl Exits {
@@ -95,6 +126,7 @@ impl Exits {
     pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
         if self.panic.is_none()
             && let Some(symptom) = panic_symptom(line)
+                .or_else(|| recovered_panic_symptom(&self.machines[node.index()].last_lines, line))
             && !self.met_disk_error(world, node)
         {
             let summary = format!("{node} panicked: {}", readable_line(line));
@@ -150,6 +182,17 @@ impl Exits {
             Report::Killed { signal, terminated: false, stack } => {
                 let symptom = format!("{signal} in {}", stack.culprit());
                 let summary = format!("{node} died of {symptom}.");
+                (
+                    Violation::new(Violation::PROGRAM_CRASH, &symptom, summary),
+                    std::slice::from_ref(stack),
+                )
+            }
+            Report::ChildCrashed { signal: "SIGABRT", .. } if self.met_disk_error(world, node) => {
+                return Ok(());
+            }
+            Report::ChildCrashed { signal, stack } => {
+                let symptom = format!("{signal} in {}", stack.culprit());
+                let summary = format!("A child process on {node} died of {symptom}.");
                 (
                     Violation::new(Violation::PROGRAM_CRASH, &symptom, summary),
                     std::slice::from_ref(stack),
@@ -252,7 +295,7 @@ fn is_damaged(world: &dyn Inspector, node: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::{panic_symptom, shape};
+    use super::{panic_symptom, recovered_panic_symptom, shape};
 
     #[test]
     fn last_words_that_differ_only_in_their_data_have_one_shape() {
@@ -273,5 +316,25 @@ mod tests {
         assert_eq!(panic_symptom(logged).unwrap(), "at src/pool.rs:7");
         assert_eq!(panic_symptom("panic: index 7 out of range").unwrap(), "index out of range");
         assert_eq!(panic_symptom("nothing panicked at all"), None);
+    }
+
+    #[test]
+    fn a_go_panic_is_found_inside_a_log_line_but_not_in_prose() {
+        for line in [
+            "2025/01/01 00:00:00 http: panic serving 10.0.0.2:40000: no such bucket",
+            "2025/01/01 00:00:00 panic: no such bucket",
+            "[worker] ERROR panic: no such bucket",
+            r#"{"msg":"panic: no such bucket"}"#,
+        ] {
+            assert_eq!(panic_symptom(line).as_deref(), Some("no such bucket"), "{line}");
+        }
+        for line in ["on panic: restart", "Options { panic: false }", "exit_on_panic: true"] {
+            assert_eq!(panic_symptom(line), None, "{line}");
+        }
+        let after = |earlier: &str, line| recovered_panic_symptom(&[earlier.into()].into(), line);
+        let (header, frame) = ("goroutine 7 [running]:", "panic({0x6b2f40?, 0xc000012345?})");
+        assert_eq!(after("recovered from a PANIC in job 3", header).unwrap(), "PANIC in job");
+        assert!(after("the handler failed", frame).is_some());
+        assert_eq!(after("stacks, as requested", header), None);
     }
 }

@@ -3,21 +3,18 @@
 //! The simulator keeps the history, so it outlives the process that printed it. That lets a storage
 //! engine be its own client: what it reads after a crash is checked against what it wrote before.
 
+use super::liveness::{Attempt, Liveness};
 use super::transactions::{NIL, Operation, Transactions, Value};
 use super::violation_on;
 use reprise::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Verdict, check};
 use reprise::registers::LINEARIZABILITY;
-use reprise::{Inspector, NodeId, Setup, Span, Violation};
+use reprise::{Inspector, NodeId, Span, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Lines that start with this belong to the history.
 pub const PREFIX: &str = "history: ";
-pub const LIVENESS: (&str, &str) =
-    ("liveness", "Once faults stop, reads and writes succeed again.");
 
 pub struct PrintedHistory {
-    /// Operations that succeed from this time on show that the system has recovered.
-    recovered_by: Span,
     keys: BTreeMap<String, Key>,
     values: BTreeMap<String, Value>,
     calls: Vec<Call>,
@@ -25,7 +22,6 @@ pub struct PrintedHistory {
     lines: Vec<(Span, usize)>,
     /// The calls that each machine's present process has open, by the IDs that it gave them.
     open: BTreeMap<(NodeId, String), usize>,
-    finished: BTreeSet<NodeId>,
 }
 
 #[derive(Clone)]
@@ -90,36 +86,42 @@ impl Call {
     }
 }
 
+/// The values that some output shows, and those that unanswered swaps need in order to write these.
+fn values_that_matter<'a>(calls: impl Iterator<Item = &'a Call>) -> BTreeSet<(Key, Value)> {
+    let (mut unvisited, mut needs) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for call in calls {
+        unvisited.extend(call.output().into_iter().flat_map(|it| call.operation.finds(it)));
+        if let (&Operation::Swap { key, expected, value }, None) = (&call.operation, &call.end) {
+            needs.entry((key, value)).or_default().push((key, expected));
+        }
+    }
+    let mut values = BTreeSet::new();
+    while let Some(value) = unvisited.pop() {
+        values.insert(value);
+        unvisited.extend(needs.remove(&value).unwrap_or_default());
+    }
+    values
+}
+
 fn number_of(table: &mut BTreeMap<String, u32>, word: &str) -> u32 {
     let next = table.len() as u32;
     table.get(word).copied().unwrap_or_else(|| *table.entry(word.into()).or_insert(next))
 }
 
 impl PrintedHistory {
-    pub fn new(setup: &Setup<'_>) -> PrintedHistory {
-        PrintedHistory::recovering_by(setup.calm_at + (setup.ends_at - setup.calm_at) / 2)
-    }
-
-    fn recovering_by(recovered_by: Span) -> PrintedHistory {
+    pub fn new() -> PrintedHistory {
         PrintedHistory {
-            recovered_by,
             keys: BTreeMap::new(),
             values: BTreeMap::from([("nil".into(), NIL)]),
             calls: Vec::new(),
             lines: Vec::new(),
             open: BTreeMap::new(),
-            finished: BTreeSet::new(),
         }
     }
 
     /// The last process's open calls stay unanswered, and the new one may use their IDs.
     pub fn booting(&mut self, machine: NodeId) {
         self.open.retain(|(owner, _), _| *owner != machine);
-    }
-
-    /// A client program has done all that it meant to.
-    pub fn finished(&mut self, machine: NodeId) {
-        self.finished.insert(machine);
     }
 
     pub fn read(
@@ -218,9 +220,7 @@ impl PrintedHistory {
         &self,
         calls: &[Option<&Call>],
     ) -> Result<Option<(Violation, Operation)>, TooHard> {
-        let outputs =
-            calls.iter().flatten().filter_map(|call| Some(call.operation.finds(call.output()?)));
-        let seen: BTreeSet<(Key, Value)> = outputs.flatten().collect();
+        let seen = values_that_matter(calls.iter().flatten().copied());
         // An unanswered call whose values nobody saw might as well never have been made, and leaving
         // those out keeps the search short. Such a value could still have made a swap fail, but
         // then that swap's output would have shown it.
@@ -264,39 +264,18 @@ impl PrintedHistory {
         Ok(Some((violation, culprit.operation.clone())))
     }
 
-    /// Each program that prints a history must get somewhere in the second half of the calm, and so
-    /// must its writes, if it tries any.
-    pub fn check_liveness(&self) -> Result<(), Violation> {
-        let is_late =
-            |call: &&Call| call.end.as_ref().map_or(call.at, |end| end.at) >= self.recovered_by;
-        let machines: BTreeSet<NodeId> = self.calls.iter().map(|call| call.machine).collect();
-        for &machine in machines.difference(&self.finished) {
-            let own = self.calls.iter().filter(|call| call.machine == machine);
-            let (late, succeeded) =
-                (own.clone().filter(is_late), |call: &Call| call.output().is_some());
-            let writes: Vec<&Call> = late.clone().filter(|call| call.is_write()).collect();
-            let (symptom, what) = match () {
-                _ if late.clone().next().is_none() => ("no calls", "made or ended no call"),
-                _ if !late.clone().any(succeeded) => ("calls stuck", "had no call succeed"),
-                // The very last write may simply not have had the time.
-                _ if writes.len() > 2 && !writes.into_iter().any(succeeded) => {
-                    ("writes stuck", "had no write succeed")
-                }
-                _ => continue,
-            };
-            let since = self.recovered_by;
-            let summary = format!("{machine} {what} after {since}, long after the last fault.");
-            return Err(Violation {
-                evidence: own
-                    .rev()
-                    .take(1)
-                    .map(|last| format!("Its last call, {}", last.describe()))
-                    .collect(),
-                nodes: vec![machine],
-                ..Violation::new(LIVENESS.0, symptom, summary)
-            });
-        }
-        Ok(())
+    pub fn check_liveness(&self, liveness: &Liveness) -> Result<(), Violation> {
+        let open: BTreeSet<usize> = self.open.values().copied().collect();
+        let attempts = self.calls.iter().enumerate().map(|(number, call)| Attempt {
+            machine: call.machine,
+            is_write: call.is_write(),
+            at: call.at,
+            ended_at: call.end.as_ref().map(|end| end.at),
+            succeeded: call.output().is_some(),
+            is_open: open.contains(&number),
+            number,
+        });
+        liveness.check(&Vec::from_iter(attempts), |number| self.calls[number].describe())
     }
 
     pub fn stats(&self, stats: &mut BTreeMap<String, u64>) {
@@ -317,23 +296,34 @@ mod tests {
     use super::*;
 
     /// Checks calls that were made one after another, each given with the line that ended it.
-    fn summary_of(calls: &[(&str, &str)]) -> String {
-        let mut history = PrintedHistory::recovering_by(Span::ZERO);
+    /// An empty one leaves the call unanswered.
+    fn check(calls: &[(&str, &str)]) -> Result<(), Violation> {
+        let mut history = PrintedHistory::new();
         for (number, (text, end)) in calls.iter().enumerate() {
             let (at, words) = (Span::ZERO, Vec::from_iter(text.split(' ')));
             let operation = history.parse_operation(words[0], &words[1..]).unwrap();
             let values = end.split(' ').skip(1).map(|word| number_of(&mut history.values, word));
             let end = End { text: end.to_string(), output: Some(values.collect()), at, event: 0 };
             let (machine, text) = (NodeId(0), text.to_string());
-            history.calls.push(Call { machine, text, operation, at, end: Some(end) });
-            history.lines.extend([(at, number); 2]);
+            let end = Some(end).filter(|end| !end.text.is_empty());
+            history.lines.extend(vec![(at, number); 1 + end.iter().len()]);
+            history.calls.push(Call { machine, text, operation, at, end });
         }
-        history.check_linearizability().unwrap_err().summary
+        history.check_linearizability()
+    }
+
+    #[test]
+    fn an_unanswered_swap_may_build_on_unanswered_calls_whose_values_nobody_saw() {
+        let [write, first, second] = ["write k a", "swap k a b", "swap k b c"].map(|it| (it, ""));
+        assert!(check(&[write, first, ("read k", "ok b")]).is_ok());
+        assert!(check(&[second, first, write, ("read k", "ok c")]).is_ok());
+        assert!(check(&[write, second, ("read k", "ok c")]).is_err());
     }
 
     #[test]
     fn a_wide_read_is_cut_down_to_the_key_that_is_wrong() {
         let calls = [("write a 1 b 2", "ok"), ("write b 3 c 4", "ok"), ("read a b c", "ok 1 2 4")];
-        assert_eq!(summary_of(&calls), "No order of operations explains the result of `read b …`.");
+        let summary = check(&calls).unwrap_err().summary;
+        assert_eq!(summary, "No order of operations explains the result of `read b …`.");
     }
 }

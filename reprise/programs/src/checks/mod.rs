@@ -4,6 +4,7 @@ pub mod assertions;
 pub mod disk_model;
 pub mod exits;
 pub mod history;
+pub mod liveness;
 mod transactions;
 
 use reprise::{Inspector, NodeId, Violation};

@@ -6,7 +6,7 @@ use super::gather::{Gatherer, LIBRARY_DIRECTORY};
 use super::{PackError, placeholders};
 use crate::bundle::Bundle;
 use crate::checks::assertions;
-use crate::description::{BlobId, Description, Machine};
+use crate::description::{BlobId, Description, Machine, Trial};
 use reprise::Setting;
 use reprise_host::{NodeId, address_of};
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,7 +64,7 @@ pub fn describe(file: SystemFile, base: &Path) -> Result<Bundle<Vec<u8>>, PackEr
         damaged_disks: file.damaged_disks,
         warm_up: file.warm_up,
         finish_upgrades: file.finish_upgrades,
-        probes: BTreeMap::new(),
+        trial: Trial::default(),
     };
     Ok(Bundle { description, blobs: gatherer.blobs })
 }

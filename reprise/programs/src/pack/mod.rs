@@ -69,13 +69,13 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let mut bundle = describe::describe(system, base)?;
     let own_path = std::env::current_exe().map_err(PackError::invalid)?;
     let runtime = fs::read(&own_path).map_err(|error| unreadable(&own_path, error))?;
-    let without_probes = bundle.added_to(&runtime);
-    let remembered = cache.join(format!("{:032x}.json", xxh3_128(&without_probes)));
+    let untried = bundle.added_to(&runtime);
+    let remembered = cache.join(format!("{:032x}.json", xxh3_128(&untried)));
     let recall = || serde_json::from_slice(&fs::read(&remembered).ok()?).ok();
-    bundle.description.probes = match recall() {
-        Some(probes) => probes,
+    bundle.description.trial = match recall() {
+        Some(trial) => trial,
         None => {
-            write_executable(output, &without_probes)?;
+            write_executable(output, &untried)?;
             let printed = run_trial(output)?;
             // Without the cache, the next command only takes longer.
             let _ = fs::create_dir_all(cache).and_then(|()| fs::write(&remembered, &printed));

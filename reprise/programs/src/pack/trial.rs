@@ -2,28 +2,37 @@
 //!
 //! If it fails, the TOML file is most likely wrong, and one clear error serves the user better than
 //! a hunt in which every seed fails. It also lists the build's probes, since an Antithesis SDK
-//! declares all its assertions when the program starts.
+//! declares all its assertions when the program starts, and the machines that print a history.
 
 use super::PackError;
 use crate::checks::assertions::Assertion;
-use crate::checks::history;
+use crate::checks::liveness;
+use crate::description::Trial;
 use crate::system::Programs;
-use reprise::Profile;
+use reprise::{NodeId, Profile, Span};
 use reprise_plan::{Outcome, PlanError, Seed, Violation};
-use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-/// The build's command that makes the run, and prints the probes as JSON.
+/// The build's command that makes the run, and prints what it saw as JSON.
 pub const COMMAND: &str = "trial";
 
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
-static PROBES: Mutex<Option<BTreeMap<String, (String, u32)>>> = Mutex::new(None);
+static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
 
 /// Notes the probe that a line from an SDK declares, if this is a trial.
 pub fn note_assertion(line: &str) {
-    if let Some(probes) = &mut *PROBES.lock().expect("only one thread runs the simulation") {
-        let assertion = Assertion::parse(line).filter(Assertion::is_probe);
+    if let Some(Trial { probes, .. }) =
+        &mut *SEEN.lock().expect("only one thread runs the simulation")
+    {
+        let assertion = Assertion::parse(line).ok().filter(Assertion::is_probe);
         probes.extend(assertion.map(|it| (it.message, (it.location.file, it.location.begin_line))));
+    }
+}
+
+/// Notes that a machine has printed a line of a history, if this is a trial.
+pub fn note_history(machine: NodeId, now: Span) {
+    if let Some(trial) = &mut *SEEN.lock().expect("only one thread runs the simulation") {
+        trial.first_calls.entry(machine.0).or_insert(now);
     }
 }
 
@@ -35,24 +44,25 @@ pub fn run_and_print() -> Result<(), PackError> {
     let mut plan = reprise::expand::<Programs>(&profile, Seed(0));
     plan.faults.clear();
 
-    *PROBES.lock().expect("no run has begun") = Some(BTreeMap::new());
+    *SEEN.lock().expect("no run has begun") = Some(Trial::default());
     let finish = |outcome: Result<Outcome, PlanError>| {
-        crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_probes))
+        crate::exit_status(outcome.map_err(PackError::invalid).and_then(print_seen))
     };
     reprise::run_supervised::<Programs>(plan, finish).map(drop).map_err(PackError::invalid)
 }
 
-fn print_probes(outcome: Outcome) -> Result<(), PackError> {
+fn print_seen(outcome: Outcome) -> Result<(), PackError> {
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
         return Err(PackError::TrialFailed(Box::new(violation)));
     }
-    let probes = PROBES.lock().expect("the run is over").take();
-    println!("{}", serde_json::to_string(&probes).expect("it is plain data"));
+    let seen = SEEN.lock().expect("the run is over").take();
+    println!("{}", serde_json::to_string(&seen).expect("it is plain data"));
     Ok(())
 }
 
 /// Other failures without faults, such as an endless loop, are bugs, which the hunt will report.
+/// A system that shows no work can still be built, so that one can read its output in a replay.
 fn is_bad_setup(violation: &Violation) -> bool {
-    let properties = [Violation::FAILED_START, Violation::UNSUPPORTED, history::LIVENESS.0];
-    properties.contains(&&*violation.property)
+    let properties = [Violation::FAILED_START, Violation::UNSUPPORTED, liveness::LIVENESS.0];
+    properties.contains(&&*violation.property) && violation.symptom != liveness::NO_WORK
 }

@@ -17,6 +17,10 @@ const DIRECTED_TIMEOUT: Span = Span::secs(10);
 const READ_BACKS_IN_FLIGHT_MAX: usize = 4;
 /// How often the final operations that have not succeeded are made again.
 const AUDIT_PERIOD: Span = Span::millis(250);
+/// The second audit reads only so many keys, since it has less time than the first.
+const KEYS_AUDITED_AGAIN: u32 = 16;
+/// It begins this long before the end, or a quarter of the calm if that is more, and at most half.
+const SECOND_AUDIT_MIN: Span = Span::secs(2);
 
 /// The clients of a store of registers, and their checks. A [`System`](crate::System) passes
 /// its calls on to the methods of the same names.
@@ -39,6 +43,8 @@ pub struct RegisterClients {
     /// The keys that have yet to be read since faults stopped, and whether a write has succeeded.
     unread: BTreeSet<u32>,
     has_written: bool,
+    /// When the audit is to begin again, since a store may recover and then stop serving.
+    second_audit_at: Option<Span>,
     answered: u64,
     written: u64,
     unanswered: u64,
@@ -70,7 +76,8 @@ impl Attempt {
 impl RegisterClients {
     /// Clients for this many nodes, which speak in the frames of [`encode`].
     pub fn new(setup: &Setup<'_>, nodes: u8) -> RegisterClients {
-        let keys = setup.workload.keys;
+        let (keys, calm) = (setup.workload.keys, setup.ends_at - setup.calm_at);
+        let second_audit_lasts = (calm / 4).max(SECOND_AUDIT_MIN).min(calm / 2);
         RegisterClients {
             nodes,
             keys,
@@ -85,6 +92,7 @@ impl RegisterClients {
             reading_back: BTreeSet::new(),
             unread: (0..keys).collect(),
             has_written: false,
+            second_audit_at: Some(setup.ends_at - second_audit_lasts),
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -137,7 +145,11 @@ impl RegisterClients {
             Some(key) => ("reads stuck", format!("No read of k{key} succeeded")),
             None => return Ok(()),
         };
-        Err(Violation::new(LIVENESS.0, symptom, format!("{what} after the faults had stopped.")))
+        Err(Violation::new(
+            LIVENESS.0,
+            symptom,
+            format!("{what} after the faults had stopped, or none did near the end."),
+        ))
     }
 
     /// Adds `ops_ok`, `writes_acked` and `ops_unanswered`.
@@ -203,6 +215,10 @@ impl RegisterClients {
     /// These do not come from the plan, since a shrunk one may have no load left. The write goes to
     /// a key of its own, where it cannot cover up a lost one.
     fn audit(&mut self, clients: &mut dyn Clients) {
+        if self.second_audit_at.take_if(|at| *at <= clients.now()).is_some() {
+            self.unread.extend(0..self.keys.min(KEYS_AUDITED_AGAIN));
+            self.has_written = false;
+        }
         let write = Op::Write { key: self.keys, value: self.fresh_value() };
         let reads = self.unread.range(..self.keys).map(|&key| Op::Read { key });
         let ops: Vec<Op> = (!self.has_written).then_some(write).into_iter().chain(reads).collect();
@@ -210,6 +226,8 @@ impl RegisterClients {
             self.unread.range(self.keys..).map(|&key| (key, Source::Audit)).collect();
         if !ops.is_empty() || !self.unread.is_empty() {
             clients.set_timer(0, AUDIT_PERIOD);
+        } else if let Some(at) = self.second_audit_at {
+            clients.set_timer(0, at - clients.now());
         }
         ops.into_iter().for_each(|op| self.begin(clients, 0, op, Source::Audit));
         self.read_back(clients);

@@ -2,8 +2,9 @@
 //!
 //! [`RegisterClients`] sends each [`Request`] to the node that last answered, and follows a
 //! [`Reply::Refused`] to another. It never repeats a request that may have taken effect. Once
-//! faults stop it reads every key and writes one, and at the end it checks the whole history. It
-//! also carries out [`Directed`](crate::Directed) operations, whose reads reach followers and
+//! faults stop it reads every key and writes one. Late in the calm it reads and writes again, and
+//! at the end it checks the whole history. It also
+//! carries out [`Directed`](crate::Directed) operations, whose reads reach followers and
 //! deposed leaders.
 
 mod checker;

@@ -1,0 +1,93 @@
+// Small servers and clients, some of which stop working. The first argument names one.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+#define IS(it) (!strcmp(name, it))
+static const char *name;
+
+static void stay(void) { for (;;) pause(); }
+
+static int listen_on(int port) {
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    bind(listener, (void *)&(struct sockaddr_in){AF_INET, htons(port)}, 16);
+    listen(listener, 999);
+    return listener;
+}
+
+// It prints nothing until it has a connection.
+static void patient_client(void) {
+    struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr("10.0.0.1")}};
+    for (;; usleep(100000)) {
+        int connection = socket(AF_INET, SOCK_STREAM, 0);
+        if (!connect(connection, (void *)&server, 16)) puts("history: 1 read k\nhistory: 1 ok nil");
+        close(connection);
+    }
+}
+
+// Reads or writes for ever, unless it is the thread that is to get stuck.
+static void *work(void *kind) {
+    int reads = !strcmp(kind, "reader");
+    for (int turn = 0;; turn++, usleep(50000)) {
+        reads ? puts("history: r read a") : printf("history: w write b %d\n", turn);
+        if (strstr(name, kind) && turn == atoi(getenv("TURNS"))) stay();
+        puts(reads ? "history: r ok nil" : "history: w ok");
+    }
+}
+
+// Speaks enough of the Redis protocol for the ready-made clients.
+static void redis(void) {
+    static char values[99][99];
+    signal(SIGPIPE, SIG_IGN);
+    for (int listener = listen_on(6379), started = time(NULL);;) {
+        int connection = accept(listener, NULL, NULL);
+        char request[999] = "", verb[9], value[99];
+        unsigned key;
+        if (IS("redis_wedges") && time(NULL) > started + 7) stay();
+        if (read(connection, request, 998) <= 0) continue;
+        int words = sscanf(request, "%*s %*s %8s %*s k%u %*s %98s", verb, &key, value);
+        if (words == 3) strcpy(values[key], value), dprintf(connection, "+OK\r\n");
+        else if (!*values[key]) dprintf(connection, "$-1\r\n");
+        else {
+            int excess = IS("redis_wrong_length") && rand() % 4 == 0;
+            dprintf(connection, "$%zu\r\n%s\r\n", strlen(values[key]) + excess, values[key]);
+        }
+        close(connection);
+    }
+}
+
+static void run_child(void) {
+    int child = fork();
+    if (child == 0) {
+        if (IS("child_faults")) *(volatile int *)8 = 1;
+        if (IS("child_aborts")) abort();
+        stay();
+    }
+    if (IS("child_is_killed")) kill(child, SIGABRT);
+    wait(NULL);
+}
+
+int main(int count, char **arguments) {
+    name = arguments[1];
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    int is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
+    if (strstr(name, "server")) {
+        int is_deaf = IS("deaf_server") || IS("server_deaf_after_restart") && is_restart;
+        for (int listener = listen_on(is_deaf ? 5001 : 5000);;) close(accept(listener, NULL, NULL));
+    }
+    if (IS("patient_client")) patient_client();
+    if (IS("late_client")) sleep(2), patient_client();
+    if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
+    if (strstr(name, "redis")) redis();
+    if (strstr(name, "child")) run_child();
+    if (IS("assert")) dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "%s\n", arguments[2]);
+    stay();
+}

@@ -1,0 +1,106 @@
+//! Systems that are dead, stuck or broken in ways that are easy to overlook.
+
+use crate::run;
+use crate::workdir::{Workdir, list, text};
+use serde_json::{Value, json};
+
+const NO_FAULTS: &str = "only_faults = []";
+
+fn machine(kind: &str, arguments: &[&str]) -> String {
+    format!("[[{kind}]]\nprogram = \"./verdicts\"\nargs = {}\n", json!(arguments))
+}
+
+fn system(machines: &str, profile: &str) -> Workdir {
+    let workdir = Workdir::new();
+    workdir.write("verdicts.c", include_str!("verdicts.c"));
+    let mut cc = std::process::Command::new("cc");
+    cc.args(["-w", "verdicts.c", "-o", "verdicts", "-pthread"]).current_dir(workdir.path(""));
+    assert!(cc.status().unwrap().success());
+    let times = "duration = \"4s\"\ncalm = \"8s\"";
+    workdir.write("reprise.toml", &format!("{machines}\n[profile]\n{times}\n{profile}\n"));
+    workdir
+}
+
+#[track_caller]
+fn hunt(workdir: &Workdir, status: i32) -> Value {
+    run(workdir, status, "hunt --seeds 0..6 --jobs 1 --no-shrink")
+}
+
+#[track_caller]
+fn finding(machines: &str, status: i32) -> Value {
+    list(&hunt(&system(machines, NO_FAULTS), status)["findings"])[0].clone()
+}
+
+#[track_caller]
+fn refusal(machines: &str) -> String {
+    text(&hunt(&system(machines, NO_FAULTS), 2)["error"]).into()
+}
+
+#[test]
+fn a_client_that_never_reaches_its_server_does_not_pass() {
+    let client = machine("client", &["patient_client"]);
+    hunt(&system(&(machine("node", &["server"]) + &client), ""), 0);
+    let found = finding(&(machine("node", &["deaf_server"]) + &client), 1);
+    assert_eq!((text(&found["property"]), text(&found["symptom"])), ("liveness", "no work shown"));
+}
+
+#[test]
+fn a_client_that_printed_a_history_without_faults_must_print_one_in_every_run() {
+    // The other client's calls succeed, and the server is deaf before the late one first tries.
+    let machines = machine("node", &["server_deaf_after_restart"])
+        + &machine("client", &["late_client"])
+        + &machine("client", &["threads"]);
+    let crashes = "only_faults = [\"crash\"]\nfaults.crash = { percent = 100, every = \"100ms\" }";
+    let hunt = hunt(&system(&machines, crashes), 1);
+    assert_eq!(hunt["seeds_failed"], 6);
+    assert_eq!(hunt["findings"][0]["symptom"], "no calls");
+}
+
+#[test]
+fn a_stuck_writer_or_reader_is_found_although_the_other_goes_on() {
+    let idle = machine("node", &["idle"]);
+    hunt(&system(&(idle.clone() + &machine("client", &["threads"])), NO_FAULTS), 0);
+    // It is stuck before the calm, or after its middle.
+    for turns in [20, 170] {
+        for (kind, call) in [("writer", "write"), ("reader", "read")] {
+            let client = machine("client", &[&format!("threads_with_stuck_{kind}")]);
+            let error = refusal(&format!("{idle}{client}env.TURNS = \"{turns}\""));
+            assert!(error.contains(&format!("n1 had no {call} succeed")), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_redis_server_that_stops_answering_during_the_calm_is_not_live() {
+    hunt(&system(&(machine("node", &["redis"]) + "[redis]"), NO_FAULTS), 0);
+    let error = refusal(&(machine("node", &["redis_wedges"]) + "[redis]"));
+    assert!(error.contains("No write succeeded"), "{error}");
+}
+
+#[test]
+fn a_malformed_redis_reply_is_a_wrong_answer() {
+    let found = finding(&(machine("node", &["redis_wrong_length"]) + "[redis]"), 1);
+    assert_eq!(found["property"], "linearizability");
+}
+
+#[test]
+fn a_child_that_faults_or_aborts_is_a_finding_unless_its_parent_sent_the_signal() {
+    for (child, signal) in [("child_faults", "SIGSEGV"), ("child_aborts", "SIGABRT")] {
+        let found = finding(&machine("node", &[child]), 1);
+        assert_eq!(found["property"], "program_crash");
+        assert_eq!(text(&found["symptom"]), format!("{signal} in run_child"));
+    }
+    hunt(&system(&machine("node", &["child_is_killed"]), ""), 0);
+}
+
+#[test]
+fn an_assertion_is_never_dropped_for_what_its_details_hold() {
+    let asserting = |details: &str| {
+        let fields = r#""hit":true,"must_hit":true,"assert_type":"always","condition":false"#;
+        let message = r#""message":"a \"NaN\" is rare""#;
+        let line = format!(r#"{{"antithesis_assert":{{{fields},{message},"details":{details}}}}}"#);
+        machine("node", &["assert", &line])
+    };
+    assert_eq!(finding(&asserting("[NaN, -Infinity]"), 1)["property"], "a \"NaN\" is rare");
+    assert!(refusal(&asserting("oops")).contains("an assertion that cannot be read"));
+}
