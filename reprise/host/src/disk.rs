@@ -11,6 +11,7 @@
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 /// Why a disk call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +73,25 @@ pub trait File: Send + Sync {
 
     /// Writes all of `bytes` at `offset`, growing the file if need be. Gaps read as zeros.
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError>;
+
+    /// As [`write`](Self::write), but as an operating system does it: on a full disk it writes what
+    /// fits and says how much that was. After an error the file is unchanged.
+    fn write_some(&self, offset: u64, bytes: &[u8]) -> Result<usize, DiskError> {
+        self.write(offset, bytes).map(|()| bytes.len())
+    }
+
+    /// Records what a program has stored in a shared mapping, inside the file. That has happened
+    /// already, so it cannot fail or wait, and no kill falls before it. Bytes that it leaves as they
+    /// were are safe from a power loss. Only the files of a [`FileTree`](crate::FileTree) offer it.
+    fn store(&self, _offset: u64, _bytes: &[u8]) {
+        unimplemented!("this file cannot be mapped")
+    }
+
+    /// Another handle, whose sync saves only the length and the pages that hold these bytes. Only
+    /// the files of a [`FileTree`](crate::FileTree) offer it.
+    fn part(&self, _bytes: Range<u64>) -> Option<Arc<dyn File>> {
+        None
+    }
 
     /// Cuts the file short, or extends it with zeros.
     fn resize(&self, size: u64) -> Result<(), DiskError>;

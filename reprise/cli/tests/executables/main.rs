@@ -4,6 +4,7 @@
 #[allow(dead_code, reason = "the driver's other tests use the rest")]
 mod workdir;
 
+mod saved_data;
 mod verdicts;
 
 use reprise_farm::fixtures::own_address;
@@ -39,7 +40,11 @@ fn workdir_with(lines: &str) -> Workdir {
 }
 
 fn compile(workdir: &Workdir, options: &[&str]) {
-    workdir.write("store.c", include_str!("store.c"));
+    compile_source(workdir, include_str!("store.c"), options);
+}
+
+fn compile_source(workdir: &Workdir, source: &str, options: &[&str]) {
+    workdir.write("store.c", source);
     let mut cc = Command::new("cc");
     assert!(
         cc.arg("store.c").args(options).current_dir(workdir.path("")).status().unwrap().success()

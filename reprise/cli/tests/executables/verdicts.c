@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -75,6 +76,17 @@ static void run_child(void) {
     wait(NULL);
 }
 
+// It has no unwinding table or size, and ends in a byte that is no instruction, so the loader
+// leaves it alone. It has a page to itself.
+void make_directory(const char *path);
+__asm__(".pushsection .text; .balign 4096; make_directory: mov $83, %eax; mov $0755, %esi; syscall; ret\n"
+        ".byte 6; .balign 4096; .popsection");
+
+static void make_directory_from_a_copy(const char *path) {
+    void *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    ((void (*)(const char *))memcpy(page, make_directory, 13))(path);
+}
+
 int main(int count, char **arguments) {
     name = arguments[1];
     setvbuf(stdout, NULL, _IOLBF, 0);
@@ -88,6 +100,8 @@ int main(int count, char **arguments) {
     if (strstr(name, "threads")) pthread_create(&(pthread_t){0}, NULL, work, "reader"), work("writer");
     if (strstr(name, "redis")) redis();
     if (strstr(name, "child")) run_child();
+    if (IS("skipped")) make_directory(arguments[2]);
+    if (IS("generated")) make_directory_from_a_copy(arguments[2]);
     if (IS("assert")) dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "%s\n", arguments[2]);
     stay();
 }

@@ -1,7 +1,7 @@
 //! Systems that are dead, stuck or broken in ways that are easy to overlook.
 
-use crate::run;
 use crate::workdir::{Workdir, list, text};
+use crate::{compile_source, run};
 use serde_json::{Value, json};
 
 const NO_FAULTS: &str = "only_faults = []";
@@ -12,10 +12,7 @@ fn machine(kind: &str, arguments: &[&str]) -> String {
 
 fn system(machines: &str, profile: &str) -> Workdir {
     let workdir = Workdir::new();
-    workdir.write("verdicts.c", include_str!("verdicts.c"));
-    let mut cc = std::process::Command::new("cc");
-    cc.args(["-w", "verdicts.c", "-o", "verdicts", "-pthread"]).current_dir(workdir.path(""));
-    assert!(cc.status().unwrap().success());
+    compile_source(&workdir, include_str!("verdicts.c"), &["-w", "-o", "verdicts", "-pthread"]);
     let times = "duration = \"4s\"\ncalm = \"8s\"";
     workdir.write("reprise.toml", &format!("{machines}\n[profile]\n{times}\n{profile}\n"));
     workdir
@@ -103,4 +100,20 @@ fn an_assertion_is_never_dropped_for_what_its_details_hold() {
     };
     assert_eq!(finding(&asserting("[NaN, -Infinity]"), 1)["property"], "a \"NaN\" is rare");
     assert!(refusal(&asserting("oops")).contains("an assertion that cannot be read"));
+}
+
+#[test]
+fn under_an_emulator_code_that_was_not_rewritten_makes_no_real_system_call() {
+    let outside = Workdir::new();
+    let marker = outside.path("marker");
+    for code in ["generated", "skipped"] {
+        let workdir = system(&machine("node", &[code, marker.to_str().unwrap()]), NO_FAULTS);
+        let build = run(&workdir, 0, "build");
+        let mut replay =
+            workdir.command(&format!("replay 1 --json --build {}", text(&build["build_id"])));
+        let replay = replay.env("REPRISE_EMULATOR", "qemu-x86_64 -cpu Westmere").output().unwrap();
+        assert!(!marker.exists(), "{code} code made a real directory");
+        let answer: Value = serde_json::from_slice(&replay.stdout).unwrap();
+        assert_eq!(answer["violation"]["kind"], "unsupported", "{code}: {answer}");
+    }
 }

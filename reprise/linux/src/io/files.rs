@@ -1,17 +1,21 @@
 //! Open files on the simulated disk.
 
-use super::{Kind, ObjectId};
+use super::syncs::SyncFailures;
+use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Running, Stop, Wait, fail};
+use crate::kernel::{Answer, Kernel, Stop, fail};
 use reprise_host::{DiskError, File};
+use std::ops::Range;
 use std::sync::Arc;
 
+#[derive(Clone)]
 pub(super) struct OpenFile {
     pub handle: Arc<dyn File>,
     pub inode: u64,
     pub offset: u64,
     /// The path by which it was opened.
     pub path: String,
+    pub failures: SyncFailures,
 }
 
 pub(super) fn errno(error: DiskError) -> Errno {
@@ -85,25 +89,32 @@ impl Kernel {
         Ok(*offset)
     }
 
-    pub(super) fn write_file(&mut self, id: ObjectId, at: Option<u64>, bytes: &[u8]) -> Result<()> {
+    /// Gives the part of the file that it wrote, which on a full disk may be short.
+    pub(super) fn write_file(
+        &mut self,
+        id: ObjectId,
+        transfer: &Transfer,
+        bytes: &[u8],
+    ) -> Result<Range<u64>> {
+        let at = transfer.offset;
         let object = &mut self.io.objects[id];
         let Kind::File(file) = &mut object.kind else { return Err(EINVAL) };
-        let start = if object.flags & libc::O_APPEND != 0 {
+        let start = if transfer.appends || object.flags & libc::O_APPEND != 0 {
             file.size()
         } else {
             at.unwrap_or(file.offset)
         };
         if bytes.is_empty() {
-            return Ok(());
+            return Ok(start..start);
         }
-        file.handle.write(start, bytes).map_err(errno)?;
+        let count = file.handle.write_some(start, bytes).map_err(errno)?;
         if at.is_none() {
-            file.offset = start + bytes.len() as u64;
+            file.offset = start + count as u64;
         }
-        let inode = file.inode;
+        let (inode, size) = (file.inode, file.size());
         self.touch(inode);
-        self.update_mappings(inode, start, bytes);
-        Ok(())
+        self.update_mappings(inode, size, start, &bytes[..count]);
+        Ok(start..start + count as u64)
     }
 
     pub(super) fn resize(&mut self, file: &dyn File, size: u64) -> Result<()> {
@@ -112,7 +123,7 @@ impl Kernel {
         if size != metadata.size {
             file.resize(size).map_err(errno)?;
             self.touch(metadata.inode);
-            self.clear_mappings(metadata.inode, size..metadata.size);
+            self.update_mappings(metadata.inode, size, 0, &[]);
         }
         Ok(())
     }
@@ -151,8 +162,9 @@ impl Kernel {
                     self.object_of(descriptor)?,
                     vec![0; end.min(size).saturating_sub(offset) as usize],
                 );
+                let transfer = Transfer::at(offset)?;
                 let flags = std::mem::replace(&mut self.io.objects[id].flags, libc::O_WRONLY);
-                let written = self.write_file(id, Some(offset), &zeros);
+                let written = self.write_file(id, &transfer, &zeros);
                 self.io.objects[id].flags = flags;
                 written?;
             }
@@ -164,44 +176,6 @@ impl Kernel {
         Ok(0)
     }
 
-    /// Answers the thread that waited for this sync, unless it has gone.
-    pub fn finish_sync(&mut self, token: u64, result: std::result::Result<(), DiskError>) {
-        let waiter = self
-            .threads
-            .iter_mut()
-            .find(|(_, it)| it.wait == Some(Wait::Sync) && u64::from(it.ordinal) == token);
-        let Some((id, thread)) = waiter else { return };
-        if let (Err(error), Some(call)) = (result, &mut thread.call) {
-            call.answer = Some(Err(errno(error)));
-        }
-        self.wake(id);
-    }
-
-    /// The whole node waits meanwhile.
-    pub fn sync_everything(&mut self) -> Answer {
-        let mut paths = vec![String::from("/")];
-        while let Some(path) = paths.pop() {
-            self.io.tree.open(&path).map_err(super::paths::errno)?.sync().map_err(errno)?;
-            let entries = self.io.tree.list(&path).unwrap_or_default();
-            paths.extend(entries.iter().map(|(name, _)| super::paths::join(&path, name)));
-        }
-        Ok(0)
-    }
-}
-
-impl Running<'_> {
-    /// `fdatasync` is the same, since a file's length is the only metadata that the disk keeps.
-    pub fn fsync(&mut self, descriptor: i32) -> Answer {
-        let id = self.object_of(descriptor)?;
-        let handle = match self.io.kind(id) {
-            Kind::File(file) => Some(file.handle.clone()),
-            Kind::Directory(directory) => directory.handle.clone(),
-            Kind::ReadOnly(_) | Kind::Output(crate::Stream::Sdk) => None,
-            _ => return fail(EINVAL),
-        };
-        handle.map_or(Ok(0), |handle| self.sync_and_answer(&handle, 0))
-    }
-
     /// Only dropping the cache makes a difference: after a failed sync, it shows what the device
     /// really holds. It is dropped for the whole file, whatever the range.
     pub fn fadvise(&mut self, descriptor: i32, advice: i32) -> Answer {
@@ -210,13 +184,5 @@ impl Running<'_> {
             file.handle.drop_cache().map_err(errno)?;
         }
         Ok(0)
-    }
-
-    /// Makes the calling thread wait for a sync while the others run on.
-    pub(super) fn sync_and_answer(&mut self, file: &Arc<dyn File>, answer: u64) -> Answer {
-        let token = self.thread().ordinal.into();
-        self.host.sync(file, token);
-        self.call().answer = Some(Ok(answer));
-        Err(Stop::Wait(Wait::Sync))
     }
 }

@@ -18,18 +18,21 @@ mod shared_mappings;
 mod socket_options;
 mod sockets;
 mod stat;
+mod syncs;
 mod synthetic;
 mod tcp;
 mod transfer;
 mod udp;
 
-pub(crate) use shared_mappings::SharedMapping;
+pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};
 
 use crate::Stream;
 use crate::slab::Slab;
 use reprise_host::{FileTree, SocketId};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::sync::Arc;
 
 /// A place in [`Io::objects`].
@@ -93,8 +96,12 @@ pub(crate) struct Io {
     attributes: BTreeMap<u64, stat::Attributes>,
     /// The unfinished line of each stream of output.
     lines: [Vec<u8>; 3],
-    /// Whether any process has a shared mapping with pages that it may have changed.
-    watches_pages: bool,
+    /// Whether any process has had a shared mapping that it could change.
+    has_writable_mappings: bool,
+    /// By their tokens.
+    syncs: Slab<syncs::PendingSync>,
+    /// How many syncs of each inode have failed.
+    sync_failures: BTreeMap<u64, Rc<Cell<u64>>>,
     /// Reused for the bytes of each transfer.
     scratch: Vec<u8>,
 }
@@ -111,7 +118,9 @@ impl Io {
             locks: Vec::new(),
             attributes: BTreeMap::new(),
             lines: Default::default(),
-            watches_pages: false,
+            has_writable_mappings: false,
+            syncs: Slab::default(),
+            sync_failures: BTreeMap::new(),
             scratch: Vec::new(),
         }
     }

@@ -106,7 +106,8 @@ impl Kernel {
                 if flags & O_TRUNC != 0 {
                     self.resize(&*handle, 0)?;
                 }
-                Kind::File(OpenFile { handle, inode: metadata.inode, offset: 0, path })
+                let (inode, failures) = (metadata.inode, self.sync_failures(metadata.inode));
+                Kind::File(OpenFile { handle, inode, offset: 0, path, failures })
             }
             _ if writes || flags & O_CREAT != 0 => return fail(EISDIR),
             (handle, _) => {
@@ -123,8 +124,9 @@ impl Kernel {
         self.io.tree.remove_file(&path).map_err(errno)?;
         let inode = handle.metadata().ok_or(EIO)?.inode;
         let closes = if flags & libc::MFD_CLOEXEC != 0 { libc::O_CLOEXEC } else { 0 };
+        let failures = self.sync_failures(inode);
         self.open_object(
-            Kind::File(OpenFile { handle, inode, offset: 0, path }),
+            Kind::File(OpenFile { handle, inode, offset: 0, path, failures }),
             libc::O_RDWR | closes,
         )
     }

@@ -1,21 +1,24 @@
 //! Files mapped into memory.
 //!
 //! A mapping is a copy of the file. For a shared mapping, the copy and the file are kept alike in
-//! both directions. A write to the file is repeated in each mapping. A writable mapping's pages
-//! are protected, and the first store to one makes it *watched*. Before each system call, and at
-//! the end of each event, whatever has changed in the watched pages is written to the file. From
-//! there on it is an unsynced write like any other: it survives a crash, but perhaps not a power loss.
+//! both directions. A write to the file is repeated in each mapping. The pages are protected, and
+//! the first store to a writable one makes it *watched*. Before each system call, before another
+//! process runs, and at the end of each event, whatever has changed in the watched pages is written
+//! to the file. From there on it is an unsynced write like any other: it survives a crash, but
+//! perhaps not a power loss.
+//!
+//! A process may map one page twice. While one copy is watched the others are *hidden*, so that an
+//! access to them faults and brings them up to date.
 
 use super::Kind;
-use super::files::{errno, size_of};
-use crate::errno::{EACCES, EINVAL, ENODEV, Result};
-use crate::kernel::{Answer, GuestProcess, Kernel, Running, fail};
+use super::files::{OpenFile, errno, size_of};
+use crate::errno::{EACCES, EINVAL, ENODEV, ENOMEM, Result};
+use crate::kernel::{Answer, GuestProcess, Kernel, ProcessId, Running, fail};
+use crate::memory::AddressSpace;
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
-use reprise_host::File;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 /// With more watched pages than this, comparing them costs more than protecting them again.
 const WATCHED_MAX: usize = 32;
@@ -24,20 +27,39 @@ type Page = [u8; PAGE as usize];
 
 pub(crate) struct SharedMapping {
     range: Range<u64>,
-    file: Arc<dyn File>,
-    inode: u64,
-    /// The place in the file of the mapping's first byte.
-    offset: u64,
+    /// Its offset is the place in the file of the mapping's first byte.
+    file: OpenFile,
+    /// The file's size. The pages after the one that holds its end cannot be accessed.
+    size: u64,
     is_writable: bool,
+    /// Whether the file was opened for writing.
+    may_be_writable: bool,
     /// By address, each with the bytes that the file has there.
     watched: BTreeMap<u64, Box<Page>>,
+    has_hidden_pages: bool,
+}
+
+/// What an access to a protected page of a shared mapping comes to, unless it is simply forbidden.
+pub(crate) enum MappingFault {
+    /// The instruction can be tried again.
+    Resolved,
+    PastTheEnd,
+    Unsupported(&'static str),
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
 }
 
 impl SharedMapping {
+    fn offset_of(&self, address: u64) -> u64 {
+        self.file.offset + (address - self.range.start)
+    }
+
     /// The same file, from the place that is mapped at `address` on.
     fn part(&self, address: u64, range: Range<u64>) -> SharedMapping {
-        let offset = self.offset + (address - self.range.start);
-        SharedMapping { range, file: self.file.clone(), offset, watched: BTreeMap::new(), ..*self }
+        let file = OpenFile { offset: self.offset_of(address), ..self.file.clone() };
+        SharedMapping { range, file, watched: BTreeMap::new(), ..*self }
     }
 
     pub fn moved_to(&self, range: Range<u64>) -> SharedMapping {
@@ -47,26 +69,109 @@ impl SharedMapping {
     /// The addresses at which some bytes of the file are mapped.
     fn addresses_of(&self, bytes: Range<u64>) -> Range<u64> {
         let length = self.range.end - self.range.start;
-        let address = |byte: u64| self.range.start + byte.saturating_sub(self.offset).min(length);
+        let address = |it: u64| self.range.start + it.saturating_sub(self.file.offset).min(length);
         address(bytes.start)..address(bytes.end)
     }
 
-    fn watch(
-        &mut self,
-        process_memory: &mut crate::memory::AddressSpace,
-        range: Range<u64>,
-    ) -> bool {
-        let (start, end) =
-            (range.start.max(self.range.start) / PAGE * PAGE, range.end.min(self.range.end));
-        let mut any_is_new = false;
-        for page in (start..end).step_by(PAGE as usize).filter(|_| self.is_writable) {
-            self.watched.entry(page).or_insert_with(|| {
-                any_is_new = true;
-                process_memory.unprotect(page..page + PAGE);
-                Box::new(process_memory.read(page).expect("the page is mapped"))
-            });
+    /// Where the pages that the file has end.
+    fn accessible_end(&self) -> u64 {
+        self.addresses_of(0..self.size.next_multiple_of(PAGE)).end
+    }
+
+    fn access(&self) -> Access {
+        if self.is_writable { Access::Tracked } else { Access::Read }
+    }
+
+    /// Makes no page watched or hidden. Any changes must have been written back.
+    fn protect(&mut self, memory: &mut AddressSpace) {
+        self.watched.clear();
+        self.has_hidden_pages = false;
+        memory.protect(self.range.start..self.accessible_end(), self.access());
+        memory.protect(self.accessible_end()..self.range.end, Access::None);
+    }
+
+    /// Gives the copy what the file now has at some mapped addresses.
+    fn update(&mut self, memory: &AddressSpace, address: u64, bytes: &[u8]) {
+        memory.overwrite(address, bytes);
+        let range = address..address + bytes.len() as u64;
+        for (&page, known) in self.watched.range_mut(address / PAGE * PAGE..range.end) {
+            let part = overlap(&range, &(page..page + PAGE));
+            let length = (part.end - part.start) as usize;
+            known[(part.start - page) as usize..][..length]
+                .copy_from_slice(&bytes[(part.start - address) as usize..][..length]);
         }
-        any_is_new
+    }
+
+    fn follow_size(&mut self, memory: &mut AddressSpace, size: u64) {
+        let (old_end, was_longer) = (self.accessible_end(), self.size > size);
+        self.size = size;
+        let end = self.accessible_end();
+        if end > old_end {
+            memory.protect(old_end..end, self.access());
+        } else if was_longer {
+            // What has been cut off reads as zeros if the file grows again.
+            self.watched.retain(|&page, _| page < end);
+            memory.withdraw(end..old_end);
+            let tail = self.addresses_of(size..size.next_multiple_of(PAGE));
+            if !tail.is_empty() {
+                self.update(memory, tail.start, &vec![0; (tail.end - tail.start) as usize]);
+            }
+        }
+    }
+
+    /// The addresses that may differ from the file. A page's changes make one write, since Linux
+    /// too writes them to the disk together.
+    fn changes(&self, memory: &AddressSpace) -> Vec<Range<u64>> {
+        let in_page = |(&address, known): (&u64, &Box<Page>)| {
+            let page: Page = memory.read(address).expect("the page is mapped");
+            (page != **known).then(|| {
+                let differs = |index: &usize| page[*index] != known[*index];
+                let first = (0..page.len()).find(differs).unwrap_or(0) as u64;
+                address + first..address + (0..page.len()).rfind(differs).unwrap_or(0) as u64 + 1
+            })
+        };
+        let by_calls = memory.tracked_writes.borrow();
+        let by_calls = by_calls.iter().map(|it| overlap(it, &self.range));
+        by_calls
+            .filter(|it| !it.is_empty())
+            .chain(self.watched.iter().filter_map(in_page))
+            .collect()
+    }
+}
+
+impl GuestProcess {
+    /// Gives a child that has a copy of this process's memory its shared mappings too.
+    pub fn share_mappings_with(&self, child: &mut GuestProcess) {
+        for mapping in &self.shared_mappings {
+            let mut mapping = mapping.moved_to(mapping.range.clone());
+            mapping.protect(&mut child.memory);
+            child.shared_mappings.push(mapping);
+        }
+    }
+
+    /// The inode and the offset of the byte that is shared at an address.
+    pub fn shared_byte(&self, address: u64) -> Option<(u64, u64)> {
+        let mapping = self.shared_mappings.iter().find(|it| it.range.contains(&address))?;
+        Some((mapping.file.inode, mapping.offset_of(address)))
+    }
+
+    /// Splits the shared mappings at the ends of a range, and takes those inside it out. Their
+    /// changes were written back before the present system call.
+    fn take_shared_mappings(&mut self, range: &Range<u64>) -> Vec<SharedMapping> {
+        let mappings = &mut self.shared_mappings;
+        let mut taken: Vec<_> =
+            mappings.extract_if(.., |it| !overlap(&it.range, range).is_empty()).collect();
+        for mapping in &mut taken {
+            for rest in [mapping.range.start..range.start, range.end..mapping.range.end] {
+                if !rest.is_empty() {
+                    let watched = mapping.watched.extract_if(rest.clone(), |_, _| true).collect();
+                    mappings.push(SharedMapping { watched, ..mapping.part(rest.start, rest) });
+                }
+            }
+            let inside = overlap(&mapping.range, range);
+            *mapping = mapping.part(inside.start, inside);
+        }
+        taken
     }
 }
 
@@ -89,15 +194,16 @@ impl Kernel {
                 return Err(EACCES);
             }
             Kind::File(file) if is_shared => {
-                let (inode, file, is_writable) = (file.inode, file.handle.clone(), writes);
-                return self.share(SharedMapping {
+                let mapping = SharedMapping {
                     range,
-                    file,
-                    inode,
-                    offset,
-                    is_writable,
+                    size: file.size(),
+                    file: OpenFile { offset, ..file.clone() },
+                    is_writable: writes,
+                    may_be_writable: access == libc::O_RDWR,
                     watched: BTreeMap::new(),
-                });
+                    has_hidden_pages: false,
+                };
+                return self.share(mapping);
             }
             Kind::File(file) => file.read(Some(offset), length, &mut bytes)?,
             Kind::ReadOnly(file) => file.read(Some(offset), length, &mut bytes),
@@ -107,24 +213,23 @@ impl Kernel {
         self.memory().write_bytes(range.start, &bytes)
     }
 
-    pub fn share(&mut self, mapping: SharedMapping) -> Result<()> {
-        let filled = mapping.addresses_of(0..size_of(&*mapping.file));
+    pub fn share(&mut self, mut mapping: SharedMapping) -> Result<()> {
+        let filled = mapping.addresses_of(0..mapping.size);
         let memory = &mut self.process_mut().memory;
         memory.unprotect(mapping.range.clone());
         // A large file is often mostly zeros, and those pages are better left untouched.
         let mut buffer = vec![0; (filled.end - filled.start).min(1 << 20) as usize];
         for start in filled.clone().step_by(1 << 20) {
             let piece = &mut buffer[..(filled.end - start).min(1 << 20) as usize];
-            mapping.file.read(mapping.offset + (start - filled.start), piece).map_err(errno)?;
+            mapping.file.handle.read(mapping.offset_of(start), piece).map_err(errno)?;
             for (page, bytes) in (start..).step_by(PAGE as usize).zip(piece.chunks(PAGE as usize)) {
                 if bytes != &[0; PAGE as usize][..bytes.len()] {
                     memory.write_bytes(page, bytes)?;
                 }
             }
         }
-        if mapping.is_writable {
-            memory.protect(mapping.range.clone(), Access::ReadAndRun);
-        }
+        mapping.protect(memory);
+        self.io.has_writable_mappings |= mapping.is_writable;
         self.process_mut().shared_mappings.push(mapping);
         Ok(())
     }
@@ -136,132 +241,138 @@ impl Kernel {
         Some(mapping.part(address, address..mapping.range.end))
     }
 
-    /// Lets the program store to shared mappings in a range, after an `mprotect`.
-    pub fn allow_stores(&mut self, range: Range<u64>) {
-        let GuestProcess { shared_mappings, memory, .. } = self.process_mut();
-        for mapping in shared_mappings
-            .iter_mut()
-            .filter(|it| it.range.start < range.end && range.start < it.range.end)
-        {
-            if !std::mem::replace(&mut mapping.is_writable, true) {
-                memory.protect(mapping.range.clone(), Access::ReadAndRun);
+    /// Allows or forbids stores to the shared mappings in a range, for `mprotect`.
+    pub fn allow_stores(&mut self, range: Range<u64>, is_writable: bool) -> Result<()> {
+        let (process, mut result) = (self.process_mut(), Ok(()));
+        for mut mapping in process.take_shared_mappings(&range) {
+            if is_writable && !mapping.may_be_writable {
+                result = Err(EACCES);
             }
+            mapping.is_writable = is_writable && mapping.may_be_writable;
+            mapping.protect(&mut process.memory);
+            process.shared_mappings.push(mapping);
         }
+        self.io.has_writable_mappings |= is_writable;
+        result
     }
 
-    /// Ends the sharing of a range. Its changes were written back before the present system call.
+    /// Ends the sharing of a range.
     pub fn forget_shared_mappings(&mut self, range: Range<u64>) {
-        let mappings = &mut self.process_mut().shared_mappings;
-        let overlapping: Vec<_> = mappings
-            .extract_if(.., |it| it.range.start < range.end && range.start < it.range.end)
-            .collect();
-        for mut mapping in overlapping {
-            for rest in [mapping.range.start..range.start, range.end..mapping.range.end] {
-                if !rest.is_empty() {
-                    let watched = mapping.watched.extract_if(rest.clone(), |_, _| true).collect();
-                    mappings.push(SharedMapping { watched, ..mapping.part(rest.start, rest) });
-                }
-            }
-        }
+        self.process_mut().take_shared_mappings(&range);
     }
 
-    /// Lets the current process change these bytes. Says whether any of them were protected.
-    pub fn begin_watching(&mut self, range: Range<u64>) -> bool {
+    /// Handles the current thread's access to a protected address, if a shared mapping explains it.
+    pub fn fault_in_mapping(&mut self, address: u64) -> Option<MappingFault> {
         let GuestProcess { shared_mappings, memory, .. } = self.process_mut();
-        let any_is_new =
-            shared_mappings.iter_mut().fold(false, |any, it| it.watch(memory, range.clone()) | any);
-        self.io.watches_pages |= any_is_new;
-        any_is_new
+        let place = shared_mappings.iter().position(|it| it.range.contains(&address))?;
+        let (mapping, page) = (&mut shared_mappings[place], address / PAGE * PAGE);
+        if page >= mapping.accessible_end() {
+            return Some(MappingFault::PastTheEnd);
+        }
+        let Ok(known) = memory.read(page) else { return Some(self.reveal_hidden_pages()) };
+        if !mapping.is_writable || mapping.watched.contains_key(&page) {
+            return None;
+        }
+        mapping.watched.insert(page, Box::new(known));
+        memory.unprotect(page..page + PAGE);
+        let (inode, offset) = (mapping.file.inode, mapping.offset_of(page));
+        for other in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {
+            let copy = other.addresses_of(offset..offset + PAGE);
+            if !copy.is_empty() && copy.start != page {
+                other.has_hidden_pages = true;
+                memory.protect(copy, Access::None);
+            }
+        }
+        Some(MappingFault::Resolved)
     }
 
-    /// Repeats a write to a file in its mappings.
-    pub(super) fn update_mappings(&mut self, inode: u64, start: u64, bytes: &[u8]) {
+    fn reveal_hidden_pages(&mut self) -> MappingFault {
+        self.write_back_mappings();
+        // A string move needs two pages at once, so it would fault on one or the other for ever.
+        let [rip, from, to] = self.thread().string_move_registers();
+        let page = |at: u64| self.process().shared_byte(at / PAGE * PAGE);
+        let mut code = (rip..).map_while(|at| self.memory().read::<u8>(at).ok());
+        let is_string_move =
+            matches!(code.find(|it| ![0xf3, 0x66, 0x48].contains(it)), Some(0xa4 | 0xa5));
+        if is_string_move && from / PAGE != to / PAGE && page(from) == page(to) {
+            return MappingFault::Unsupported("a string move between two mappings of one page");
+        }
+        MappingFault::Resolved
+    }
+
+    /// Brings a file's mappings up to date after a change of its size, or a write of these bytes.
+    pub(super) fn update_mappings(&mut self, inode: u64, size: u64, start: u64, bytes: &[u8]) {
         for (_, GuestProcess { shared_mappings, memory, .. }) in self.processes.iter_mut() {
-            for mapping in shared_mappings.iter_mut().filter(|it| it.inode == inode) {
+            for mapping in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {
+                mapping.follow_size(memory, size);
                 let range = mapping.addresses_of(start..start + bytes.len() as u64);
-                if range.is_empty() {
-                    continue;
-                }
-                let skipped = mapping.offset.saturating_sub(start) as usize;
-                self.io.watches_pages |= mapping.watch(memory, range.clone());
-                let written = memory.write_bytes(
-                    range.start,
-                    &bytes[skipped..][..(range.end - range.start) as usize],
-                );
-                written.expect("the pages are mapped and watched");
-                for (&page, known) in
-                    mapping.watched.range_mut(range.start / PAGE * PAGE..range.end)
-                {
-                    **known = memory.read(page).expect("the page is mapped");
+                if !range.is_empty() {
+                    let skipped = mapping.file.offset.saturating_sub(start) as usize;
+                    let bytes = &bytes[skipped..][..(range.end - range.start) as usize];
+                    mapping.update(memory, range.start, bytes);
                 }
             }
         }
     }
 
-    /// Zeroes what a truncation has cut off, in case the file grows again.
-    pub(super) fn clear_mappings(&mut self, inode: u64, bytes: Range<u64>) {
-        let is_mapped =
-            |(_, it): (_, &GuestProcess)| it.shared_mappings.iter().any(|it| it.inode == inode);
-        if !bytes.is_empty() && self.processes.iter().any(is_mapped) {
-            self.update_mappings(inode, bytes.start, &vec![0; (bytes.end - bytes.start) as usize]);
-        }
-    }
-
-    /// Writes to their files whatever has changed in the watched pages.
+    /// Writes to their files whatever the current process has changed in its shared mappings. Any
+    /// other process had that done when it last ran.
     #[inline]
     pub fn write_back_mappings(&mut self) {
-        if self.io.watches_pages {
-            self.write_back_watched_pages();
+        if self.io.has_writable_mappings {
+            self.write_back_mappings_of(self.current_process);
         }
     }
 
     #[inline(never)]
-    fn write_back_watched_pages(&mut self) {
-        let (mut changes, mut any_is_watched) = (Vec::new(), false);
-        for (_, GuestProcess { shared_mappings, memory, .. }) in self.processes.iter_mut() {
-            for mapping in shared_mappings {
-                for (&address, known) in &mut mapping.watched {
-                    let page: Page = memory.read(address).expect("the page is mapped");
-                    if page != **known {
-                        let differs = |index: &usize| page[*index] != known[*index];
-                        let first = (0..page.len()).find(differs).unwrap_or(0);
-                        let end = (0..page.len()).rfind(differs).unwrap_or(0) + 1;
-                        let start = mapping.offset + (address - mapping.range.start) + first as u64;
-                        changes.push((
-                            mapping.file.clone(),
-                            mapping.inode,
-                            start,
-                            page[first..end].to_vec(),
-                        ));
-                        **known = page;
-                    }
+    fn write_back_mappings_of(&mut self, id: ProcessId) {
+        let Some(GuestProcess { shared_mappings, memory, .. }) = self.processes.get_mut(id) else {
+            return;
+        };
+        let has_hidden_pages = shared_mappings.iter().any(|it| it.has_hidden_pages);
+        let mut changes = Vec::new();
+        for mapping in shared_mappings {
+            for range in mapping.changes(memory) {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                memory.read_bytes(range.start, &mut bytes).expect("the pages are mapped");
+                if !mapping.watched.is_empty() {
+                    mapping.update(memory, range.start, &bytes);
                 }
-                if mapping.watched.len() > WATCHED_MAX {
-                    mapping.watched.clear();
-                    memory.protect(mapping.range.clone(), Access::ReadAndRun);
-                }
-                any_is_watched |= !mapping.watched.is_empty();
+                let OpenFile { handle, inode, .. } = &mapping.file;
+                changes.push((handle.clone(), *inode, mapping.offset_of(range.start), bytes));
+            }
+            if has_hidden_pages || mapping.watched.len() > WATCHED_MAX {
+                mapping.protect(memory);
             }
         }
-        self.io.watches_pages = any_is_watched;
+        memory.tracked_writes.get_mut().clear();
         for (file, inode, start, mut bytes) in changes {
-            // A store beyond the end of the file is lost. One within it cannot fail, since it only
-            // reaches the page cache, so a `write_error` fault that meets it is spent in vain.
-            bytes.truncate(size_of(&*file).saturating_sub(start) as usize);
-            if !bytes.is_empty() && (0..2).any(|_| file.write(start, &bytes).is_ok()) {
-                self.update_mappings(inode, start, &bytes);
+            // A store to the rest of the file's last page is lost.
+            let size = size_of(&*file);
+            bytes.truncate(size.saturating_sub(start) as usize);
+            if !bytes.is_empty() {
+                file.store(start, &bytes);
+                self.update_mappings(inode, size, start, &bytes);
             }
         }
     }
 }
 
 impl Running<'_> {
-    /// It syncs the whole file, which is more than Linux promises.
-    pub fn msync(&mut self, address: u64, flags: i32) -> Answer {
-        match self.shared_mapping_at(address) {
-            _ if !address.is_multiple_of(PAGE) => fail(EINVAL),
-            Some(mapping) if flags & libc::MS_SYNC != 0 => self.sync_and_answer(&mapping.file, 0),
-            _ => Ok(0),
+    pub fn msync(&mut self, range: Range<u64>, flags: i32) -> Answer {
+        const MODES: i32 = libc::MS_SYNC | libc::MS_ASYNC;
+        if flags & !(MODES | libc::MS_INVALIDATE) != 0 || flags & MODES == MODES {
+            return fail(EINVAL);
         }
+        if !range.is_empty() && self.memory().is_free(&range) {
+            return fail(ENOMEM);
+        }
+        let part = |mapping: &SharedMapping| {
+            let inside = Some(overlap(&mapping.range, &range)).filter(|it| !it.is_empty())?;
+            let bytes = mapping.offset_of(inside.start)..mapping.offset_of(inside.end);
+            mapping.may_be_writable.then(|| mapping.file.sync_of(Some(bytes)))
+        };
+        let mappings = self.process().shared_mappings.iter().filter(|_| flags & libc::MS_SYNC != 0);
+        self.sync_and_answer(mappings.filter_map(part).collect(), 0)
     }
 }

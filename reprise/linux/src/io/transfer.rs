@@ -2,9 +2,12 @@
 
 use super::addresses::Address;
 use super::{Kind, ObjectId};
-use crate::errno::{EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EPIPE, ESPIPE, Result};
+use crate::errno::{
+    EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EOPNOTSUPP, EPIPE, ESPIPE, Errno, Result,
+};
 use crate::kernel::{Answer, Kernel, NEVER, Running, Stop, Wait, fail};
 use libc::{MSG_DONTWAIT, MSG_NOSIGNAL, MSG_PEEK, MSG_WAITALL, O_ACCMODE, O_RDONLY, O_WRONLY};
+use std::ops::Range;
 
 /// Linux, too, moves no more than about this in one call.
 const BYTES_MAX: u64 = 1 << 30;
@@ -29,6 +32,8 @@ pub(crate) struct Transfer {
     pub(super) flags: i32,
     /// Whether to sync the file afterwards.
     pub(super) syncs: bool,
+    /// Whether to write at the file's end, whatever the offset.
+    pub(super) appends: bool,
     /// Where a datagram goes.
     pub(super) to: Option<Address>,
 }
@@ -41,8 +46,17 @@ impl Transfer {
 
     /// For `preadv2` and `pwritev2`.
     pub fn with_file_flags(offset: u64, flags: i32) -> Result<Transfer> {
+        use libc::{RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC};
+        if flags & !(RWF_APPEND | RWF_DSYNC | RWF_HIPRI | RWF_NOWAIT | RWF_SYNC) != 0 {
+            return Err(EOPNOTSUPP);
+        }
         let transfer = if offset == u64::MAX { Transfer::default() } else { Transfer::at(offset)? };
-        Ok(Transfer { syncs: flags & (libc::RWF_SYNC | libc::RWF_DSYNC) != 0, ..transfer })
+        Ok(Transfer {
+            syncs: flags & (RWF_SYNC | RWF_DSYNC) != 0,
+            appends: flags & RWF_APPEND != 0,
+            flags: if flags & RWF_NOWAIT != 0 { MSG_DONTWAIT } else { 0 },
+            ..transfer
+        })
     }
 }
 
@@ -77,17 +91,7 @@ impl Kernel {
 
     /// Copies bytes into the program's buffers, after the first `skipped` bytes of those.
     #[inline]
-    fn scatter(&mut self, buffers: Buffers, mut skipped: usize, mut bytes: &[u8]) -> Result<()> {
-        if !self.process().shared_mappings.is_empty() {
-            let mut ranges = Vec::new();
-            self.each_buffer(buffers, |address, length| {
-                ranges.push(address..address.saturating_add(length as u64));
-                Ok(())
-            })?;
-            for range in ranges {
-                self.begin_watching(range);
-            }
-        }
+    fn scatter(&self, buffers: Buffers, mut skipped: usize, mut bytes: &[u8]) -> Result<()> {
         self.each_buffer(buffers, |address, length| {
             let start = skipped.min(length);
             let (now, later) = bytes.split_at(bytes.len().min(length - start));
@@ -191,9 +195,12 @@ impl Running<'_> {
     /// A blocking write waits until all of its bytes have gone.
     #[inline]
     fn write_all(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Answer {
-        let flags = self.io.objects[id].flags;
-        if flags & O_ACCMODE == O_RDONLY {
+        if self.io.objects[id].flags & O_ACCMODE == O_RDONLY {
             return fail(EBADF);
+        }
+        if let Kind::File(_) = self.io.kind(id) {
+            let written = self.write_file(id, transfer, bytes)?;
+            return self.sync_if_asked(id, transfer, written);
         }
         let done = self.call().progress.min(bytes.len());
         match self.write_object(id, &bytes[done..], transfer) {
@@ -201,28 +208,37 @@ impl Running<'_> {
                 self.call().progress += count;
                 self.would_block(id, transfer.flags, true)
             }
-            Ok(_) => match self.io.kind(id) {
-                Kind::File(file) if transfer.syncs || flags & libc::O_DSYNC != 0 => {
-                    let file = file.handle.clone();
-                    self.sync_and_answer(&file, bytes.len() as u64)
-                }
-                _ => Ok(bytes.len() as u64),
-            },
+            Ok(_) => Ok(bytes.len() as u64),
             Err(EAGAIN) => self.would_block(id, transfer.flags, true),
             Err(_) if done > 0 => Ok(done as u64),
-            Err(error) => {
-                if error == EPIPE && transfer.flags & MSG_NOSIGNAL == 0 {
-                    self.kernel.signal_thread(self.kernel.current, libc::SIGPIPE);
-                }
-                fail(error)
-            }
+            Err(error) => self.fail_to_write(error, transfer.flags),
         }
     }
 
+    fn fail_to_write(&mut self, error: Errno, flags: i32) -> Answer {
+        if error == EPIPE && flags & MSG_NOSIGNAL == 0 {
+            self.kernel.signal_thread(self.kernel.current, libc::SIGPIPE);
+        }
+        fail(error)
+    }
+
+    /// Answers a write to a file. `O_DSYNC` and its like save what was written, and nothing else.
+    fn sync_if_asked(&mut self, id: ObjectId, transfer: &Transfer, written: Range<u64>) -> Answer {
+        let syncs = transfer.syncs || self.io.objects[id].flags & libc::O_DSYNC != 0;
+        let count = written.end - written.start;
+        match self.io.kind(id) {
+            Kind::File(file) if syncs && count > 0 => {
+                let sync = file.sync_of(Some(written));
+                self.sync_and_answer(vec![sync], count)
+            }
+            _ => Ok(count),
+        }
+    }
+
+    /// Writes to anything but a file on the disk.
     #[inline]
     fn write_object(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Result<usize> {
         match *self.io.kind(id) {
-            Kind::File(_) => self.write_file(id, transfer.offset, bytes)?,
             Kind::Output(stream) => self.print(stream, bytes),
             Kind::Null | Kind::Zero | Kind::Random | Kind::ReadOnly(_) => {}
             _ if transfer.offset.is_some() => return Err(ESPIPE),
@@ -246,6 +262,10 @@ impl Running<'_> {
         most: u64,
     ) -> Answer {
         let (source, target) = (self.object_of(from)?, self.object_of(to)?);
+        let access = |id: ObjectId| self.io.objects[id].flags & O_ACCMODE;
+        if access(source) == O_WRONLY || access(target) == O_RDONLY {
+            return fail(EBADF);
+        }
         let offset_at =
             |address: u64| (address != 0).then(|| self.memory().read::<u64>(address)).transpose();
         let (given, offset) = (offset_at(from_offset)?, offset_at(to_offset)?);
@@ -257,16 +277,21 @@ impl Running<'_> {
             &Transfer::at(start)?,
             &mut bytes,
         )?;
-        let count =
-            match self.write_object(target, &bytes, &Transfer { offset, ..Transfer::default() }) {
+        let transfer = Transfer { offset, ..Transfer::default() };
+        let written = match self.io.kind(target) {
+            Kind::File(_) => self.write_file(target, &transfer, &bytes)?,
+            _ => match self.write_object(target, &bytes, &transfer) {
+                Ok(count) => 0..count as u64,
                 Err(EAGAIN) => return self.would_block(target, 0, true),
-                result => result? as u64,
-            };
+                Err(error) => return self.fail_to_write(error, 0),
+            },
+        };
+        let count = written.end - written.start;
         match given {
             Some(_) => self.memory().write(from_offset, start + count)?,
             None => *self.offset_of(source).ok_or(EINVAL)? = start + count,
         }
         self.memory().write_if_asked(to_offset, offset.unwrap_or(0) + count)?;
-        Ok(count)
+        self.sync_if_asked(target, &transfer, written)
     }
 }

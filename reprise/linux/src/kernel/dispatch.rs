@@ -26,11 +26,12 @@ impl Running<'_> {
             registers.r9,
         ];
         let call = Sysno::new(number as usize);
-        let answer = match (thread.call.as_mut().and_then(|call| call.answer.take()), call) {
+        let decided = thread.call.as_mut().and_then(|call| call.answer.take());
+        self.write_back_mappings();
+        let answer = match (decided, call) {
             (Some(decided), _) => decided.map_err(Stop::Error),
             (None, Some(Sysno::futex)) => self.futex(arguments),
             (None, Some(call)) => {
-                self.write_back_mappings();
                 if self.thread().call.is_none() {
                     self.observe_call(call);
                 }
@@ -51,6 +52,14 @@ impl Running<'_> {
         };
         if self.is_halted {
             return false;
+        }
+        // The call may have put its results in a shared mapping.
+        if self
+            .processes
+            .get(self.current_process)
+            .is_some_and(|it| !it.memory.tracked_writes.borrow().is_empty())
+        {
+            self.write_back_mappings();
         }
         let name = || call.map_or("", |call| call.name());
         let result = match answer {
@@ -276,7 +285,7 @@ impl Running<'_> {
             mremap => self.mremap(arguments),
             mprotect => self.mprotect(a, b, c),
             madvise => self.madvise(a, b, k),
-            msync => self.msync(a, k),
+            msync => self.msync(super::mmap::pages(a, b)?, k),
             mincore => self.mincore(a, b, c),
             mlock | mlock2 | munlock | mlockall | munlockall | membarrier => Ok(0),
 

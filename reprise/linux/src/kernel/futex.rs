@@ -1,6 +1,6 @@
 //! Futexes, on which every lock and condition variable is built.
 
-use super::{Answer, Running, ThreadId, Wait, fail, unsupported};
+use super::{Answer, Running, Thread, ThreadId, Wait, fail, unsupported};
 use crate::errno::{EAGAIN, EINVAL, ETIMEDOUT};
 use libc::{
     FUTEX_CLOCK_REALTIME, FUTEX_CMP_REQUEUE, FUTEX_PRIVATE_FLAG, FUTEX_REQUEUE, FUTEX_WAIT,
@@ -62,9 +62,17 @@ impl Running<'_> {
 
     /// Up to `most` of the threads that wait on a futex. Linux promises no order, so luck chooses.
     fn waiters(&mut self, futex: u64, most: u32, mask: u32) -> Vec<ThreadId> {
+        // Unless its caller says that it is private, a futex in a file is known by its place there.
+        let place = |thread: &Thread, address| {
+            let is_shared = thread.registers.rsi as i32 & FUTEX_PRIVATE_FLAG == 0;
+            self.processes[thread.process].shared_byte(address).filter(|_| is_shared)
+        };
+        let shared = place(&self.threads[self.current], futex);
         let mut waiters = self.threads.find_all(|thread| {
-            thread.process == self.current_process
-                && matches!(thread.wait, Some(Wait::Futex { address, bits }) if address == futex && bits & mask != 0)
+            let Some(Wait::Futex { address, bits }) = thread.wait else { return false };
+            bits & mask != 0
+                && (thread.process == self.current_process && address == futex
+                    || shared.is_some() && place(thread, address) == shared)
         });
         if waiters.len() > most as usize {
             let first = self.machine().scheduling_luck() as usize % waiters.len();

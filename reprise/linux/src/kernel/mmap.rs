@@ -7,7 +7,7 @@ use crate::sys::PAGE;
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_SHARED, MAP_STACK};
 use std::ops::Range;
 
-fn pages(start: u64, length: u64) -> Result<Range<u64>> {
+pub(super) fn pages(start: u64, length: u64) -> Result<Range<u64>> {
     let end = length.checked_next_multiple_of(PAGE).and_then(|length| start.checked_add(length));
     if start.is_multiple_of(PAGE) { Ok(start..end.ok_or(ENOMEM)?) } else { Err(EINVAL) }
 }
@@ -73,9 +73,7 @@ impl Running<'_> {
 
     pub(super) fn mprotect(&mut self, start: u64, length: u64, protection: u64) -> Answer {
         let range = pages(start, length)?;
-        if protection as i32 & libc::PROT_WRITE != 0 {
-            self.allow_stores(range.clone());
-        }
+        self.allow_stores(range.clone(), protection as i32 & libc::PROT_WRITE != 0)?;
         if protection != 0 {
             self.process_mut().memory.commit(range);
         }

@@ -112,6 +112,13 @@ pub(crate) struct Thread {
     looping_nanos: u64,
 }
 
+impl Thread {
+    /// The address of its instruction, and those from and to which a string move would copy.
+    pub fn string_move_registers(&self) -> [u64; 3] {
+        [self.registers.rip, self.registers.rsi, self.registers.rdi]
+    }
+}
+
 /// What a system call keeps from one try to the next.
 #[derive(Default)]
 pub(crate) struct Unfinished {

@@ -78,7 +78,7 @@ impl Kernel {
 
     fn copy_process(&mut self) -> std::result::Result<ProcessId, Stop> {
         let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
-        let child = GuestProcess {
+        let mut child = GuestProcess {
             pid: self.next_tid,
             parent: Some(self.current_process),
             memory,
@@ -91,6 +91,7 @@ impl Kernel {
             alarm: Timer::default(),
             ..*parent
         };
+        parent.share_mappings_with(&mut child);
         child.descriptors.iter().for_each(|(_, it)| self.io.objects[it.object].references += 1);
         Ok(self.processes.insert(child))
     }

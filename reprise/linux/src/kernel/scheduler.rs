@@ -101,6 +101,9 @@ impl Running<'_> {
         }
         let mut next = self.choose();
         while let Some(thread) = next.filter(|_| !self.is_halted) {
+            if self.threads[thread].process != self.current_process {
+                self.write_back_mappings();
+            }
             (self.current, self.current_process) = (thread, self.threads[thread].process);
             let was_preempted = self.run_current();
             next = self.choose();

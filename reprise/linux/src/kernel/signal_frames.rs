@@ -4,6 +4,7 @@ use super::processes::End;
 use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
 use super::{Answer, Kernel, Running, Stop, fail};
 use crate::errno::{ENOMEM, Result};
+use crate::io::MappingFault;
 use crate::sys::switch::Registers;
 
 const RED_ZONE: u64 = 128;
@@ -146,6 +147,19 @@ impl Running<'_> {
         self.end_process(self.current_process, End::Killed(signal, stack));
     }
 
+    /// Whether a fault came from fetching an instruction that would have run, given the backstop.
+    fn was_kept_from_running(&mut self, address: u64) -> bool {
+        const INSTRUCTION_BYTES_MAX: u64 = 15;
+        !crate::sys::traps::has_backstop()
+            && address.wrapping_sub(self.thread().registers.rip) < INSTRUCTION_BYTES_MAX
+            && self.memory().read::<u8>(address).is_ok()
+    }
+
+    fn cannot_run(&mut self, what: &str) -> bool {
+        self.halt_as_unsupported(what.into(), self.detailed_stack(self.current));
+        false
+    }
+
     /// Handles an instruction that the processor refused. Says whether the thread lives on.
     #[cold]
     pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
@@ -160,9 +174,19 @@ impl Running<'_> {
             self.charge(256);
             return true;
         }
-        if signal == libc::SIGSEGV && self.begin_watching(address..address.saturating_add(1)) {
-            return true;
-        }
+        let in_mapping =
+            (signal == libc::SIGSEGV).then(|| self.fault_in_mapping(address)).flatten();
+        let (signal, code) = match in_mapping {
+            Some(MappingFault::Resolved) => return true,
+            Some(MappingFault::PastTheEnd) => (libc::SIGBUS, libc::BUS_ADRERR),
+            Some(MappingFault::Unsupported(what)) => return self.cannot_run(what),
+            None if signal == libc::SIGSEGV && self.was_kept_from_running(address) => {
+                return self.cannot_run(
+                    "code that was not rewritten, where its system calls cannot be trapped",
+                );
+            }
+            None => (signal, code),
+        };
         let stack = self.detailed_stack(self.current);
         let signals = &mut self.process_mut().signals;
         signals.origin = Some((signal, stack));

@@ -92,6 +92,12 @@ impl<'a> Elf<'a> {
         Some(all.start / PAGE * PAGE..all.end.next_multiple_of(PAGE))
     }
 
+    /// The pages of each segment that may run.
+    pub fn executable_pages(&self) -> impl Iterator<Item = Range<u64>> {
+        let ranges = self.segments().filter(|it| it.p_flags(LE) & elf::PF_X != 0).map(addresses);
+        ranges.map(|it| it.start / PAGE * PAGE..it.end.next_multiple_of(PAGE))
+    }
+
     pub fn lay_out(&self) -> Result<Layout, LoadError> {
         let mut layout = Layout { start: self.span.start, bytes: Vec::new() };
         for segment in self.segments() {

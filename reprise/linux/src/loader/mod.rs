@@ -72,6 +72,8 @@ pub(crate) struct Executable {
     /// All its pages, with the stubs at the end.
     pub span: Range<u64>,
     contents: Contents,
+    /// The pages of code from which no real system call can be made.
+    rewritten_pages: Vec<Range<u64>>,
     /// The writable pages, and the bytes with which they start. The rest are zeros.
     pub writable: Range<u64>,
     pub data: Vec<u8>,
@@ -101,15 +103,19 @@ fn share(span: &Range<u64>, parts: &[(u64, Vec<u8>)]) -> std::io::Result<File> {
 
 impl Executable {
     /// Maps a private copy of all its pages.
-    pub fn map(&self, base: u64, access: Access) {
+    pub fn map(&self, base: u64) {
         let range = base + self.span.start..base + self.span.end;
         match &self.contents {
-            Contents::Shared(file) => pages::map(range, access, Some(file)),
+            Contents::Shared(file) => pages::map(range, Access::Read, Some(file)),
             Contents::Copied(parts) => {
                 pages::map(range.clone(), Access::All, None);
                 parts.iter().for_each(|(address, bytes)| pages::write(base + address, bytes));
-                pages::protect(range, access);
+                pages::protect(range, Access::Read);
             }
+        }
+        if !crate::sys::traps::has_backstop() {
+            let code = self.rewritten_pages.iter();
+            code.for_each(|it| pages::protect(base + it.start..base + it.end, Access::Code));
         }
     }
 
@@ -119,7 +125,8 @@ impl Executable {
         let unwinder = unwind::Unwinder::new(&elf);
         let functions = Functions::find(&elf, unwinder.ranges());
         let owners = owners::add_table(&mut elf, &functions);
-        let (code, stubs) = rewrite::rewrite(&elf, &functions, owners, &mut memory);
+        let (code, stubs, rewritten) = rewrite::rewrite(&elf, &functions, owners, &mut memory);
+        let mut rewritten_pages = rewrite::safe_pages(&elf, &memory, &rewritten);
 
         let alignment = if elf.is_fixed { LARGE_PAGE } else { PAGE };
         let start = (elf.span.start / alignment * alignment).max(elf.span.start.min(0x1_0000));
@@ -127,6 +134,7 @@ impl Executable {
         if span.end > FIXED_END {
             return Err(LoadError::Malformed("its segments reach beyond 2 GiB".into()));
         }
+        rewritten_pages.push(elf.span.end..span.end);
         let data = memory.at(elf.writable.start).into();
         let parts = [(memory.start, memory.bytes), (elf.span.end, code)];
         let contents = share(&span, &parts).map_or(Contents::Copied(parts), Contents::Shared);
@@ -140,6 +148,7 @@ impl Executable {
             header: elf.header_with_page_alignment(),
             span,
             contents,
+            rewritten_pages,
             data,
             writable: elf.writable.clone(),
             original: bytes,

@@ -6,10 +6,12 @@ use super::functions::Functions;
 use super::owners;
 use super::stubs::{Site, StubMap, Stubs, Surroundings};
 use super::targets::Targets;
+use crate::sys::PAGE;
 use iced_x86::{
     Decoder, DecoderOptions, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess,
     OpKind,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 const JUMP_BYTES: u64 = 5;
@@ -17,16 +19,17 @@ const JUMP_BYTES: u64 = 5;
 const WAITING_LOOP_MAX: usize = 8;
 
 /// Rewrites `memory`, and returns the stubs' code, which belongs just after the file's last page.
+/// Also returns, in order, the ranges in which no system call is left.
 pub(super) fn rewrite(
     elf: &Elf,
     functions: &Functions,
     owners: Option<u64>,
     memory: &mut Layout,
-) -> (Vec<u8>, StubMap) {
-    let pieces = pieces_of_code(elf, functions, memory);
+) -> (Vec<u8>, StubMap, Vec<Range<u64>>) {
+    let mut pieces = pieces_of_code(elf, functions, memory);
     let targets = Targets::find(memory, &pieces);
     let (mut stubs, mut code) = (Stubs::new(elf.span.end, owners), Vec::new());
-    for piece in &pieces {
+    pieces.retain(|piece| {
         code.clear();
         code.extend(decode(memory, piece));
         stubs.surroundings = Surroundings {
@@ -37,8 +40,36 @@ pub(super) fn rewrite(
             .filter_map(|index| endless_loop(&code, index))
             .for_each(|range| stubs.add_endless_loop(range));
         rewrite_piece(&mut code, &targets, &mut stubs, memory);
+        !code.iter().any(|it| is_system_call(memory.at(it.ip())))
+    });
+    let (code, map) = stubs.finish();
+    (code, map, pieces)
+}
+
+/// Whether these bytes start with `syscall` or `int 0x80`.
+fn is_system_call(bytes: &[u8]) -> bool {
+    matches!(bytes, [0x0f, 0x05, ..] | [0xcd, 0x80, ..])
+}
+
+/// The pages of code that can run with no backstop. The others hold something that was not
+/// rewritten and reads as a system call. That may be data, so it cannot simply be overwritten.
+pub(super) fn safe_pages(elf: &Elf, memory: &Layout, rewritten: &[Range<u64>]) -> Vec<Range<u64>> {
+    let (mut unsafe_pages, mut start) = (BTreeSet::new(), 0);
+    let sections = elf.code();
+    for piece in rewritten.iter().chain([&(u64::MAX..u64::MAX)]) {
+        let gaps = sections.iter().map(|it| it.start.max(start)..it.end.min(piece.start));
+        let calls = gaps.flatten().filter(|&at| is_system_call(memory.at(at)));
+        unsafe_pages.extend(calls.map(|at| at / PAGE * PAGE));
+        start = piece.end;
     }
-    stubs.finish()
+    let mut pages = Vec::new();
+    for mut rest in elf.executable_pages() {
+        for &page in unsafe_pages.range(rest.clone()) {
+            pages.push(std::mem::replace(&mut rest.start, page + PAGE)..page);
+        }
+        pages.push(rest);
+    }
+    pages
 }
 
 /// A switch keeps only the SSE registers, so code that uses wider ones is never preempted.

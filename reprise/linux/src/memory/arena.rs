@@ -237,7 +237,7 @@ impl Arena {
         } else {
             slot.placed.retain(|(at, it)| at + it.span.end <= base || base + span.end <= *at);
             slot.placed.push((base, executable.clone()));
-            executable.map(base, Access::ReadAndRun);
+            executable.map(base);
             if !data.is_empty() {
                 pages::map(data.clone(), Access::All, None);
             }

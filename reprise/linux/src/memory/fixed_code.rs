@@ -4,7 +4,7 @@
 //! itself moves only when a node with another executable runs next.
 
 use crate::loader::Executable;
-use crate::sys::pages::{self, Access};
+use crate::sys::pages;
 use std::sync::Arc;
 
 /// Each executable has this much room in which to wait.
@@ -57,7 +57,7 @@ impl FixedCode {
             "too many executables with a fixed address"
         );
         self.known.splice(index..self.known.len().min(index + 1), [executable.clone()]);
-        executable.map(self.parked_at(index), Access::ReadAndRun);
+        executable.map(self.parked_at(index));
         index
     }
 }

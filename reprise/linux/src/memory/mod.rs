@@ -14,6 +14,7 @@ use crate::sys::pages::{self, Access};
 use arena::{ANONYMOUS, SLOT_BYTES, SpaceId, stagger};
 use bytemuck::Pod;
 use mappings::Mappings;
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -49,10 +50,12 @@ pub(crate) struct AddressSpace {
     mappings: Mappings,
     /// The end of the highest mapping that there has been.
     high_water: u64,
-    /// The pages that are really protected: stacks' guard pages, and the clean pages of shared
-    /// mappings. A program's own `mprotect` is not enforced, since it would slow every run.
+    /// The pages that are really protected: stacks' guard pages, and those of shared mappings.
+    /// Elsewhere a program's own `mprotect` is not enforced, since it would slow every run.
     /// Each is a start and an end, and they are in order.
     protected: Vec<(u64, u64, Access)>,
+    /// Where system calls have written to tracked pages, which raised no fault.
+    pub tracked_writes: RefCell<Vec<Range<u64>>>,
 }
 
 impl AddressSpace {
@@ -72,6 +75,7 @@ impl AddressSpace {
             mappings: Mappings::new(slot + MAPPINGS + stagger(node)..slot + SLOT_BYTES),
             high_water: slot + MAPPINGS,
             protected: Vec::new(),
+            tracked_writes: RefCell::default(),
         })
     }
 
@@ -121,6 +125,7 @@ impl AddressSpace {
             modules: self.modules.clone(),
             mappings: self.mappings.clone(),
             protected: Vec::new(),
+            tracked_writes: RefCell::default(),
             ..*self
         })
     }
@@ -215,7 +220,11 @@ impl AddressSpace {
     fn record_protection(&mut self, range: Range<u64>, access: Access) {
         if !range.is_empty() {
             let place = self.protected.partition_point(|it| it.0 < range.start);
-            self.protected.insert(place, (range.start, range.end, access));
+            match self.protected[..place].last_mut() {
+                // A mapped file may grow a page at a time.
+                Some((_, end, same)) if (*end, *same) == (range.start, access) => *end = range.end,
+                _ => self.protected.insert(place, (range.start, range.end, access)),
+            }
         }
     }
 
@@ -236,13 +245,49 @@ impl AddressSpace {
         (end > range.start && !range.is_empty()).then_some((start, end, access))
     }
 
+    /// The protected pages that hold some of these bytes.
+    #[inline]
+    fn protected_pages(&self, bytes: Range<u64>) -> impl Iterator<Item = (Range<u64>, Access)> {
+        let before = &self.protected[..self.protected.partition_point(|it| it.0 < bytes.end)];
+        let overlapping = before.iter().rev().take_while(move |it| it.1 > bytes.start);
+        overlapping.map(move |&(start, end, access)| {
+            (
+                start.max(bytes.start / PAGE * PAGE)..end.min(bytes.end.next_multiple_of(PAGE)),
+                access,
+            )
+        })
+    }
+
+    /// Writes mapped bytes whatever their protection. Says whether any were protected.
+    #[inline]
+    pub fn overwrite(&self, address: u64, bytes: &[u8]) -> bool {
+        self.activate();
+        let protected = || self.protected_pages(address..address + bytes.len() as u64);
+        if protected().next().is_none() {
+            pages::write(address, bytes);
+            return false;
+        }
+        protected().for_each(|(pages, _)| pages::protect(pages, Access::All));
+        pages::write(address, bytes);
+        protected().for_each(|(pages, access)| pages::protect(pages, access));
+        true
+    }
+
+    /// Zeroes whole mapped pages, and takes all access to them away.
+    pub fn withdraw(&mut self, range: Range<u64>) {
+        self.unprotect(range.clone());
+        pages::clear(range.clone());
+        self.protect(range, Access::None);
+    }
+
     /// Makes sure that the simulator can touch these bytes on the program's behalf.
     #[inline]
     fn check(&self, address: u64, length: usize, writes: bool) -> Result<()> {
         self.activate();
         let range = address..address.checked_add(length as u64).ok_or(EFAULT)?;
         let is_allowed = if self.slot + ANONYMOUS <= range.start && range.end <= self.high_water {
-            self.protection_in(&range).is_none_or(|(.., access)| !writes && access != Access::None)
+            let allows = |access| access == Access::Tracked || access == Access::Read && !writes;
+            self.protected_pages(range).all(|(_, access)| allows(access))
         } else {
             self.modules.iter().any(|it| {
                 it.covers(
@@ -267,7 +312,9 @@ impl AddressSpace {
     pub fn write_bytes(&self, address: u64, bytes: &[u8]) -> Result<()> {
         if !bytes.is_empty() {
             self.check(address, bytes.len(), true)?;
-            pages::write(address, bytes);
+            if self.overwrite(address, bytes) {
+                self.tracked_writes.borrow_mut().push(address..address + bytes.len() as u64);
+            }
         }
         Ok(())
     }

@@ -13,9 +13,26 @@ use std::sync::LazyLock;
 /// What a guest may do with some pages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
-    None = libc::PROT_NONE as isize,
-    ReadAndRun = (libc::PROT_READ | libc::PROT_EXEC) as isize,
-    All = (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC) as isize,
+    None,
+    Read,
+    /// It may store there too, but the simulator must learn of that.
+    Tracked,
+    /// Code in which every system call has been rewritten.
+    Code,
+    All,
+}
+
+impl Access {
+    /// Other pages than code may run only where the backstop would catch their system calls.
+    fn bits(self) -> i32 {
+        let run = if super::traps::has_backstop() { libc::PROT_EXEC } else { 0 };
+        match self {
+            Access::None => libc::PROT_NONE,
+            Access::Read | Access::Tracked => libc::PROT_READ | run,
+            Access::Code => libc::PROT_READ | libc::PROT_EXEC,
+            Access::All => libc::PROT_READ | libc::PROT_WRITE | run,
+        }
+    }
 }
 
 #[inline]
@@ -43,7 +60,7 @@ pub fn map(range: Range<u64>, access: Access, file: Option<&File>) {
     };
     let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_NORESERVE | kind;
     // SAFETY: the range is the guests'.
-    let mapped = unsafe { libc::mmap(start, length, access as i32, flags, descriptor, 0) };
+    let mapped = unsafe { libc::mmap(start, length, access.bits(), flags, descriptor, 0) };
     assert_eq!(mapped, start, "cannot map a node's memory: {}", io::Error::last_os_error());
     // A thread's stack would otherwise cost 2 MiB to touch and to clear.
     // SAFETY: as above.
@@ -59,7 +76,7 @@ pub fn unmap(range: Range<u64>) {
 pub fn protect(range: Range<u64>, access: Access) {
     let (start, length) = checked(&range);
     // SAFETY: the range is the guests'.
-    assert_eq!(unsafe { libc::mprotect(start, length, access as i32) }, 0);
+    assert_eq!(unsafe { libc::mprotect(start, length, access.bits()) }, 0);
 }
 
 /// Moves pages to another address without copying them.

@@ -10,8 +10,8 @@ use super::{GUEST_RANGE, is_guest_address};
 use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, c_int, siginfo_t, ucontext_t};
 use std::cell::Cell;
 use std::sync::Once;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// What the build's watchdog sends to a thread that has used up its CPU time.
 const SPINNING: c_int = libc::SIGUSR1;
@@ -22,13 +22,21 @@ const RIP: usize = libc::REG_RIP as usize;
 /// The earlier handler of each signal.
 static EARLIER: [AtomicUsize; 32] = [const { AtomicUsize::new(0) }; 32];
 
+/// Whether the seccomp filter was refused, as it is by emulators.
+static LACKS_BACKSTOP: AtomicBool = AtomicBool::new(false);
+
+/// Whether a system call in code that has not been rewritten is trapped. If not, it would be real.
+pub fn has_backstop() -> bool {
+    !LACKS_BACKSTOP.load(Relaxed)
+}
+
 /// Installs the handlers once for the process, and the backstops once for the calling thread.
 pub(super) fn install() {
     static HANDLERS: Once = Once::new();
     thread_local!(static HAS_BACKSTOP: Cell<bool> = const { Cell::new(false) });
     HANDLERS.call_once(|| FAULTS.into_iter().chain(WATCHDOG).for_each(catch));
     if !HAS_BACKSTOP.replace(true) {
-        install_backstop();
+        LACKS_BACKSTOP.fetch_or(!install_backstop(), Relaxed);
         allow_cpuid(false);
     }
 }
@@ -46,9 +54,8 @@ fn catch(signal: c_int) {
     }
 }
 
-/// Traps every system call that is made from a guest's addresses. Emulators refuse the filter, and
-/// there the rewriting stands alone.
-fn install_backstop() {
+/// Traps every system call that is made from a guest's addresses. Says whether that worked.
+fn install_backstop() -> bool {
     const LOAD: u16 = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16;
     const IF_EQUAL: u16 = (libc::BPF_JMP | libc::BPF_JEQ) as u16;
     const IF_AT_LEAST: u16 = (libc::BPF_JMP | libc::BPF_JGE) as u16;
@@ -68,7 +75,7 @@ fn install_backstop() {
     // SAFETY: the kernel copies the program, which is valid for the length of the call.
     unsafe {
         libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0, &program);
+        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, 0, &program) == 0
     }
 }
 

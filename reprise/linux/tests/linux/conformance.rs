@@ -5,12 +5,13 @@ use crate::lab::Program;
 use reprise_linux::Report;
 use serde_json::json;
 
-const SUITES: [&str; 12] = [
+const SUITES: [&str; 13] = [
     "files",
     "directories",
     "locks",
     "memory",
     "mapped_files",
+    "shared_mappings",
     "pipes",
     "polling",
     "tcp",

@@ -4,6 +4,7 @@
 //! [`Instructions`] here before a handler runs, and collects a [`Report`] afterwards.
 
 use super::filesystem::Ino;
+use super::image::PAGE;
 use super::inode::InodeKind;
 use super::page_cache::PageCache;
 use super::{FileSystem, StrayWrite};
@@ -117,6 +118,24 @@ pub(crate) enum Impact {
 pub(crate) struct SyncPoint {
     pub(super) ino: Ino,
     pub(super) changes: u64,
+    pub(super) pages: Pages,
+}
+
+/// The first of some pages of a file, and the one after the last.
+#[derive(Clone, Copy)]
+pub(super) struct Pages(pub [u32; 2]);
+
+impl Pages {
+    pub const ALL: Pages = Pages([0, u32::MAX]);
+
+    pub fn holding(bytes: Range<u64>) -> Pages {
+        let pages = [bytes.start / PAGE as u64, bytes.end.div_ceil(PAGE as u64)];
+        Pages(pages.map(|page| page.try_into().unwrap_or(u32::MAX)))
+    }
+
+    fn bytes(self) -> Range<usize> {
+        self.0[0] as usize * PAGE..self.0[1] as usize * PAGE
+    }
 }
 
 impl SyncPoint {
@@ -258,10 +277,11 @@ impl Drive {
                 files.sync_entries(point.ino, point.changes, keeps_name);
             }
         } else if failure.is_some() {
-            files.inode(point.ino).fail_sync(point.changes);
+            files.inode(point.ino).fail_sync(point.changes, point.pages.bytes());
             files.generation += 1;
         } else {
-            files.generation += u64::from(files.inode(point.ino).sync(point.changes));
+            let rewrote = files.inode(point.ino).sync(point.changes, point.pages.bytes());
+            files.generation += u64::from(rewrote);
             if keeps_name {
                 files.sync_entries(point.ino, u64::MAX, true);
             }
@@ -332,15 +352,44 @@ impl Drive {
     ) -> Result<(), DiskError> {
         self.fail_once(|it| &mut it.failing_write, "a write failed")?;
         let room = self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now);
-        let offset = offset as usize;
         if room.is_err() {
-            // What fits in the file's last page is still written.
-            let inode = self.view().inode(ino);
-            let fits =
-                inode.cache().len().next_multiple_of(super::image::PAGE).saturating_sub(offset);
-            inode.write(offset, &bytes[..fits.min(bytes.len().saturating_sub(1))]);
+            let fits = self.room_in_last_page(ino, offset).min(bytes.len().saturating_sub(1));
+            self.view().inode(ino).write(offset as usize, &bytes[..fits]);
             return room;
         }
+        self.put(ino, offset, bytes, false);
+        Ok(())
+    }
+
+    /// Writes as many of the bytes as there is room for, and fails only if that is none.
+    pub(super) fn write_some(
+        &mut self,
+        ino: Ino,
+        offset: u64,
+        bytes: &[u8],
+        now: u64,
+    ) -> Result<usize, DiskError> {
+        self.fail_once(|it| &mut it.failing_write, "a write failed")?;
+        let mut count = self.room_in_last_page(ino, offset).min(bytes.len());
+        if count < bytes.len() {
+            match self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now) {
+                Ok(()) => count = bytes.len(),
+                Err(error) if count == 0 => return Err(error),
+                Err(_) => {}
+            }
+        }
+        self.put(ino, offset, &bytes[..count], false);
+        Ok(count)
+    }
+
+    /// How many bytes from `offset` on even a full disk takes, since the file has their pages.
+    fn room_in_last_page(&mut self, ino: Ino, offset: u64) -> usize {
+        self.view().inode(ino).cache().len().next_multiple_of(PAGE).saturating_sub(offset as usize)
+    }
+
+    /// Makes a write for which there is room.
+    pub(super) fn put(&mut self, ino: Ino, offset: u64, bytes: &[u8], is_mapped: bool) {
+        let offset = offset as usize;
         if !self.is_cut()
             && let Some(fault) = self.device_faults.misdirecting.take()
         {
@@ -351,8 +400,7 @@ impl Drive {
         if !self.is_cut() {
             self.device_faults.page_cache.touch(ino, offset as u64..(offset + bytes.len()) as u64);
         }
-        self.view().inode(ino).write(offset, bytes);
-        Ok(())
+        self.view().inode(ino).put(offset, bytes, is_mapped);
     }
 
     pub(super) fn drop_cache(&mut self, ino: Ino) {

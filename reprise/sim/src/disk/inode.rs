@@ -12,8 +12,8 @@ pub(super) struct Inode {
     cache: Image,
     /// Oldest first.
     unsynced: Vec<Undo>,
-    /// How many changes came before those.
-    settled: u64,
+    /// How many changes have ever been made.
+    changes: u64,
     /// What the device holds, kept only while a failed sync has left the cache out of step with it.
     device: Option<Image>,
     pub handles: u32,
@@ -35,34 +35,56 @@ pub(super) enum InodeKind {
 enum Undo {
     /// `old` is what was overwritten, and so is `None` for an append.
     Write {
+        number: u64,
         range: Range<usize>,
         old: Option<Rc<[u8]>>,
         old_len: usize,
+        is_mapped: bool,
     },
     Resize {
+        number: u64,
         before: Image,
     },
 }
 
 impl Undo {
+    /// How many changes came before it. The pieces of one write share a number.
+    fn number(&self) -> u64 {
+        let (Undo::Write { number, .. } | Undo::Resize { number, .. }) = self;
+        *number
+    }
+
     fn old_len(&self) -> usize {
         match self {
             Undo::Write { old_len, .. } => *old_len,
-            Undo::Resize { before } => before.len(),
+            Undo::Resize { before, .. } => before.len(),
         }
     }
 }
 
 /// A change, in the form that can be made again.
 pub(super) enum Change {
-    Write { offset: usize, bytes: Vec<u8> },
+    /// One that `is_mapped` stands for stores to memory, and may span bytes that they left alone.
+    Write {
+        offset: usize,
+        bytes: Vec<u8>,
+        is_mapped: bool,
+    },
     Resize(usize),
 }
 
 impl Change {
+    /// What a write does to some bytes, if anything.
+    fn within(&self, range: Range<usize>) -> Option<Change> {
+        let &Change::Write { offset, ref bytes, is_mapped } = self else { return None };
+        let (start, end) = (range.start.max(offset), range.end.min(offset + bytes.len()));
+        let piece = || bytes[start - offset..end - offset].to_vec();
+        (start < end).then(|| Change::Write { offset: start, bytes: piece(), is_mapped })
+    }
+
     pub fn apply(&self, image: &mut Image) {
         match self {
-            Change::Write { offset, bytes } => image.write(*offset, bytes),
+            Change::Write { offset, bytes, .. } => image.write(*offset, bytes),
             Change::Resize(len) => image.resize(*len),
         }
     }
@@ -78,9 +100,27 @@ impl Inode {
         Inode { kind, ..Inode::default() }
     }
 
-    /// Replaces the contents, and forgets what was unsynced.
-    pub fn reset_to(&mut self, image: Image) {
-        (self.cache, self.unsynced, self.device) = (image, Vec::new(), None);
+    /// Replaces the contents with `image` and these unsynced changes to it, each with its number.
+    fn rebuild(&mut self, image: Image, changes: impl IntoIterator<Item = (u64, Change)>) {
+        let count = self.changes;
+        (self.cache, self.unsynced) = (image, Vec::new());
+        for (number, change) in changes {
+            self.changes = number;
+            match change {
+                Change::Write { offset, bytes, is_mapped } => self.put(offset, &bytes, is_mapped),
+                Change::Resize(len) => self.resize(len),
+            }
+        }
+        self.changes = count;
+    }
+
+    fn numbered(&self, changes: Vec<Change>) -> Vec<(u64, Change)> {
+        self.unsynced.iter().map(Undo::number).zip(changes).collect()
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.changes += 1;
+        self.changes - 1
     }
 
     pub fn cache(&self) -> &Image {
@@ -89,7 +129,7 @@ impl Inode {
 
     /// How many changes have ever been made. A sync begun now covers that many.
     pub fn changes(&self) -> u64 {
-        self.settled + self.unsynced.len() as u64
+        self.changes
     }
 
     pub fn unsynced_count(&self) -> usize {
@@ -107,37 +147,49 @@ impl Inode {
     }
 
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.put(offset, bytes, false);
+    }
+
+    pub fn put(&mut self, offset: usize, bytes: &[u8], is_mapped: bool) {
         if bytes.is_empty() {
             return;
         }
         let (range, old_len) = (offset..offset + bytes.len(), self.cache.len());
         let old = self.cache.give_up(offset..range.end.min(old_len));
-        self.unsynced.push(Undo::Write { range, old, old_len });
+        let number = self.next_number();
+        self.unsynced.push(Undo::Write { number, range, old, old_len, is_mapped });
         self.cache.write(offset, bytes);
     }
 
     pub fn resize(&mut self, len: usize) {
-        self.unsynced.push(Undo::Resize { before: self.cache.clone() });
+        let number = self.next_number();
+        self.unsynced.push(Undo::Resize { number, before: self.cache.clone() });
         self.cache.resize(len);
     }
 
     /// What the device holds, and the unsynced changes in order.
     pub fn unwind(&self) -> (Image, Vec<Change>) {
+        let (image, changes) = self.unwind_cache();
+        (self.device.clone().unwrap_or(image), changes)
+    }
+
+    /// What reads would see without the unsynced changes, and those changes in order.
+    fn unwind_cache(&self) -> (Image, Vec<Change>) {
         let mut image = self.cache.clone();
         let undo = |undo: &Undo| match undo {
-            Undo::Write { range, old, old_len } => {
+            Undo::Write { range, old, old_len, is_mapped, .. } => {
                 let bytes = image.to_vec(range.clone());
                 old.iter().for_each(|old| image.overwrite(range.start, old));
                 image.resize(*old_len);
-                Change::Write { offset: range.start, bytes }
+                Change::Write { offset: range.start, bytes, is_mapped: *is_mapped }
             }
-            Undo::Resize { before } => {
+            Undo::Resize { before, .. } => {
                 Change::Resize(std::mem::replace(&mut image, before.clone()).len())
             }
         };
         let mut changes: Vec<Change> = self.unsynced.iter().rev().map(undo).collect();
         changes.reverse();
-        (self.device.clone().unwrap_or(image), changes)
+        (image, changes)
     }
 
     /// Appends the durable bytes from `offset` on.
@@ -152,18 +204,41 @@ impl Inode {
         }
     }
 
-    fn count_unsynced_among(&self, changes: u64) -> usize {
-        changes.saturating_sub(self.settled) as usize
+    /// Moves to the front of the unsynced changes what a sync covers: of the first `changes`, those
+    /// of length, and the pieces of writes that lie in `bytes`. Returns how many that makes.
+    fn bring_forward(&mut self, changes: u64, bytes: Range<usize>) -> usize {
+        let count = self.unsynced.partition_point(|undo| undo.number() < changes);
+        let is_covered = |undo: &Undo| match undo {
+            Undo::Write { range, .. } => bytes.start <= range.start && range.end <= bytes.end,
+            Undo::Resize { .. } => true,
+        };
+        if self.unsynced[..count].iter().all(is_covered) {
+            return count;
+        }
+        let (image, changes) = self.unwind_cache();
+        let mut earlier = self.numbered(changes);
+        let later = earlier.split_off(count);
+        let (mut covered, mut left) = (Vec::new(), Vec::<(u64, Change)>::new());
+        for (number, change) in earlier {
+            if let Change::Resize(len) = change {
+                // What it cut off must not come back when the earlier writes are made after it.
+                left = left.iter().filter_map(|(n, it)| Some((*n, it.within(0..len)?))).collect();
+                covered.push((number, change));
+            } else {
+                let piece = |range| Some((number, change.within(range)?));
+                covered.extend(piece(bytes.clone()));
+                left.extend([0..bytes.start, bytes.end..usize::MAX].into_iter().filter_map(piece));
+            }
+        }
+        let count = covered.len();
+        self.rebuild(image, covered.into_iter().chain(left).chain(later));
+        count
     }
 
-    fn settle(&mut self, count: usize) {
-        self.unsynced.drain(..count);
-        self.settled += count as u64;
-    }
-
-    /// Makes the first `changes` durable. Returns whether that did more than grow the file.
-    pub fn sync(&mut self, changes: u64) -> bool {
-        let count = self.count_unsynced_among(changes);
+    /// Makes the first `changes` durable within some bytes. Returns whether that did more than grow
+    /// the file.
+    pub fn sync(&mut self, changes: u64, bytes: Range<usize>) -> bool {
+        let count = self.bring_forward(changes, bytes);
         let Some(len) = self.unsynced[..count].first().map(Undo::old_len) else { return false };
         let len_after =
             |index: usize| self.unsynced.get(index + 1).map_or(self.cache.len(), Undo::old_len);
@@ -178,20 +253,20 @@ impl Inode {
             self.device = Some(device);
             rewrote = true;
         }
-        self.settle(count);
+        self.unsynced.drain(..count);
         rewrote
     }
 
     /// Marks the first `changes` clean without writing their data. As on Linux, the length is
     /// kept apart from the data, and a later sync still makes it durable.
-    pub fn fail_sync(&mut self, changes: u64) {
-        let count = self.count_unsynced_among(changes);
+    pub fn fail_sync(&mut self, changes: u64, bytes: Range<usize>) {
+        let count = self.bring_forward(changes, bytes);
         let (mut device, changes) = self.unwind();
         for change in changes[..count].iter().filter(|change| matches!(change, Change::Resize(_))) {
             change.apply(&mut device);
         }
         self.device = Some(device);
-        self.settle(count);
+        self.unsynced.drain(..count);
         self.resize(self.cache.len());
     }
 
@@ -200,13 +275,8 @@ impl Inode {
             return;
         }
         let (device, changes) = self.unwind();
-        self.reset_to(device);
-        for change in changes {
-            match change {
-                Change::Write { offset, bytes } => self.write(offset, &bytes),
-                Change::Resize(len) => self.resize(len),
-            }
-        }
+        self.device = None;
+        self.rebuild(device, self.numbered(changes));
     }
 
     /// Damages bytes on the medium: in the current contents and in every undo record.
@@ -216,7 +286,7 @@ impl Inode {
         }
         for undo in &mut self.unsynced {
             match undo {
-                Undo::Resize { before } => before.overwrite(offset, bytes),
+                Undo::Resize { before, .. } => before.overwrite(offset, bytes),
                 Undo::Write { old: None, .. } => {}
                 Undo::Write { range, old: Some(old), .. } => {
                     let end = (range.start + old.len()).min(offset + bytes.len());

@@ -4,6 +4,7 @@
 //! one thread, so instead of taking a lock the mount checks that it is on that thread. The atomics
 //! here serve only as plain cells for frequently used values.
 
+use super::drive::Pages;
 use super::filesystem::Ino;
 use super::inode::InodeKind;
 use super::tree_mount::TreeMount;
@@ -14,6 +15,7 @@ use reprise_host::{Disk, DiskError, File, FileTree};
 use reprise_plan::Effect;
 use std::cell::{RefCell, RefMut};
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -34,8 +36,8 @@ pub(crate) struct Mount {
     asking: AtomicBool,
     /// Set during [`Mount::unstalled`].
     unstalled: AtomicBool,
-    /// The answer: an inode's number and its count of changes.
-    answer: [AtomicU64; 2],
+    /// The answer: an inode's number, its count of changes, and the bounds of the pages to sync.
+    answer: [AtomicU64; 4],
 }
 
 impl Mount {
@@ -69,7 +71,7 @@ impl Mount {
     ) -> Arc<dyn File> {
         drive.view().inode(ino).handles += 1;
         let key = hash_bytes(name.as_bytes());
-        Arc::new(Handle { mount: self.clone(), ino, name: name.into(), key })
+        Arc::new(Handle { mount: self.clone(), ino, name: name.into(), key, pages: Pages::ALL })
     }
 
     pub fn drive(&self) -> RefMut<'_, Drive> {
@@ -120,8 +122,8 @@ impl Mount {
         self.asking.store(true, Relaxed);
         let answered = file.sync().is_ok() && !self.asking.load(Relaxed);
         assert!(answered, "a process can only sync files that it opened on its own disk");
-        let [ino, changes] = self.answer.each_ref().map(|word| word.load(Relaxed));
-        SyncPoint { ino: ino as Ino, changes }
+        let [ino, changes, first, end] = self.answer.each_ref().map(|word| word.load(Relaxed));
+        SyncPoint { ino: ino as Ino, changes, pages: Pages([first as u32, end as u32]) }
     }
 
     /// Runs `calls` as background IO, whose disk calls are not blocked by a stall.
@@ -152,8 +154,21 @@ impl Mount {
         if impact > Impact::Read && waits {
             self.set_now(drive.wait_out_stall(before));
         }
+        self.record(&mut drive, before, impact, describe, work)
+    }
+
+    /// Does the work of a call that began at `before`, and hashes and traces it.
+    #[inline]
+    fn record<T, E: Display>(
+        &self,
+        drive: &mut Drive,
+        before: u64,
+        impact: Impact,
+        describe: impl Fn() -> String,
+        work: impl FnOnce(&mut Drive, &mut Digest) -> Result<T, E>,
+    ) -> Result<T, E> {
         let mut content = Digest(impact as u64);
-        let result = work(&mut drive, &mut content);
+        let result = work(drive, &mut content);
 
         let mut digest = Digest(self.digest.load(Relaxed));
         if !drive.is_cut() {
@@ -265,6 +280,8 @@ struct Handle {
     /// The name by which it was opened, and that name's hash.
     name: String,
     key: u64,
+    /// What a sync through it saves.
+    pages: Pages,
 }
 
 impl Handle {
@@ -276,6 +293,7 @@ impl Handle {
         SyncPoint {
             ino: self.ino,
             changes: if is_directory { name_changes } else { inode.changes() },
+            pages: self.pages,
         }
     }
 }
@@ -326,6 +344,39 @@ impl File for Handle {
         })
     }
 
+    fn write_some(&self, offset: u64, bytes: &[u8]) -> Result<usize, DiskError> {
+        let describe = || format!("write {} bytes to {} at {offset}", bytes.len(), self.name);
+        self.mount.call(Impact::Write, describe, |drive, content| {
+            content.add(self.key ^ offset);
+            content.add(hash_bytes(bytes));
+            drive.note_bytes(bytes);
+            let count = drive.write_some(self.ino, offset, bytes, self.mount.now())?;
+            if count < bytes.len() {
+                self.mount.has_report.store(true, Relaxed);
+            }
+            Ok(count)
+        })
+    }
+
+    fn store(&self, offset: u64, bytes: &[u8]) {
+        let describe = || format!("write {} bytes to {} at {offset}", bytes.len(), self.name);
+        let work = |drive: &mut Drive, content: &mut Digest| {
+            content.add(self.key ^ offset);
+            content.add(hash_bytes(bytes));
+            drive.note_bytes(bytes);
+            drive.put(self.ino, offset, bytes, true);
+            Ok::<(), std::convert::Infallible>(())
+        };
+        let mount = &*self.mount;
+        let Ok(()) = mount.record(&mut mount.drive(), mount.now(), Impact::Write, describe, work);
+    }
+
+    fn part(&self, bytes: Range<u64>) -> Option<Arc<dyn File>> {
+        self.mount.drive().view().inode(self.ino).handles += 1;
+        let (mount, name) = (self.mount.clone(), self.name.clone());
+        Some(Arc::new(Handle { mount, name, pages: Pages::holding(bytes), ..*self }))
+    }
+
     fn resize(&self, size: u64) -> Result<(), DiskError> {
         let describe = || format!("resize {} to {size}", self.name);
         self.mount.call(Impact::Write, describe, |drive, content| {
@@ -338,8 +389,9 @@ impl File for Handle {
         let mount = &*self.mount;
         if mount.asking.load(Relaxed) {
             let point = self.sync_point(&mut mount.drive());
-            mount.answer[0].store(point.ino as u64, Relaxed);
-            mount.answer[1].store(point.changes, Relaxed);
+            let [first, end] = point.pages.0.map(u64::from);
+            let words = [point.ino as u64, point.changes, first, end];
+            mount.answer.iter().zip(words).for_each(|(cell, word)| cell.store(word, Relaxed));
             mount.asking.store(false, Relaxed);
             return Ok(());
         }

@@ -76,7 +76,7 @@ fn describe_name_change(names: &Names, change: &NameChange) -> (String, String) 
 
 fn describe_change(path: String, change: &Change) -> (String, String) {
     let call = match change {
-        Change::Write { offset, bytes } => {
+        Change::Write { offset, bytes, .. } => {
             format!("write {} bytes to {path} at {offset}", bytes.len())
         }
         Change::Resize(size) => format!("resize {path} to {size}"),
@@ -118,7 +118,7 @@ impl FileSystem {
             for (change, fate) in changes.iter().zip(fates(changes.len(), rng)) {
                 let drawn = match change {
                     // Nor may a later write leave a hole where an earlier one was dropped.
-                    Change::Write { offset, bytes }
+                    Change::Write { offset, bytes, .. }
                         if promises.atomic_length && offset + bytes.len() > device.len() =>
                     {
                         let is_whole = fate == Fate::Kept && !has_lost_growth;
@@ -129,12 +129,12 @@ impl FileSystem {
                     _ => fate,
                 };
                 let fate = cut.settle(drawn, || describe_change(path(), change));
-                if let (Change::Write { offset, bytes }, Fate::Torn, Fate::Kept) =
+                if let (&Change::Write { offset, ref bytes, is_mapped }, Fate::Torn, Fate::Kept) =
                     (change, drawn, fate)
                 {
                     // Make the same draws as for a torn write, so that the later changes are not
                     // affected.
-                    tear(&mut device.clone(), *offset, bytes, promises, rng);
+                    tear(&mut device.clone(), offset, bytes, is_mapped, promises, rng);
                 }
                 harmed += usize::from(fate != Fate::Kept);
                 if let (Change::Write { offset, .. }, Fate::Dropped | Fate::Torn) = (change, fate) {
@@ -143,8 +143,8 @@ impl FileSystem {
                 }
                 match (change, fate) {
                     (_, Fate::Kept) => change.apply(&mut device),
-                    (Change::Write { offset, bytes }, Fate::Torn) => {
-                        tear(&mut device, *offset, bytes, promises, rng);
+                    (&Change::Write { offset, ref bytes, is_mapped }, Fate::Torn) => {
+                        tear(&mut device, offset, bytes, is_mapped, promises, rng);
                     }
                     _ => {}
                 }
@@ -189,7 +189,14 @@ fn torn_write_kind_of(offset: usize, durable_len: usize, fate: Fate) -> u32 {
 }
 
 /// Makes part of a write. Nothing outside its range is touched.
-fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises, rng: &mut Rng) {
+fn tear(
+    device: &mut Image,
+    offset: usize,
+    bytes: &[u8],
+    is_mapped: bool,
+    promises: DiskPromises,
+    rng: &mut Rng,
+) {
     if promises.tear_bytes > 1 {
         let mut start = 0;
         while start < bytes.len() {
@@ -221,7 +228,14 @@ fn tear(device: &mut Image, offset: usize, bytes: &[u8], promises: DiskPromises,
             _ if promises.no_garbage => {}
             _ => {
                 let mut sector = bytes[start..end].to_vec();
-                sector[split - start..].fill_with(|| rng.next_u64() as u8);
+                let old = device.to_vec(offset + start..offset + end);
+                for (byte, old) in sector.iter_mut().zip(old).skip(split - start) {
+                    let garbage = rng.next_u64() as u8;
+                    // The program may never have stored to a mapped byte that is as it was.
+                    if !is_mapped || *byte != old {
+                        *byte = garbage;
+                    }
+                }
                 device.write(offset + start, &sector);
             }
         }

@@ -203,17 +203,22 @@ impl FileSystem {
     /// Makes durable the changes of name, among the first `changes`, that a sync of `ino` covers.
     ///
     /// For a directory, those are the changes to its entries. With `keeps_name`, as on ext4, XFS
-    /// and btrfs, they also include whatever gave `ino` its path. Either way, a change takes with
+    /// and btrfs, they also include whatever gave `ino` its paths. Either way, a change takes with
     /// it the earlier changes to the same inode or name, without which it would make no sense.
     pub(super) fn sync_entries(&mut self, ino: Ino, changes: u64, keeps_name: bool) {
         if self.unsynced.is_empty() || !(keeps_name || self.is_directory(ino)) {
             return;
         }
         let (mut inodes, mut names) = (BTreeSet::new(), BTreeSet::new());
-        let mut on_path = keeps_name.then_some(ino);
-        while let Some(ancestor) = on_path {
+        let mut on_paths = Vec::from_iter(keeps_name.then_some(ino));
+        if keeps_name && self.inode(ino).links > 0 {
+            let is_link = |inode: &Inode| inode.kind == InodeKind::LinkTo(ino);
+            let all = 0..self.inodes.len();
+            on_paths.extend(all.filter(|&it| self.inodes[it].as_deref().is_some_and(is_link)));
+        }
+        while let Some(ancestor) = on_paths.pop() {
             inodes.insert(ancestor);
-            on_path = self.names.name(ancestor).and_then(split_entry).map(|(parent, _)| parent);
+            on_paths.extend(self.names.name(ancestor).and_then(split_entry).map(|it| it.0));
         }
         let is_inside = |name: &str| split_entry(name).is_some_and(|(parent, _)| parent == ino);
         let mut covered = BTreeSet::new();

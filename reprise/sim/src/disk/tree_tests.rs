@@ -1,6 +1,6 @@
 use super::{Drive, FileSystem, Mount};
 use crate::{InitialEntry, Rng};
-use reprise_host::{FileTree, PathError};
+use reprise_host::{DiskError, File, FileTree, PathError};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -103,4 +103,76 @@ fn calls_on_paths_fail_as_they_do_on_linux() {
     assert_eq!(tree.rename("/a", "/a/inside"), Err(PathError::Invalid));
     assert_eq!(tree.rename("/b", "/a"), Err(PathError::NotEmpty));
     assert_eq!(tree.rename("/a/x", "/b"), Err(PathError::IsDirectory));
+}
+
+#[test]
+fn a_sync_that_keeps_a_files_name_keeps_its_hard_links_too() {
+    let (mount, tree) = disk(true);
+    tree.create("/a/x").unwrap().sync().unwrap();
+    tree.make_directory("/b/new").unwrap();
+    tree.link("/a/x", "/b/new/y").unwrap();
+    tree.remove_file("/a/x").unwrap();
+    tree.open("/b/new/y").unwrap().sync().unwrap();
+    assert_eq!(after_power_loss(&mount), set(["/b/new/y"]));
+}
+
+fn contents(file: &dyn File) -> Vec<u8> {
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read(0, &mut bytes).unwrap();
+    bytes
+}
+
+fn contents_after_power_loss(mount: &Mount, path: &str, seed: u64) -> Vec<u8> {
+    let mut files = mount.drive().files.clone();
+    files.close_all();
+    files.lose_power(&mut super::PowerCut::default(), &mut Rng::new(seed));
+    contents(&*Mount::new(Drive::holding(files)).tree().open(path).unwrap())
+}
+
+#[test]
+fn a_sync_of_one_page_saves_all_of_that_page_and_changes_no_read() {
+    let mut others_were_lost = false;
+    for seed in 0..300 {
+        let ((mount, tree), mut rng) = (disk(true), Rng::new(seed));
+        let file = tree.create("/a/x").unwrap();
+        let mut expected = Vec::new();
+        for _ in 0..4 {
+            for _ in 0..rng.below(5) {
+                let (start, length) = (rng.below(12_000) as usize, 1 + rng.below(6_000) as usize);
+                if rng.percent(20) {
+                    expected.resize(start, 0);
+                    file.resize(start as u64).unwrap();
+                } else {
+                    expected.resize(expected.len().max(start + length), 0);
+                    expected[start..][..length].fill(1 + rng.below(255) as u8);
+                    file.write(start as u64, &expected[start..][..length]).unwrap();
+                }
+            }
+            let page = rng.below(4) as usize * 4096;
+            file.part(page as u64 + 7..page as u64 + 8).unwrap().sync().unwrap();
+            assert!(contents(&*file) == expected, "seed {seed}");
+            let found = contents_after_power_loss(&mount, "/a/x", seed);
+            let byte = |bytes: &[u8], at: usize| bytes.get(at).copied().unwrap_or(0);
+            assert!(
+                (page..page + 4096).all(|at| byte(&found, at) == byte(&expected, at)),
+                "{seed}"
+            );
+            others_were_lost |= found != expected;
+        }
+        file.sync().unwrap();
+        assert!(contents_after_power_loss(&mount, "/a/x", seed) == expected, "seed {seed}");
+    }
+    assert!(others_were_lost);
+}
+
+#[test]
+fn on_a_full_disk_a_write_says_how_much_it_stored() {
+    let (mount, tree) = disk(true);
+    let file = tree.create("/a/x").unwrap();
+    file.write(0, &[1; 3_000]).unwrap();
+    mount.drive().fill(0, u64::MAX);
+    assert_eq!(file.write_some(3_000, &[2; 1_000]), Ok(1_000));
+    assert_eq!(file.write_some(4_000, &[3; 1_000]), Ok(96));
+    assert_eq!(file.write_some(4_096, &[4; 1_000]), Err(DiskError::Full));
+    assert_eq!(file.size(), Ok(4_096));
 }

@@ -21,6 +21,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/sendfile.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
@@ -97,6 +98,10 @@ static void files(void) {
     SHOW(sendfile(other, fd, &from, 3) + from);
     SHOW(copy_file_range(fd, &from, other, NULL, 100, 0));
     TEXT(pread(other, buffer, 100, 0));
+    SHOW(pwritev2(other, parts, 1, 0, RWF_APPEND));
+    TEXT(pread(other, buffer, 100, 0));
+    SHOW(pwritev2(other, parts, 1, 0, 1 << 30));
+    SHOW(sendfile(reading, other, &(off_t){0}, 1));
     SHOW(isatty(other));
     struct statx extended;
     SHOW(statx(AT_FDCWD, "c", 0, STATX_ALL, &extended) + extended.stx_size + extended.stx_mode);
@@ -207,6 +212,58 @@ static void mapped_files(void) {
     TEXT(pread(fd, buffer, 6, 150 * PAGE));
     SHOW(ftruncate(fd, 2) + ftruncate(fd, PAGE) + strlen(viewer));
     SHOW(failed(mmap(NULL, PAGE, PROT_WRITE, MAP_SHARED, open("mapped", O_RDONLY), 0)));
+}
+
+static sigjmp_buf before_access;
+static void abandon_access(int signal) { siglongjmp(before_access, signal); }
+
+// The signal that a load or a store raises, if any.
+static int touch(volatile char *place, int stores) {
+    signal(SIGSEGV, abandon_access), signal(SIGBUS, abandon_access);
+    int raised = sigsetjmp(before_access, 1);
+    if (!raised) stores ? *place = 1 : *place;
+    return raised;
+}
+
+static void shared_mappings(void) {
+    int fd = open("shared", O_RDWR | O_CREAT, 0600);
+    ftruncate(fd, PAGE + 100);
+    volatile char *one = mmap(NULL, 3 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    volatile char *two = mmap(NULL, 3 * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    SHOW((one[0] = 1, two[9] = two[0] + 1, one[5] = one[9] + 1, two[0] + two[5] + two[9]));
+    SHOW(getrandom((char *)one + 16, 16, 0) + memcmp((char *)one + 16, (char *)two + 16, 16));
+    SHOW(pread(fd, buffer, 16, 16) + memcmp(buffer, (char *)one + 16, 16));
+
+    sem_t *turns = (sem_t *)(one + 64);
+    sem_init(turns, 1, 0), sem_init(turns + 1, 1, 0);
+    if (fork() == 0) {
+        sem_wait(turns);
+        one[PAGE] = two[1] + 1;
+        sem_post(turns + 1);
+        while (one[2] == 0) __builtin_ia32_pause();
+        two[3] = 9;
+        _exit(0);
+    }
+    usleep(10000);
+    one[1] = 40;
+    SHOW(sem_post(turns) + sem_wait(turns + 1) + one[PAGE]);
+    one[2] = 1;
+    SHOW((wait(NULL), one[3]));
+    SHOW(pread(fd, buffer, 1, PAGE) + buffer[0]);
+
+    SHOW(touch(one + 2 * PAGE - 1, 0));
+    SHOW(touch(one + 2 * PAGE, 0));
+    SHOW(write(fd, (char *)one + 2 * PAGE, 1));
+    SHOW(ftruncate(fd, 3 * PAGE) + touch(one + 2 * PAGE, 1) + two[2 * PAGE]);
+    SHOW(ftruncate(fd, PAGE) + touch(two + PAGE, 1));
+    SHOW(ftruncate(fd, 3 * PAGE) + one[PAGE] + two[2 * PAGE]);
+    SHOW(mprotect((char *)one, PAGE, PROT_READ) + touch(one + PAGE, 1));
+    SHOW(touch(one, 1));
+    SHOW(getrandom((char *)one, 1, 0));
+    char *viewer = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, open("shared", O_RDONLY), 0);
+    SHOW(touch(viewer, 1));
+    SHOW(mprotect(viewer, PAGE, PROT_READ | PROT_WRITE));
+    SHOW(msync(viewer, PAGE, MS_SYNC | MS_ASYNC));
 }
 
 static void *drain(void *fd) {
@@ -520,6 +577,6 @@ int main(int count, char **arguments) {
 #define SUITE(name) if (!strcmp(arguments[1], #name)) name();
     SUITE(files) SUITE(directories) SUITE(locks) SUITE(memory) SUITE(mapped_files) SUITE(pipes)
     SUITE(polling) SUITE(tcp) SUITE(other_sockets) SUITE(threads) SUITE(signals) SUITE(processes)
-    SUITE(child)
+    SUITE(shared_mappings) SUITE(child)
     return 0;
 }

@@ -1,0 +1,70 @@
+//! What Linux saves is never lost, and what it does not save can be.
+
+use crate::workdir::Workdir;
+use crate::{compile_source, run};
+use serde_json::Value;
+
+/// The stores keep one value in place, so they need a disk that writes whole sectors.
+const SECTORS: &str = "settings.tear_bytes = 512";
+
+#[track_caller]
+fn hunt(way: &str, faults: &[&str], more: &str, status: i32) -> Value {
+    let workdir = Workdir::new();
+    compile_source(&workdir, include_str!("saved_data.c"), &["-w", "-o", "store"]);
+    let rule = |&fault: &&str| {
+        let lasts = if fault == "sync_failure" { "" } else { ", lasts = \"50ms\"" };
+        format!("faults.{fault} = {{ percent = 100, every = \"300ms\"{lasts} }}\n")
+    };
+    let rules: String = faults.iter().map(rule).collect();
+    let system = format!(
+        "[[node]]\nprogram = \"./store\"\nargs = [\"{way}\"]\n[profile]\nduration = \"4s\"\n\
+         calm = \"2s\"\nonly_faults = {faults:?}\n{rules}{more}"
+    );
+    workdir.write("reprise.toml", &system);
+    run(&workdir, status, "hunt --seeds 0..30 --jobs 2 --no-shrink")
+}
+
+#[test]
+fn a_copy_into_a_file_that_was_opened_with_o_dsync_is_saved() {
+    hunt("sendfile", &["power_loss"], SECTORS, 0);
+    hunt("copy_file_range", &["power_loss"], SECTORS, 0);
+}
+
+#[test]
+fn msync_saves_its_whole_range() {
+    hunt("msync_its_page", &["power_loss"], SECTORS, 0);
+    hunt("msync_two_files", &["power_loss"], SECTORS, 0);
+}
+
+#[test]
+fn a_forked_child_saves_through_its_parents_mapping() {
+    hunt("msync_in_child", &["power_loss"], SECTORS, 0);
+}
+
+#[test]
+fn a_failed_sync_is_reported_to_each_open_file() {
+    hunt("fsync_twice", &["power_loss", "sync_failure"], SECTORS, 0);
+}
+
+#[test]
+fn msync_and_o_dsync_save_no_other_page() {
+    for way in ["msync_other_page", "o_dsync_other_page"] {
+        let hunt = hunt(way, &["power_loss"], SECTORS, 1);
+        assert_eq!(hunt["findings"][0]["property"], "linearizability");
+    }
+}
+
+#[test]
+fn a_write_to_a_full_disk_counts_what_it_stored() {
+    hunt("counts", &["disk_full"], "", 0);
+}
+
+#[test]
+fn a_kill_keeps_the_order_of_stores_to_a_mapping() {
+    hunt("marks", &["crash"], "", 0);
+}
+
+#[test]
+fn a_power_loss_harms_no_synced_byte_between_two_stores() {
+    hunt("surrounds", &["power_loss"], "", 0);
+}
