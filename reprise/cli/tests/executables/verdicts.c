@@ -46,15 +46,15 @@ static void *work(void *kind) {
 
 // Speaks enough of the Redis protocol for the ready-made clients.
 static void redis(void) {
-    static char values[99][99];
+    static char values[1 << 16][16];
     signal(SIGPIPE, SIG_IGN);
     for (int listener = listen_on(6379), started = time(NULL);;) {
         int connection = accept(listener, NULL, NULL);
-        char request[999] = "", verb[9], value[99];
+        char request[999] = "", verb[9], value[16];
         unsigned key;
         if (IS("redis_wedges") && time(NULL) > started + 7) stay();
         if (read(connection, request, 998) <= 0) continue;
-        int words = sscanf(request, "%*s %*s %8s %*s k%u %*s %98s", verb, &key, value);
+        int words = sscanf(request, "%*s %*s %8s %*s k%u %*s %15s", verb, &key, value);
         if (words == 3) strcpy(values[key], value), dprintf(connection, "+OK\r\n");
         else if (!*values[key]) dprintf(connection, "$-1\r\n");
         else {

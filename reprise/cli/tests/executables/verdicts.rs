@@ -111,6 +111,7 @@ fn under_an_emulator_code_that_was_not_rewritten_makes_no_real_system_call() {
         let build = run(&workdir, 0, "build");
         let mut replay =
             workdir.command(&format!("replay 1 --json --build {}", text(&build["build_id"])));
+        replay.env("PATH", std::env::var_os("PATH").unwrap());
         let replay = replay.env("REPRISE_EMULATOR", "qemu-x86_64 -cpu Westmere").output().unwrap();
         assert!(!marker.exists(), "{code} code made a real directory");
         let answer: Value = serde_json::from_slice(&replay.stdout).unwrap();

@@ -122,20 +122,18 @@ impl SharedMapping {
     /// The addresses that may differ from the file. A page's changes make one write, since Linux
     /// too writes them to the disk together.
     fn changes(&self, memory: &AddressSpace) -> Vec<Range<u64>> {
-        let in_page = |(&address, known): (&u64, &Box<Page>)| {
+        let in_page = |address: u64, known: &Page| {
             let page: Page = memory.read(address).expect("the page is mapped");
-            (page != **known).then(|| {
+            (page != *known).then(|| {
                 let differs = |index: &usize| page[*index] != known[*index];
                 let first = (0..page.len()).find(differs).unwrap_or(0) as u64;
                 address + first..address + (0..page.len()).rfind(differs).unwrap_or(0) as u64 + 1
             })
         };
+        let by_stores = self.watched.iter().filter_map(|(&page, known)| in_page(page, known));
         let by_calls = memory.tracked_writes.borrow();
         let by_calls = by_calls.iter().map(|it| overlap(it, &self.range));
-        by_calls
-            .filter(|it| !it.is_empty())
-            .chain(self.watched.iter().filter_map(in_page))
-            .collect()
+        by_calls.filter(|it| !it.is_empty()).chain(by_stores).collect()
     }
 }
 
