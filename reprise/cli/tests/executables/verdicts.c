@@ -53,7 +53,8 @@ static void redis(void) {
         char request[999] = "", verb[9], value[16];
         unsigned key;
         if (IS("redis_wedges") && time(NULL) > started + 7) stay();
-        if (read(connection, request, 998) <= 0) continue;
+        for (int got = 0, lines = 0; lines <= 2 * atoi(request + 1) && read(connection, request + got, 1) > 0;)
+            lines += request[got++] == '\n';
         int words = sscanf(request, "%*s %*s %8s %*s k%u %*s %15s", verb, &key, value);
         if (words == 3) strcpy(values[key], value), dprintf(connection, "+OK\r\n");
         else if (!*values[key]) dprintf(connection, "$-1\r\n");

@@ -113,7 +113,15 @@ impl Executable {
                 pages::protect(range, Access::Read);
             }
         }
+        self.let_code_run(base);
+    }
+
+    /// Where there is no backstop, pages may run only if they are named here.
+    pub fn let_code_run(&self, base: u64) {
         if !crate::sys::traps::has_backstop() {
+            for part in [self.span.start..self.writable.start, self.writable.end..self.span.end] {
+                pages::protect(base + part.start..base + part.end, Access::Read);
+            }
             let code = self.rewritten_pages.iter();
             code.for_each(|it| pages::protect(base + it.start..base + it.end, Access::Code));
         }

@@ -62,6 +62,12 @@ pub(super) fn safe_pages(elf: &Elf, memory: &Layout, rewritten: &[Range<u64>]) -
         unsafe_pages.extend(calls.map(|at| at / PAGE * PAGE));
         start = piece.end;
     }
+    // Code that the program could change would not stay rewritten.
+    unsafe_pages.extend(
+        elf.executable_pages()
+            .flat_map(|it| it.step_by(PAGE as usize))
+            .filter(|it| elf.writable.contains(it)),
+    );
     let mut pages = Vec::new();
     for mut rest in elf.executable_pages() {
         for &page in unsafe_pages.range(rest.clone()) {

@@ -46,6 +46,8 @@ impl FixedCode {
         }
         let index = known.unwrap_or_else(|| self.add(executable));
         self.relocate(index, self.parked_at(index), 0);
+        // An emulator gives all the pages that it moves the protection of the first.
+        executable.let_code_run(0);
         self.in_place = Some(index);
     }
 

@@ -75,8 +75,11 @@ pub fn unmap(range: Range<u64>) {
 
 pub fn protect(range: Range<u64>, access: Access) {
     let (start, length) = checked(&range);
-    // SAFETY: the range is the guests'.
-    assert_eq!(unsafe { libc::mprotect(start, length, access.bits()) }, 0);
+    // Some emulators refuse an empty range.
+    if length > 0 {
+        // SAFETY: the range is the guests'.
+        assert_eq!(unsafe { libc::mprotect(start, length, access.bits()) }, 0);
+    }
 }
 
 /// Moves pages to another address without copying them.
