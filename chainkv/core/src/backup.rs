@@ -167,6 +167,9 @@ impl Backup {
             (None, Some(Message::ReadDone { read, index, .. })) if read == self.read => {
                 storage::copy_files(&*self.data, self.folder.clone(), &self.config)?;
                 let store = Store::open(io.host, &self.config)?;
+                if Message::lineage(bytes) != Some(store.log.lineage().id) {
+                    return Err(BackupError::OtherLineage);
+                }
                 let me = Member { node: io.me, boot: read.boot };
                 self.copy = Some(Box::new(Copier {
                     target: index,
@@ -179,7 +182,9 @@ impl Backup {
                 self.idle_ticks = 0;
                 io.set_timer(Timer::Tick, Span::ZERO);
             }
-            (Some(copy), Some(message)) => {
+            (Some(copy), Some(message))
+                if Message::lineage(bytes) == Some(copy.protocol.lineage().id) =>
+            {
                 copy.is_matched |= copy.protocol.receive_for_copy(io, from, message)?;
             }
             _ => {}

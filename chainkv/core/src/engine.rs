@@ -19,6 +19,9 @@ pub enum StorageError {
     /// The data is sound, but belongs to another cluster, node or format version.
     #[error("{0}")]
     Foreign(String),
+    /// The data is sound, but a forced recovery has gone on without it.
+    #[error("{0}")]
+    Superseded(String),
 }
 
 /// Opens the engine in a file, with a cache of this many bytes. An empty file becomes an empty

@@ -1,7 +1,7 @@
 //! A wrapper around the host, with typed messages and named timers.
 
 use crate::streams::Streams;
-use crate::{Entry, Epoch, Message, Position};
+use crate::{Entry, Epoch, LineageId, Message, Position};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId, Span, TimerId};
@@ -26,6 +26,8 @@ impl Timer {
 #[derive(Default)]
 pub(crate) struct Outbox {
     buffer: Vec<u8>,
+    /// The node's lineage, which every message names.
+    pub(crate) lineage: LineageId,
     /// Messages to this node itself, as when its gateway writes and it is the head.
     pub(crate) to_self: VecDeque<Message>,
     pub(crate) streams: Streams,
@@ -52,7 +54,7 @@ impl Io<'_> {
         nodes: impl IntoIterator<Item = NodeId>,
         message: &Message,
     ) {
-        message.encode(&mut self.outbox.buffer);
+        message.encode(self.outbox.lineage, &mut self.outbox.buffer);
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             match self.outbox.streams.carries(node) {
                 true => self.outbox.streams.send(self.host, node, &self.outbox.buffer),
@@ -69,7 +71,7 @@ impl Io<'_> {
         after: Position,
         entries: &[&Entry],
     ) {
-        Message::encode_append(epoch, after, entries, &mut self.outbox.buffer);
+        Message::encode_append(epoch, after, entries, self.outbox.lineage, &mut self.outbox.buffer);
         self.host.send(to, &self.outbox.buffer);
     }
 

@@ -14,6 +14,8 @@ pub(crate) enum JobOutput {
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
     /// Trimmed log files are gone.
     SegmentsRemoved(Result<(), DiskError>),
+    /// So is the mark of a restored directory.
+    RestoreForgotten(Result<(), DiskError>),
     /// One step of a large checkpoint is done, and more are to come.
     Staged(Staging),
     Checkpointed(Result<Opened, StorageError>),

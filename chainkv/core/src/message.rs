@@ -1,9 +1,11 @@
-//! The messages between replicas. Each is sent as a version, the encoded message and a checksum.
+//! The messages between replicas. Each is sent as a version, the encoded message, the sender's
+//! lineage and a checksum.
 
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::{
-    BootId, Chain, Chunk, Cursor, Entry, Epoch, Member, NODES, Position, RequestId, Route, codec,
+    BootId, Chain, Chunk, Cursor, Entry, Epoch, Lineage, LineageId, Member, NODES, Position,
+    Processes, RequestId, Route, codec,
 };
 use alloc::vec::Vec;
 use core::fmt;
@@ -11,7 +13,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -50,9 +52,10 @@ pub enum Message {
     /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
     /// The answer, once that promise is durable.
-    Sealed(Status),
+    Sealed { status: Status, processes: Processes },
     /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
-    Confirm { chain: Chain, quorum: Vec<Member>, log: Position },
+    /// `processes` is what the whole quorum knew. With `forks`, the chain will begin a lineage.
+    Confirm { chain: Chain, quorum: Vec<Member>, log: Position, processes: Processes, forks: bool },
     /// The answer.
     Confirmed { epoch: Epoch },
 
@@ -83,8 +86,8 @@ layout!(enum Message {
     9: Renew { epoch, round },
     10: Renewed { epoch, round, wall },
     11: Seal { epoch },
-    12: Sealed(status),
-    13: Confirm { chain, quorum, log },
+    12: Sealed { status, processes },
+    13: Confirm { chain, quorum, log, processes, forks },
     14: Confirmed { epoch },
     15: Fetch { last, matched },
     16: Fetched { after, entries, last_position, committed },
@@ -100,15 +103,23 @@ layout!(enum Message {
 pub struct Status {
     /// Which process.
     pub boot: BootId,
+    /// The history that its epochs and positions belong to.
+    pub lineage: Lineage,
     /// The epoch below which it takes part in nothing.
     pub promised: Epoch,
     /// Its log's last durable position.
     pub last_position: Position,
-    /// It has synced a START that names this process's boot ID, so it cannot have forgotten
-    /// anything since.
-    pub voter: bool,
+    /// The epoch of the last START that it has synced and that names this process's boot ID. It
+    /// cannot have forgotten anything since, and so is a voter.
+    pub voted_in: Option<Epoch>,
     /// Its disk is new or was found damaged, and no voter has used it since.
     pub blank: bool,
+    /// Its data came from a backup, and no voter has used it since.
+    pub restored: bool,
+    /// It holds something that came from clients, or part of a snapshot.
+    pub has_data: bool,
+    /// It has an operator's order to recover.
+    pub forcing: bool,
     /// The newest serving chain that it knows of.
     pub route: Option<Route>,
     /// The peers that it has heard from lately.
@@ -133,8 +144,8 @@ pub struct Status {
 }
 
 layout!(struct Status {
-    boot, promised, last_position, voter, blank, route, hears, healthy, proposing, caught_up, congested,
-    slow, delays, log_base, clocks,
+    boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
+    hears, healthy, proposing, caught_up, congested, slow, delays, log_base, clocks,
 });
 
 /// How long things take on one node.
@@ -247,9 +258,9 @@ impl Message {
         bytes.get(1).map(|&tag| usize::from(tag)).filter(|&tag| tag < Message::KINDS.len())
     }
 
-    /// Replaces `buffer`'s contents with the encoded message.
-    pub fn encode(&self, buffer: &mut Vec<u8>) {
-        frame(self, buffer);
+    /// Replaces `buffer`'s contents with the encoded message, from a node of this lineage.
+    pub fn encode(&self, lineage: LineageId, buffer: &mut Vec<u8>) {
+        frame(self, lineage, buffer);
     }
 
     /// Likewise for the [`Message::Append`] that has these fields.
@@ -257,9 +268,10 @@ impl Message {
         epoch: Epoch,
         after: Position,
         entries: &[&Entry],
+        lineage: LineageId,
         buffer: &mut Vec<u8>,
     ) {
-        frame(&((2_u8, epoch), (after, entries)), buffer);
+        frame(&((2_u8, epoch), (after, entries)), lineage, buffer);
     }
 
     /// `None` if the bytes are damaged or of another version.
@@ -268,7 +280,14 @@ impl Message {
         if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
             return None;
         }
-        codec::decode(checked.strip_prefix(&[WIRE_VERSION])?)
+        let (message, _) = checked.split_last_chunk::<{ size_of::<LineageId>() }>()?;
+        codec::decode(message.strip_prefix(&[WIRE_VERSION])?)
+    }
+
+    /// The lineage of an encoded message's sender, without decoding or checking it.
+    pub fn lineage(bytes: &[u8]) -> Option<LineageId> {
+        let (checked, _) = bytes.split_last_chunk::<{ size_of::<u64>() }>()?;
+        checked.last_chunk().map(|&id| LineageId(u64::from_le_bytes(id)))
     }
 }
 
@@ -278,10 +297,11 @@ impl fmt::Display for ReadMode {
     }
 }
 
-fn frame(message: &impl Encode, buffer: &mut Vec<u8>) {
+fn frame(message: &impl Encode, lineage: LineageId, buffer: &mut Vec<u8>) {
     buffer.clear();
     buffer.push(WIRE_VERSION);
     codec::encode(message, buffer);
+    buffer.extend_from_slice(&lineage.0.to_le_bytes());
     let checksum = xxh3_64(buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
 }

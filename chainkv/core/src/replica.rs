@@ -80,6 +80,14 @@ impl Replica {
                 );
             }
         }
+        if let StorageError::Superseded(_) = error {
+            match storage::mark_superseded(&*host.disk()) {
+                Ok(()) => {
+                    warning!(host, "restart this node; it will set its data aside and rejoin")
+                }
+                Err(error) => warning!(host, "the data could not be marked as superseded: {error}"),
+            }
+        }
         let is_full = *error == StorageError::Disk(DiskError::Full);
         let advice = if is_full { "; make room, and the node will rejoin by itself" } else { "" };
         host.exit(format_args!("{error}{advice}"));
@@ -90,6 +98,13 @@ impl Replica {
         let io = &mut Io { host, me: protocol.me.node, outbox };
         match event {
             Event::Message { from, bytes } => match Message::decode(bytes) {
+                // Its epochs and positions would be taken for ours.
+                Some(message)
+                    if Message::lineage(bytes) != Some(protocol.lineage().id)
+                        && !matches!(message, Message::Heartbeat(_)) =>
+                {
+                    sometimes!(io.host, "wire.other_lineage");
+                }
                 Some(message) if is_node(from) => deliver(io, gateway, protocol, from, message)?,
                 _ => {
                     sometimes!(io.host, "wire.damaged_message");

@@ -121,10 +121,24 @@ impl Status {
     }
 }
 
-/// Asks the first of these processes to start a chain from them, whatever others might hold.
+/// An error reply. Unlike any other failure of a call, it shows that the node did not obey.
+#[derive(Debug)]
+pub struct Refusal(String);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+/// Asks one of these processes to start a chain from them, whatever others might hold.
 pub fn force_recovery(processes: &[Status]) -> Result<()> {
     let boot_ids: Vec<_> = processes.iter().map(|status| status.field("boot_id")).collect();
-    call(&processes[0].address, &format!("CHAINKV RECOVER {}", boot_ids.join(" "))).map(drop)
+    // The blank ones follow the lineage of the node that has the order.
+    let obeys = processes.iter().find(|status| !status.is("blank")).unwrap_or(&processes[0]);
+    call(&obeys.address, &format!("CHAINKV RECOVER {}", boot_ids.join(" "))).map(drop)
 }
 
 /// Whether a read through this node succeeds just now.
@@ -161,7 +175,7 @@ fn exchange(stream: &mut BufReader<impl Read + Write>, command: &str) -> Result<
     reply.read_line(&mut line).context("no answer")?;
     match line.trim_end().split_at_checked(1) {
         Some(("+" | ":", text)) => Ok(text.into()),
-        Some(("-", error)) => bail!("{error}"),
+        Some(("-", error)) => Err(Refusal(error.into()).into()),
         Some(("$", length)) => {
             let length = length.parse()?;
             let text = std::io::read_to_string(reply.take(length))?;

@@ -3,7 +3,7 @@
 use crate::admin::{Address, Status};
 use anyhow::Result;
 use chainkv_core::NODES;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each column's heading, and its field in a status.
 const COLUMNS: [(&str, &str); 10] = [
@@ -62,6 +62,14 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
             "Only {members} nodes are in the chain. Take no other down until all are."
         ));
     }
+    let used: Vec<_> = answered.iter().copied().filter(|status| !status.is("blank")).collect();
+    if used.iter().any(|status| status.field("lineage") != used[0].field("lineage")) {
+        lines.push(format!(
+            "The nodes hold DIFFERENT HISTORIES ({}), and ignore those of another.\n\
+             A node whose data is not wanted joins once it is started on an empty directory.",
+            lineages(&used)
+        ));
+    }
     let slow = answered.iter().flat_map(|status| status.field("slow_nodes").split(','));
     for node in slow.filter_map(|name| name.strip_prefix('n')).collect::<BTreeSet<_>>() {
         let own = answered.iter().find(|status| status.field("node") == node);
@@ -85,11 +93,26 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
             lines.push(format!(
                 "Node {node} is being rebuilt: {copied} of about {total} MiB ({percent}%)."
             ));
-        } else if members > 0 && status.field("chain") == "none" && behind > 0 {
+        } else if members > 0
+            && status.field("chain") == "none"
+            && behind > 0
+            && status.is("serving")
+        {
             lines.push(format!("Node {node} is catching up: {behind} log entries to go."));
         }
     }
     lines
+}
+
+/// Which of these nodes has which lineage.
+pub fn lineages(nodes: &[&Status]) -> String {
+    let mut numbers = BTreeMap::<_, Vec<_>>::new();
+    nodes
+        .iter()
+        .for_each(|it| numbers.entry(it.field("lineage")).or_default().push(it.field("node")));
+    let parts =
+        numbers.iter().map(|(id, nodes)| format!("lineage {id} on node {}", nodes.join(", ")));
+    parts.collect::<Vec<_>>().join("; ")
 }
 
 fn cell<'a>(status: &'a Status, field: &str) -> &'a str {

@@ -42,9 +42,10 @@ pub fn message(bytes: &[u8]) -> String {
             format!("renewed in {epoch:?}, round {round}, wall clock {}us", wall.0)
         }
         Message::Seal { epoch } => format!("seal for {epoch:?}"),
-        Message::Sealed(state) => format!("sealed {}", status(&state)),
-        Message::Confirm { chain, quorum, log } => {
-            format!("confirm {:?}: chain {chain}, log {log:?}, quorum {quorum:?}", chain.epoch)
+        Message::Sealed { status: state, .. } => format!("sealed {}", status(&state)),
+        Message::Confirm { chain, quorum, log, forks, .. } => {
+            let (epoch, how) = (chain.epoch, if forks { ", to begin a lineage" } else { "" });
+            format!("confirm {epoch:?}: chain {chain}, log {log:?}, quorum {quorum:?}{how}")
         }
         Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),
         Message::Fetch { last, matched } => format!("fetch after {last:?}, or else #{matched}"),
@@ -81,6 +82,8 @@ pub fn node(replica: &Replica) -> String {
         "rebuild_total_bytes",
         "node",
         "cluster",
+        "lineage",
+        "other_lineages",
         "boot_id",
         "serving",
         "role",
@@ -117,7 +120,7 @@ fn status(status: &Status) -> String {
     let mut words =
         format!("of {boot:?}: promised {promised:?}, log to {last_position:?}, hears {hears:?}");
     let flags = [
-        (status.voter, ", voter"),
+        (status.voted_in.is_some(), ", voter"),
         (status.blank, ", blank"),
         (status.healthy, ", healthy"),
         (status.proposing, ", proposing"),

@@ -10,6 +10,7 @@ mod backup;
 mod catch_up;
 mod health;
 mod lease;
+mod lineages;
 mod reads;
 mod reconfiguration;
 mod replication;
@@ -24,9 +25,10 @@ use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::storage::{Incoming, Store};
-use crate::{Epoch, Member, Message, Route, Settings, Status};
+use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use health::{Health, Sample, Verdict};
+use lineages::Lineages;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
 use replication::Membership;
@@ -39,8 +41,10 @@ pub(crate) struct Protocol {
     pub(crate) route: Option<Route>,
     settings: Settings,
     store: Store,
-    /// Whether this process has synced a START that names it.
-    voter: bool,
+    /// The epoch of the last START that names this process and that it has synced.
+    voted_in: Option<Epoch>,
+    processes: Processes,
+    lineages: Lineages,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
     reads: Reads,
@@ -63,13 +67,16 @@ impl Protocol {
             if log.is_blank() { "; the disk is blank" } else { "" },
         );
         sometimes!(io.host, "recovery.done");
+        io.outbox.lineage = log.lineage().id;
         Protocol {
             me,
             route: None,
             settings,
             catch_up: CatchUp::new(io, &store),
             store,
-            voter: false,
+            voted_in: None,
+            processes: Processes::default(),
+            lineages: Lineages::default(),
             membership: None,
             reads: Reads::default(),
             reconfiguration: Reconfiguration::default(),
@@ -86,7 +93,7 @@ impl Protocol {
         message: Message,
     ) -> Result<(), StorageError> {
         match message {
-            Message::Heartbeat(status) => self.on_status(io, from, status),
+            Message::Heartbeat(status) => self.on_heartbeat(io, from, status)?,
             Message::Submit { entry, time_left_ms } => {
                 self.on_submit(io, entry, Span::millis(time_left_ms.into()))
             }
@@ -101,8 +108,10 @@ impl Protocol {
                 self.on_renewed(io, from, epoch, round, wall)?
             }
             Message::Seal { epoch } => self.on_seal(io, from, epoch),
-            Message::Sealed(status) => self.on_sealed(io, from, status),
-            Message::Confirm { chain, quorum, log } => self.on_confirm(io, chain, &quorum, log),
+            Message::Sealed { status, processes } => self.on_sealed(io, from, status, &processes),
+            Message::Confirm { chain, quorum, log, processes, forks } => {
+                self.on_confirm(io, chain, &quorum, log, &processes, forks)
+            }
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
             Message::Fetch { last, matched } => {
                 self.sender.on_fetch(io, &self.store, from, (last, matched))
@@ -171,7 +180,7 @@ impl Protocol {
             committed,
             is_idle: (has_started && committed == store.log.last().index)
                 || self.reconfiguration.is_proposing(),
-            is_voter: self.voter,
+            is_voter: self.voted_in.is_some(),
             is_congested: store.is_congested(),
             checkpoint_step: store.checkpoint_step(),
             step_age: now.since(store.step_began),
@@ -212,7 +221,7 @@ impl Protocol {
         }
         match output {
             JobOutput::SegmentCreated(file) => store.log.segment_created(io.host, file?),
-            JobOutput::SegmentsRemoved(removed) => removed?,
+            JobOutput::SegmentsRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
             JobOutput::Staged(staging) => store.stage(io.host, staging),
             JobOutput::Checkpointed(done) => {
                 store.end_checkpoint(io.host, done?, self.sender.pinned())
@@ -267,10 +276,14 @@ impl Protocol {
         let (log, health) = (&self.store.log, &self.health);
         Status {
             boot: self.me.boot,
+            lineage: *log.lineage(),
             promised: log.promised(),
             last_position: log.last_position(),
-            voter: self.voter,
+            voted_in: self.voted_in,
             blank: log.is_blank(),
+            restored: self.store.is_restored,
+            has_data: self.has_data(),
+            forcing: self.reconfiguration.is_forcing(),
             route: self.route,
             hears: health.peers.heard(now).map(|(node, _)| node).collect(),
             healthy: matches!(health.verdict(now), Some(Verdict::Healthy | Verdict::Overloaded)),
@@ -284,6 +297,10 @@ impl Protocol {
             log_base: log.base().index,
             clocks: health.peers.clocks(now),
         }
+    }
+
+    fn has_data(&self) -> bool {
+        self.store.has_had_clients() || !self.catch_up.snapshot.is_empty()
     }
 
     fn heartbeat(&mut self, io: &mut Io<'_>) {

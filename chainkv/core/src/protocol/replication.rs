@@ -162,8 +162,9 @@ impl Protocol {
         else {
             return;
         };
-        sometimes!(io.host, !self.voter, "start.makes_voter");
-        self.voter = true;
+        sometimes!(io.host, self.voted_in.is_none(), "start.makes_voter");
+        self.voted_in = Some(member.chain.epoch);
+        self.store.forget_restore(io.host);
         let index = durable.min(member.synced_upstream);
         if index <= member.synced_reported {
             return;

@@ -45,7 +45,7 @@ impl Protocol {
         };
         match role {
             Role::Proposer => self.reconfiguration.is_proposing(),
-            Role::Voter => self.voter,
+            Role::Voter => self.voted_in.is_some(),
             _ => role == place,
         }
     }
@@ -70,16 +70,20 @@ impl Protocol {
             .filter(|(_, it)| it.is_some_and(|it| it != Slowness::Stopping))
             .map(|(node, _)| node.to_string())
             .collect();
+        let others: Vec<_> =
+            self.of_other_lineages(now).map(|(node, _)| node.to_string()).collect();
         let delays = self.health.delays(now);
         let flag = |flag: bool| u8::from(flag).to_string();
         let lines = [
             ("node", self.me.node.0.to_string()),
             ("cluster", format!("{:016x}", store.config.cluster)),
+            ("lineage", log.lineage().id.to_string()),
+            ("other_lineages", others.join(",")),
             ("boot_id", format!("{:016x}", self.me.boot.0)),
             ("serving", flag(self.is_serving())),
             ("role", role.map_or("", |(_, name)| name).into()),
             ("chain", chain.unwrap_or_else(|| "none".into())),
-            ("voter", flag(self.voter)),
+            ("voter", flag(self.voted_in.is_some())),
             ("blank", flag(log.is_blank())),
             ("lease", flag(has_lease)),
             ("never_frozen", flag(self.is_never_frozen())),

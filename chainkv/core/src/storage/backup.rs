@@ -3,7 +3,7 @@
 //! The files check their own contents, but cannot tell that a copy is incomplete: a log that was
 //! cut short looks like a write that a crash interrupted. The manifest can.
 
-use super::directory::{STATE, is_data_file, remove_incoming};
+use super::directory::{RESTORED, STATE, is_data_file, remove_incoming};
 use super::offline::{Recovered, recover};
 use super::sealed;
 use crate::engine::StorageError;
@@ -24,9 +24,6 @@ const SALVAGED: &str = "salvaged";
 const PLANNED_STOP: &str = "planned-stop";
 /// A restore makes this first, and renames it to [`RESTORED`] last.
 const RESTORING: &str = "restoring";
-/// It holds the backup's manifest and the directory's, so that a repeated restore can tell that
-/// nothing is left to do.
-const RESTORED: &str = "restored";
 /// Files are copied under this prefix, and renamed once all are known to be sound.
 const UNFINISHED: &str = "unfinished.";
 const BUFFER_BYTES: u64 = 4 << 20;
@@ -57,6 +54,11 @@ pub enum BackupError {
     /// Nobody said what a complete copy must hold.
     #[error("no chain of this version answered, so the copy cannot be shown to be complete")]
     NoChain,
+    /// Its positions cannot be compared with the cluster's.
+    #[error(
+        "the directory holds another history than the cluster that is serving; back up another node"
+    )]
+    OtherLineage,
     /// The nodes stopped answering, or their logs do not continue the copy's.
     #[error("the copy ends at {found:?}, and could not catch up with the chain at #{needed}")]
     Incomplete {

@@ -2,7 +2,7 @@
 
 use super::segment_format::SegmentFormat;
 use super::version_1;
-use crate::{Entry, Epoch, Position, codec};
+use crate::{Entry, Epoch, Lineage, Position, codec};
 use alloc::vec::Vec;
 
 /// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
@@ -12,6 +12,8 @@ pub struct Batch<Entries> {
     pub number: u64,
     /// The node's promise. Carrying it here gives promises and entries one order and one sync.
     pub promised: Epoch,
+    /// The history that the promise and the log belong to.
+    pub lineage: Lineage,
     /// Whether the disk is blank.
     pub blank: bool,
     /// The position that `entries` follow. Entries after it in earlier batches are replaced. If
@@ -24,8 +26,8 @@ pub struct Batch<Entries> {
 impl Batch<&[Entry]> {
     /// Replaces `buffer`'s contents with the batch, to be written at this place.
     pub(super) fn encode(&self, format: &SegmentFormat, offset: u64, buffer: &mut Vec<u8>) {
-        let Batch { number, promised, blank, after, entries } = *self;
-        let fields = ((number, promised), ((blank, after), entries));
+        let Batch { number, promised, lineage, blank, after, entries } = *self;
+        let fields = (((number, promised), lineage), ((blank, after), entries));
         format.frame(offset, buffer, |body| codec::encode(&fields, body));
     }
 }
@@ -44,8 +46,8 @@ impl<'a> ReadBatch<'a> {
         if format.is_version_1() {
             return version_1::batch(body);
         }
-        let ((number, promised), ((blank, after), entries)) = codec::decode(body)?;
-        Some(Batch { number, promised, blank, after, entries })
+        let (((number, promised), lineage), ((blank, after), entries)) = codec::decode(body)?;
+        Some(Batch { number, promised, lineage, blank, after, entries })
     }
 
     /// Whether a node could have written it: its epochs rise, and no count is about to overflow.

@@ -7,6 +7,7 @@ use crate::engine::{Engine, StorageError};
 use crate::io::warning;
 use alloc::boxed::Box;
 use alloc::format;
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{Disk, DiskError, File, Host, Instruments, sometimes};
@@ -17,8 +18,16 @@ pub(super) const STATE: &str = "state";
 const INCOMING: &str = "state.incoming";
 /// While this exists, nothing else in the directory can be trusted.
 const DAMAGED: &str = "damaged";
+/// The data came from a backup, and no voter has used it since. The file holds the backup's manifest
+/// and the directory's, so that a repeated restore can tell that nothing is left to do.
+pub(super) const RESTORED: &str = "restored";
+/// While this exists, the data is of a lineage that the node has given up.
+const SUPERSEDED: &str = "superseded";
 /// The prefix of files that were found damaged. They are kept for an operator to salvage.
-const ASIDE: &str = "aside.";
+pub(super) const ASIDE: &str = "aside.";
+/// The prefix of files of such a lineage. They may hold the only copy of acknowledged writes, so
+/// only an operator deletes them.
+pub(super) const SUPERSEDED_DATA: &str = "superseded.";
 
 /// Syncs a file and drops its cached pages. The page cache outlives a process, and may hold bytes
 /// that are not durable yet or, after a failed sync, never will be.
@@ -37,6 +46,9 @@ pub(super) fn open_engine(
     disk.sync()?;
     let names = disk.list()?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
+    if exists(SUPERSEDED) {
+        return Err(StorageError::Superseded("the cluster has gone on in another lineage".into()));
+    }
     if exists(DAMAGED) {
         return Err(StorageError::Damaged("an earlier process found damage".into()));
     }
@@ -93,29 +105,51 @@ pub(super) fn adopt_incoming(disk: &dyn Disk) -> Result<(), DiskError> {
 
 /// Tells every later process that the directory is damaged.
 pub(crate) fn mark_damaged(disk: &dyn Disk) -> Result<(), DiskError> {
+    mark(disk, DAMAGED)
+}
+
+pub(super) fn is_restored(disk: &dyn Disk) -> Result<bool, DiskError> {
+    Ok(disk.list()?.iter().any(|name| name == RESTORED))
+}
+
+pub(super) fn forget_restore(disk: &dyn Disk) -> Result<(), DiskError> {
+    disk.remove(RESTORED)?;
+    disk.sync()
+}
+
+/// Tells the next process to set the data aside, and start blank.
+pub(crate) fn mark_superseded(disk: &dyn Disk) -> Result<(), DiskError> {
+    mark(disk, SUPERSEDED)
+}
+
+fn mark(disk: &dyn Disk, name: &str) -> Result<(), DiskError> {
     // Creating it afresh would remove it first, and power loss could keep only the removal.
-    if disk.open(DAMAGED).is_err() {
-        disk.create(DAMAGED)?;
+    if disk.open(name).is_err() {
+        disk.create(name)?;
     }
     disk.sync()
 }
 
-/// Moves the engine and the log out of the way, leaving a blank disk. The mark stays until all
+/// Moves the engine and the log under `prefix`, leaving a blank disk. The mark stays until all
 /// have moved, since half of a directory could pass for a whole one.
 pub(super) fn set_aside(
     disk: &dyn Disk,
     instruments: &mut dyn Instruments,
+    prefix: &str,
 ) -> Result<(), DiskError> {
-    mark_damaged(disk)?;
+    let marker = if prefix == ASIDE { DAMAGED } else { SUPERSEDED };
+    mark(disk, marker)?;
     let names = disk.list()?;
-    let earlier = names.iter().filter(|name| name.starts_with(ASIDE)).count();
+    // An operator may have deleted some, so a count could name files that are still here.
+    let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
+    let earlier = names.iter().filter_map(number).max().map_or(0, |last| u64::from(last) + 1);
     for name in names.iter().filter(|name| *name == STATE || segment_number(name).is_some()) {
-        disk.rename(name, &format!("{ASIDE}{earlier}.{name}"))?;
+        disk.rename(name, &format!("{prefix}{earlier}.{name}"))?;
         sometimes!(instruments, "recovery.file_set_aside");
     }
     remove_incoming(disk)?;
     disk.sync()?;
-    disk.remove(DAMAGED)?;
+    disk.remove(marker)?;
     disk.sync()
 }
 
@@ -135,5 +169,5 @@ pub(crate) fn remove_set_aside(host: &mut dyn Host) {
 
 /// Whether this file belongs in a backup.
 pub(super) fn is_data_file(name: &str) -> bool {
-    [STATE, DAMAGED].contains(&name) || segment_number(name).is_some()
+    [STATE, DAMAGED, SUPERSEDED].contains(&name) || segment_number(name).is_some()
 }

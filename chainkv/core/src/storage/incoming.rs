@@ -121,6 +121,8 @@ impl Incoming {
     fn remove(self, disk: &dyn Disk) -> Result<Incoming, StorageError> {
         drop(self);
         directory::remove_incoming(disk)?;
+        // The node may change its lineage next, and the file must not come back then.
+        disk.sync()?;
         Ok(Incoming::default())
     }
 }

@@ -4,7 +4,7 @@ use super::batch::{Batch, ReadBatch};
 use super::segments::{Follows, LogRange, Place, ReadError, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
-use crate::{Chain, Command, Entry, Epoch, Position};
+use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -31,6 +31,7 @@ pub(crate) struct Log {
 struct Contents {
     batch_number: u64,
     promised: Epoch,
+    lineage: Lineage,
     blank: bool,
     /// The position after which the log begins.
     base: Position,
@@ -94,6 +95,7 @@ impl Contents {
         }
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
+        self.lineage = batch.lineage;
         let follows = if self.contains(batch.after) {
             self.truncate(batch.after);
             Follows::Log
@@ -149,6 +151,10 @@ impl Log {
 
     pub(crate) fn promised(&self) -> Epoch {
         self.contents.promised
+    }
+
+    pub(crate) fn lineage(&self) -> &Lineage {
+        &self.contents.lineage
     }
 
     pub(crate) fn is_blank(&self) -> bool {
@@ -227,6 +233,11 @@ impl Log {
         self.dirty = true;
     }
 
+    pub(crate) fn set_lineage(&mut self, lineage: Lineage) {
+        self.contents.lineage = lineage;
+        self.dirty = true;
+    }
+
     pub(crate) fn clear_blank(&mut self) {
         self.contents.blank = false;
         self.dirty = true;
@@ -276,7 +287,7 @@ impl Log {
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
-        let batch = Batch { number, promised, blank, after, entries };
+        let batch = Batch { number, promised, lineage: contents.lineage, blank, after, entries };
         let place = self.segments.write(host, &batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;

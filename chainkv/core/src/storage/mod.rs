@@ -26,7 +26,7 @@ mod version_1;
 pub use backup::{BackupError, Provenance, is_half_restored, restore, salvage};
 pub(crate) use backup::{copy_files, ensure_empty, finish_backup};
 pub use batch::Batch;
-pub(crate) use directory::{mark_damaged, remove_set_aside};
+pub(crate) use directory::{mark_damaged, mark_superseded, remove_set_aside};
 pub use entry::{Entry, RequestId};
 pub(crate) use incoming::Incoming;
 pub(crate) use lookups::Found;
@@ -60,6 +60,8 @@ pub(crate) struct Store {
     pub(crate) config: Config,
     /// Whether this process set damaged data aside as it booted.
     pub(crate) found_damage: bool,
+    /// Whether the data came from a backup, and no voter has used it since.
+    pub(crate) is_restored: bool,
     /// The format of the checkpoint on the disk.
     version: u32,
     table: Table,
@@ -100,8 +102,14 @@ impl Store {
             Err(StorageError::Damaged(what)) => {
                 emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
-                directory::set_aside(&*disk, host)?;
+                directory::set_aside(&*disk, host, directory::ASIDE)?;
                 Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
+            }
+            Err(StorageError::Superseded(why)) => {
+                emit!(host, CheckEvent::Superseded);
+                warning!(host, "keeping the data as `superseded.*` to start blank, because {why}");
+                directory::set_aside(&*disk, host, directory::SUPERSEDED_DATA)?;
+                Store::recover(disk, host, config, hash_key)?
             }
             recovered => recovered?,
         };
@@ -122,6 +130,7 @@ impl Store {
         let summary = Summary::decode(&saved, Owner::of(config))?;
         let checkpoint = summary.applied;
         Ok(Store {
+            is_restored: directory::is_restored(&*disk)?,
             log: Log::recover(disk, instruments, checkpoint, version)?,
             config: config.clone(),
             version,
@@ -167,6 +176,21 @@ impl Store {
     /// The chain named by the log's last START.
     pub(crate) fn last_chain(&self) -> Option<&Chain> {
         self.log.unapplied_chain().or(self.summary.chain.as_ref())
+    }
+
+    /// Whether the log has ever held anything but STARTs.
+    pub(crate) fn has_had_clients(&self) -> bool {
+        let mut unapplied = self.log.unapplied_after(self.applied().index);
+        self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
+    }
+
+    /// The node has become a voter, so its data is as good as any other's.
+    pub(crate) fn forget_restore(&mut self, host: &mut dyn Host) {
+        if core::mem::take(&mut self.is_restored) {
+            job::spawn_io(host, |host| {
+                JobOutput::RestoreForgotten(directory::forget_restore(&*host.disk()))
+            });
+        }
     }
 
     pub(crate) fn commit(&mut self, index: u64) {

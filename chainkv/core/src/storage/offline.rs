@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::engine::StorageError;
-use crate::{Config, Entry, Epoch, Position};
+use crate::{Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -20,6 +20,8 @@ pub struct Recovered {
     pub last_position: Position,
     /// The node's promise.
     pub promised: Epoch,
+    /// The history that these positions belong to.
+    pub lineage: Lineage,
     /// Whether the disk is blank.
     pub blank: bool,
     /// The checkpoint's format.
@@ -36,6 +38,7 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
         entries: log.unapplied_after(checkpoint.index).cloned().collect(),
         last_position: log.last(),
         promised: log.promised(),
+        lineage: *log.lineage(),
         blank: log.is_blank(),
         version: store.version,
         store,

@@ -69,6 +69,10 @@ impl Summary {
         }
     }
 
+    pub(super) fn has_sessions(&self) -> bool {
+        self.sessions.iter().any(Option::is_some)
+    }
+
     /// The lane that `request` travels on, unless its session has been replaced.
     pub(super) fn lane(&mut self, request: RequestId) -> Option<&mut Lane> {
         let session = self.sessions[request.node.index()].as_mut()?;

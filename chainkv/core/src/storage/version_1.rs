@@ -3,7 +3,7 @@
 use super::batch::{Batch, ReadBatch};
 use super::summary;
 use crate::codec::{self, layout};
-use crate::{BootId, Epoch, Member, NODES, Position, RequestId};
+use crate::{BootId, Epoch, Lineage, Member, NODES, Position, RequestId};
 use alloc::vec::Vec;
 
 struct Chain {
@@ -34,7 +34,14 @@ pub(super) fn batch(body: &[u8]) -> Option<ReadBatch<'_>> {
         Entry::Register(gateway) => crate::Entry::Register(gateway),
         Entry::Request { request, commands } => crate::Entry::Request { request, commands },
     });
-    Some(Batch { number, promised, blank, after, entries: entries.collect() })
+    Some(Batch {
+        number,
+        promised,
+        lineage: Lineage::FORMAT_1,
+        blank,
+        after,
+        entries: entries.collect(),
+    })
 }
 
 struct Summary {

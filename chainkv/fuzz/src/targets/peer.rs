@@ -5,7 +5,7 @@
 
 use super::with_rig;
 use crate::Rig;
-use chainkv_core::{Chain, Entry, Member, Message, NODES, Reply, Settings};
+use chainkv_core::{Chain, Entry, LineageId, Member, Message, NODES, Reply, Settings};
 use reprise_host::{Event, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,7 +26,7 @@ pub fn run(input: &[u8]) {
 /// Checks what handlers take for granted, and returns whether the message is a gateway's.
 fn inspect(message: &Message) -> bool {
     let mut encoded = Vec::new();
-    message.encode(&mut encoded);
+    message.encode(LineageId::default(), &mut encoded);
     assert_eq!(Message::decode(&encoded).as_ref(), Some(message));
     let is_known = |member: &Member| member.node.index() < NODES;
     let is_whole = |chain: &Chain| !chain.members.is_empty() && chain.members.iter().all(is_known);
@@ -36,7 +36,7 @@ fn inspect(message: &Message) -> bool {
         Entry::Request { request, .. } => request.node.index() < NODES,
     };
     match message {
-        Message::Heartbeat(status) | Message::Sealed(status) => {
+        Message::Heartbeat(status) | Message::Sealed { status, .. } => {
             assert!(status.route.is_none_or(|route| route.head.max(route.tail).index() < NODES));
         }
         Message::Append { entries, .. } | Message::Fetched { entries, .. } => {

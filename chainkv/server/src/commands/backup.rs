@@ -105,7 +105,7 @@ fn advise(error: BackupError) -> anyhow::Error {
         BackupError::NoChain => {
             "See `chainkv status`. If the cluster is lost, --salvage saves what this directory holds"
         }
-        BackupError::Incomplete { .. } | BackupError::Blank => {
+        BackupError::Incomplete { .. } | BackupError::OtherLineage | BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"
         }
         BackupError::Salvaged => "To restore it all the same, add --salvage",

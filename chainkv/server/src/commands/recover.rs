@@ -1,6 +1,6 @@
 //! `chainkv recover`.
 
-use crate::admin::{self, Nodes, Status};
+use crate::admin::{self, Nodes, Refusal, Status};
 use crate::report;
 use anyhow::{Context, Result, bail, ensure};
 use chainkv_core::NODES;
@@ -41,8 +41,15 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(answer.trim() == CONFIRMATION, "not confirmed, so nothing was done");
     }
-    admin::force_recovery(&present).context("the node refused, so nothing was done")?;
-    await_chain(&present, Duration::from_secs(arguments.wait))?;
+    match admin::force_recovery(&present) {
+        Ok(()) => {}
+        Err(error) if error.is::<Refusal>() => {
+            return Err(error.context("the node refused, so nothing was done"));
+        }
+        Err(error) => eprintln!("The order may have arrived, or may yet ({error:#}). Waiting."),
+    }
+    await_chain(&present, Duration::from_secs(arguments.wait))
+        .context("it is UNKNOWN whether the recovery has taken effect, or still will")?;
     println!("The cluster is serving.");
     Ok(ExitCode::SUCCESS)
 }
@@ -62,19 +69,30 @@ fn check(present: &[Status]) -> Result<()> {
         "the only data was found damaged; restore another backup, or empty that node's directory to \
          start with no data"
     );
-    // An absent node that came back with data would replace what the new cluster had acknowledged.
+    let used: Vec<_> = present.iter().filter(|node| !node.is("blank")).collect();
     ensure!(
-        present.len() == NODES || !present.iter().all(is_empty),
+        present.len() == NODES || !used.is_empty(),
         "all of these disks are blank, and an absent node may hold the data; start all {NODES} nodes"
+    );
+    ensure!(
+        !used.is_empty() || present.iter().all(is_empty),
+        "all of these disks are blank, and what they have copied may be only a part of the data; \
+         restore a backup, or empty every directory to start with no data"
     );
     let works = |node: &Status| node.is("serving") && admin::can_read(&node.address);
     ensure!(!present.iter().any(works), "a chain is serving, so there is nothing to recover");
+    ensure!(
+        used.iter().all(|node| node.field("lineage") == used[0].field("lineage")),
+        "these disks hold different histories, which cannot be compared ({}); stop the nodes whose \
+         history you do not want, or leave their addresses out",
+        report::lineages(&used)
+    );
     Ok(())
 }
 
 /// A disk stays blank until its node has been in a chain, whatever it has copied.
 fn is_empty(node: &Status) -> bool {
-    node.is("blank") && node.field("last_index") == "0"
+    node.is("blank") && node.field("last_index") == "0" && node.number("rebuild_bytes") == 0
 }
 
 fn warning(present: &[Status]) -> String {
@@ -89,8 +107,8 @@ fn warning(present: &[Status]) -> String {
     let absent: Vec<_> = (0..NODES).map(|node| node.to_string()).filter(is_absent).collect();
     if !absent.is_empty() {
         text += &format!(
-            "\n\nAbsent: node {}. An absent node may hold newer data. You vouch that each is STOPPED,\n\
-             and will come back only with an EMPTY directory. Copy its old one away first.",
+            "\n\nAbsent: node {}. An absent node may hold newer data. You vouch that each is STOPPED.\n\
+             If it comes back, that data is NOT USED: the node keeps it as `superseded.*`, or stays out.",
             absent.join(", ")
         );
     }

@@ -6,6 +6,7 @@ mod harness;
 mod killing;
 mod open_files;
 mod operating;
+mod recovery;
 mod secured;
 mod serving;
 mod strangers;

@@ -272,6 +272,11 @@ impl Checks {
                 self.durability.damaged(node);
                 membership::check_damage_is_real(&self.chains, node)
             }
+            CheckEvent::Superseded => {
+                self.rebuilds.forget(node);
+                self.durability.damaged(node);
+                Ok(())
+            }
             CheckEvent::Booted(_) => {
                 self.durability.audit(context, node, Occasion::Boot)?;
                 self.handlers.booted(world, node);
@@ -362,7 +367,7 @@ impl Checks {
             Some(Message::Renewed { epoch, .. }) => {
                 self.membership.vouched(&self.chains, from, epoch)?;
             }
-            Some(Message::Sealed(status)) => {
+            Some(Message::Sealed { status, .. }) => {
                 self.leases.sealed(from);
                 self.membership.sealed(world, from, status.promised);
             }

@@ -141,7 +141,7 @@ impl<S: InjectedBug> Node for BuggyNode<S> {
             && let Some(message) = Message::decode(bytes)
         {
             for (from, message) in bug.receive(host, from, message) {
-                let event = Event::Message { from, bytes: &encoded(&message) };
+                let event = Event::Message { from, bytes: &encoded_like(bytes, &message) };
                 replica.handle(&mut InterceptingHost { host, bug }, event);
             }
         } else if !matches!(&event, Event::JobDone(output) if output.is::<()>()) {
@@ -151,9 +151,15 @@ impl<S: InjectedBug> Node for BuggyNode<S> {
     }
 }
 
+/// For the checks' eyes: it is of no chain's lineage, so a replica would drop it.
 pub fn encoded(message: &Message) -> Vec<u8> {
+    encoded_like(&[], message)
+}
+
+/// In the lineage of `original`.
+fn encoded_like(original: &[u8], message: &Message) -> Vec<u8> {
     let mut bytes = Vec::new();
-    message.encode(&mut bytes);
+    message.encode(Message::lineage(original).unwrap_or_default(), &mut bytes);
     bytes
 }
 
@@ -181,7 +187,8 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
 
     fn send(&mut self, to: NodeId, bytes: &[u8]) {
         if let Some(message) = self.bug.send(Message::decode(bytes).unwrap()) {
-            (0..self.bug.copies(&message)).for_each(|_| self.host.send(to, &encoded(&message)));
+            (0..self.bug.copies(&message))
+                .for_each(|_| self.host.send(to, &encoded_like(bytes, &message)));
         }
     }
 

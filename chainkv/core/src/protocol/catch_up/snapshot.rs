@@ -43,6 +43,11 @@ impl SnapshotReceiver {
         (bytes, self.total_bytes.max(bytes))
     }
 
+    /// Whether no part of a snapshot is here, in memory or on the disk.
+    pub(in crate::protocol) fn is_empty(&self) -> bool {
+        self.file.is_some() && self.received.as_ref().is_some_and(|it| !it.has_begun())
+    }
+
     /// Whether a copy has begun, and a peer whose log begins after this index could go on with it.
     pub(super) fn can_resume_at(&self, log_base: u64) -> bool {
         self.received.as_ref().is_some_and(|it| it.has_begun() && log_base <= it.log_index)

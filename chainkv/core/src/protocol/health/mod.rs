@@ -277,7 +277,7 @@ impl Health {
         };
         let others = self.peers.reachable(now).filter(|&(other, it)| {
             let is_ready = it.caught_up || it.healthy || is_member(other);
-            other != node && it.voter && it.slow.is_none() && is_ready
+            other != node && it.voted_in.is_some() && it.slow.is_none() && is_ready
         });
         let counts = self.me != node && self.sample.is_voter && self.slow.is_none();
         others.count() + usize::from(counts) >= MAJORITY

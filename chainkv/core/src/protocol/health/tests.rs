@@ -101,7 +101,15 @@ fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
 fn status(node: &Health, congested: bool, now: Instant) -> Status {
     let hears: NodeSet = node.peers.heard(now).map(|(peer, _)| peer).collect();
     let (slow, delays, clocks) = (node.slow(), node.delays(now), node.peers.clocks(now));
-    Status { voter: true, hears, congested, slow, delays, clocks, ..Status::default() }
+    Status {
+        voted_in: Some(Default::default()),
+        hears,
+        congested,
+        slow,
+        delays,
+        clocks,
+        ..Status::default()
+    }
 }
 
 /// The incident, the victim's script, the other nodes' script, and the verdicts.

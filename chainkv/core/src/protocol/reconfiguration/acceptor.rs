@@ -4,7 +4,7 @@
 use crate::io::{Io, info};
 use crate::protocol::Protocol;
 use crate::protocol::replication::Membership;
-use crate::{Chain, Epoch, Member, Message, Position};
+use crate::{Chain, Epoch, Member, Message, Position, Processes};
 use reprise_host::{NodeId, buggify, sometimes};
 
 /// The reply that a node has yet to send to the proposer of the epoch that it has promised.
@@ -59,10 +59,21 @@ impl Protocol {
         chain: Chain,
         quorum: &[Member],
         log: Position,
+        processes: &Processes,
+        forks: bool,
     ) {
         if chain.epoch != self.store.log.promised() || !quorum.contains(&self.me) {
             sometimes!(io.host, "confirm.refused");
-        } else if self.membership.is_none() && chain.members.contains(&self.me) {
+            return;
+        }
+        self.processes.merge(processes);
+        quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
+        if forks {
+            // This process may never hear whether the new lineage began. With its vote, the absent
+            // nodes could carry on the old one as well.
+            self.voted_in = None;
+        }
+        if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
             self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });
             self.catch_up.wake();
@@ -79,7 +90,7 @@ impl Protocol {
         match self.reconfiguration.pending_reply.take() {
             Some(PendingReply::Report { proposer }) => {
                 let status = self.status(io.host.now());
-                io.send(proposer, Message::Sealed(status));
+                io.send(proposer, Message::Sealed { status, processes: self.processes.clone() });
                 sometimes!(io.host, "seal.reported");
             }
             Some(PendingReply::Join { chain, log }) if last == log => {

@@ -3,6 +3,7 @@
 
 mod acceptor;
 mod proposer;
+mod quorum;
 mod selection;
 
 use super::Protocol;
@@ -15,7 +16,8 @@ use crate::{BootId, NODES, Position, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
 use core::iter;
-use proposer::{Proposal, is_quorum};
+use proposer::Proposal;
+use quorum::{can_be_forced, is_quorum};
 use reprise_host::{Instant, NodeId, Span, buggify, sometimes};
 
 /// This node's part in a chain change, its own or another's.
@@ -32,6 +34,15 @@ pub(super) struct Reconfiguration {
 impl Reconfiguration {
     pub(super) fn is_proposing(&self) -> bool {
         self.proposal.is_some()
+    }
+
+    /// Whether this node is proposing, or owes a proposer a reply.
+    pub(super) fn is_under_way(&self) -> bool {
+        self.proposal.is_some() || self.pending_reply.is_some()
+    }
+
+    pub(super) fn is_forcing(&self) -> bool {
+        self.force.is_some()
     }
 
     /// Whether others have been asked to seal for this node's proposal.
@@ -99,6 +110,12 @@ pub(crate) enum ForceError {
     NotNamed,
     #[error("a chain is serving, so there is nothing to recover")]
     Serving,
+    #[error("these nodes hold data of different lineages; name only those of the one to keep")]
+    Lineages,
+    #[error("all of these disks are blank, and an absent node may hold the data")]
+    BlankAndAbsent,
+    #[error("all of these disks are blank, and what they have copied may be a part of the data")]
+    BlankWithCopy,
 }
 
 impl Protocol {
@@ -118,12 +135,23 @@ impl Protocol {
         } else if self.knows_serving_chain(now) {
             return Err(ForceError::Serving);
         }
+        if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
+            return Err(ForceError::Lineages);
+        }
+        // This only spares the operator a wait. The sealed reports decide.
+        let own = self.status(now);
+        let heard = self.heard_of_any_lineage(now).map(|(_, peer)| peer).chain([&own]);
+        let named: Vec<_> = heard.filter(|it| boots.contains(&it.boot)).collect();
+        if named.len() == boots.len() {
+            can_be_forced(named.into_iter())?;
+        }
         // `chainkv recover` repeats its order until a chain serves.
         if self.reconfiguration.force.as_ref().is_none_or(|standing| standing.boots != boots) {
             warning!(io.host, "an operator forces recovery with {boots:?}");
         }
         self.reconfiguration.force = Some(Force { boots, until: now + FORCE_STANDS });
-        if self.reconfiguration.proposal.is_none() {
+        // A healthy chain that does not serve yet may be the one that the order is forming.
+        if self.reconfiguration.proposal.is_none() && !own.healthy {
             self.propose(io, Reason::Forced);
         }
         Ok(())
@@ -232,9 +260,8 @@ impl Protocol {
     /// Sealing without a quorum would stop a chain that might otherwise recover.
     pub(super) fn sees_quorum(&self, now: Instant) -> bool {
         let mine = self.status(now);
-        is_quorum(
-            self.health.peers.reachable(now).map(|(_, status)| status).chain(iter::once(&mine)),
-        )
+        let nodes = self.health.peers.reachable(now).chain(iter::once((self.me.node, &mine)));
+        is_quorum(nodes, &self.processes)
     }
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.

@@ -6,13 +6,14 @@
 //! log holds everything that was committed.
 
 use super::Reason;
+use super::quorum::{can_be_forced, is_quorum};
 use super::selection::{Report, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
 use crate::protocol::Protocol;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
-use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, Status};
+use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, Position, Processes, Status};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
@@ -21,6 +22,8 @@ pub(super) struct Proposal {
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
     reports: Vec<Report>,
     phase: Phase,
+    /// Whether only an operator's order made them a quorum, so that the chain begins a lineage.
+    forks: bool,
     progress_at: Instant,
 }
 
@@ -28,18 +31,6 @@ enum Phase {
     Sealing { quorum_since: Option<Instant> },
     Fetching { frozen_at: Instant, source: NodeId, best: Position },
     Confirming { chain: Chain, log: Position, waiting_for: NodeSet, start_at: Instant },
-}
-
-/// Whether these nodes are sure to hold, between them, everything that was ever committed.
-pub(super) fn is_quorum<'a>(nodes: impl Iterator<Item = &'a Status>) -> bool {
-    let (mut present, mut voters, mut used) = (0, 0, 0);
-    for node in nodes {
-        present += 1;
-        voters += usize::from(node.voter);
-        used += usize::from(!node.blank);
-    }
-    // With three blank disks, a whole newer chain could have lived on them.
-    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
 }
 
 impl Proposal {
@@ -67,7 +58,7 @@ impl Proposal {
     }
 
     /// Sends the present phase's request to those who have not answered it.
-    fn ask(&self, io: &mut Io<'_>) {
+    fn ask(&self, io: &mut Io<'_>, processes: &Processes) {
         match &self.phase {
             Phase::Sealing { .. } if self.is_public() => {
                 let unsealed = all_nodes().filter(|&node| !self.has_report(node));
@@ -77,7 +68,8 @@ impl Proposal {
                 let quorum: Vec<Member> = self.reports.iter().map(member).collect();
                 for node in waiting_for.iter() {
                     let (chain, quorum) = (chain.clone(), quorum.clone());
-                    io.send(node, Message::Confirm { chain, quorum, log: *log });
+                    let (processes, forks) = (processes.clone(), self.forks);
+                    io.send(node, Message::Confirm { chain, quorum, log: *log, processes, forks });
                 }
             }
             Phase::Sealing { .. } | Phase::Fetching { .. } => {}
@@ -95,11 +87,17 @@ impl Protocol {
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
         self.reconfiguration.proposal =
-            Some(Proposal { epoch, reports: Vec::new(), phase, progress_at: now });
+            Some(Proposal { epoch, reports: Vec::new(), phase, forks: false, progress_at: now });
         io.send(io.me, Message::Seal { epoch });
     }
 
-    pub(in crate::protocol) fn on_sealed(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
+    pub(in crate::protocol) fn on_sealed(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        status: Status,
+        processes: &Processes,
+    ) {
         self.on_status(io, from, status);
         let Some(proposal) =
             self.reconfiguration.proposal.as_mut().filter(|it| it.epoch == status.promised)
@@ -115,8 +113,9 @@ impl Protocol {
         }
         proposal.reports.retain(|&(node, _)| node != from);
         proposal.reports.push((from, status));
+        self.processes.merge(processes);
         if from == io.me {
-            proposal.ask(io);
+            proposal.ask(io, &self.processes);
         }
     }
 
@@ -143,7 +142,7 @@ impl Protocol {
             info!(io.host, "gave up on {:?}", proposal.epoch);
             self.reconfiguration.proposal = None;
         } else {
-            proposal.ask(io);
+            proposal.ask(io, &self.processes);
         }
     }
 
@@ -167,8 +166,11 @@ impl Protocol {
         let reports = || proposal.reports.iter().map(|(_, status)| status);
         let is_forced = self.reconfiguration.force.as_ref().is_some_and(|force| {
             force.boots.iter().all(|&boot| reports().any(|status| status.boot == boot))
+                && can_be_forced(reports()).is_ok()
         });
-        if !is_forced && !is_quorum(reports()) {
+        let forks =
+            !is_quorum(proposal.reports.iter().map(|(node, it)| (*node, it)), &self.processes);
+        if forks && !is_forced {
             return;
         }
         if !stragglers.is_empty() && !buggify!(io.host, "proposal.no_grace") {
@@ -185,7 +187,7 @@ impl Protocol {
                 return;
             }
         }
-        let voters = reports().filter(|status| status.voter).count();
+        let voters = reports().filter(|status| status.voted_in.is_some()).count();
         sometimes!(io.host, "proposal.quorum_frozen");
         sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
         sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
@@ -198,6 +200,7 @@ impl Protocol {
             io.host,
             "froze quorum {quorum:?} with {voters} voters; {source} has the best log, {best:?}"
         );
+        proposal.forks = forks;
         proposal.phase = Phase::Fetching { frozen_at: now, source, best };
         proposal.progress_at = now;
         self.catch_up.wake();
@@ -219,8 +222,8 @@ impl Protocol {
             let is_near = status.caught_up || status.last_position.index >= enough;
             (is_near || last_members.contains(&member(report))) && status.slow.is_none()
         };
-        let mut members =
-            select_members(io, &proposal.reports, is_ready, self.reconfiguration.force.is_some());
+        let take_all = proposal.forks || self.reconfiguration.force.is_some();
+        let mut members = select_members(io, &proposal.reports, is_ready, take_all);
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
@@ -240,14 +243,16 @@ impl Protocol {
             (proposal.reports.iter().map(|&(node, _)| node).collect(), frozen_at + wait);
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
         proposal.progress_at = now;
-        proposal.ask(io);
+        proposal.ask(io, &self.processes);
         io.set_timer(Timer::Proposer, start_at.since(now));
         self.catch_up.stop();
     }
 
     fn start_chain(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(Proposal {
-            phase: Phase::Confirming { chain, waiting_for, start_at, .. }, ..
+            phase: Phase::Confirming { chain, log, waiting_for, start_at },
+            forks,
+            ..
         }) = &self.reconfiguration.proposal
         else {
             return;
@@ -255,8 +260,16 @@ impl Protocol {
         if !waiting_for.is_empty() || now < *start_at {
             return;
         }
-        let chain = chain.clone();
+        if *forks && !self.catch_up.snapshot.is_empty() {
+            // It is of the old lineage. A member discards it at its next tick.
+            return;
+        }
+        let (chain, fork) = (chain.clone(), forks.then_some(*log));
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
+        if let Some(fork) = fork {
+            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
+            self.enter_lineage(io, lineage);
+        }
         sometimes!(io.host, chain.members.len() == MAJORITY, "start.shortest_chain");
         info!(io.host, "starting chain {chain} of {:?}", chain.epoch);
         emit!(io.host, CheckEvent::ChainStarted(chain.clone()));

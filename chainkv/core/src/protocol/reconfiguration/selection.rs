@@ -24,8 +24,8 @@ pub(super) fn select_members(
     is_ready: impl Fn(&Report) -> bool,
     take_all: bool,
 ) -> Vec<Member> {
+    let longest = if !take_all && buggify!(io.host, "chain.shortest") { MAJORITY } else { NODES };
     let take_all = take_all || buggify!(io.host, "chain.take_laggards");
-    let longest = if buggify!(io.host, "chain.shortest") { MAJORITY } else { NODES };
     let (mut picked, mut candidates): (Vec<Report>, Vec<Report>) =
         quorum.iter().partition(|&&(node, _)| node == io.me);
     candidates.sort_by_key(|&(node, status)| (Reverse(status.last_position), node));

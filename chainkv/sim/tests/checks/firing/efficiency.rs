@@ -69,10 +69,10 @@ fn efficiency_catches_sound_members_that_are_left_out() {
         }
 
         fn send(&mut self, message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) | Message::Sealed(status) = &message {
+            if let Message::Heartbeat(status) | Message::Sealed { status, .. } = &message {
                 self.hears_four = status.hears.contains(NodeId(4));
             }
-            let is_change = matches!(message, Message::Seal { .. } | Message::Sealed(_));
+            let is_change = matches!(message, Message::Seal { .. } | Message::Sealed { .. });
             (!self.is_two || self.hears_four || !is_change).then_some(message)
         }
     }

@@ -1,0 +1,62 @@
+//! Names for histories. Forced recovery goes on from a log that may not be the latest, so from then
+//! on two logs can have the same positions and different contents. Each is of another *lineage*,
+//! and epochs, positions and votes mean something only within one.
+
+use crate::codec::layout;
+use crate::{Epoch, Position};
+use core::fmt;
+
+/// A disk that has missed more forced recoveries than this is taken for an unrelated one.
+const ANCESTORS: usize = 8;
+
+/// Identifies a lineage. It is random, because two recoveries may know nothing of each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LineageId(pub u64);
+
+layout!(struct LineageId { 0 });
+
+impl fmt::Display for LineageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A history, and where it came from. The default is that of a new disk, and no chain serves in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lineage {
+    /// Its name.
+    pub id: LineageId,
+    /// The epoch of the chain that began it.
+    pub epoch: Epoch,
+    /// The end of its parent's log, which that chain went on from.
+    pub fork: Position,
+    /// Its parent first.
+    ancestors: [LineageId; ANCESTORS],
+}
+
+layout!(struct Lineage { id, epoch, fork, ancestors });
+
+impl Lineage {
+    /// That of everything written in disk format 1, which had no lineages.
+    pub const FORMAT_1: Lineage = {
+        let epoch = Epoch { counter: 0, proposer: crate::BootId(0) };
+        let (fork, ancestors) = (Position { epoch, index: 0 }, [LineageId(0); ANCESTORS]);
+        Lineage { id: LineageId(1), epoch, fork, ancestors }
+    };
+
+    /// The lineage that a chain of this `epoch` begins after `fork`.
+    pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position) -> Lineage {
+        let mut ancestors = self.ancestors;
+        ancestors.rotate_right(1);
+        ancestors[0] = self.id;
+        Lineage { id: LineageId(random.max(Lineage::FORMAT_1.id.0 + 1)), epoch, fork, ancestors }
+    }
+
+    pub(crate) fn is_child_of(&self, parent: &Lineage) -> bool {
+        self.ancestors[0] == parent.id
+    }
+
+    pub(crate) fn descends_from(&self, ancestor: &Lineage) -> bool {
+        self.ancestors.contains(&ancestor.id)
+    }
+}

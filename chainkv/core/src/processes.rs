@@ -1,0 +1,59 @@
+//! Which processes have stood for each node. A node that hangs may be replaced, and then resume. If
+//! both of its processes voted, six voters would hold two quorums that do not meet.
+
+use crate::codec::layout;
+use crate::{BootId, Epoch, Member, NODES};
+use core::cmp::Reverse;
+
+/// For each node, the last two different processes that a CONFIRM has named, with the latest epoch
+/// in which each was named. Whichever process is asked about, one of two is another.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Processes([[Option<(Epoch, BootId)>; 2]; NODES]);
+
+layout!(struct Processes { 0 });
+
+impl Processes {
+    pub(crate) fn note(&mut self, epoch: Epoch, process: Member) {
+        self.note_at(process.node.index(), epoch, process.boot);
+    }
+
+    pub(crate) fn merge(&mut self, other: &Processes) {
+        for (node, named) in other.0.iter().enumerate() {
+            named.iter().flatten().for_each(|&(epoch, boot)| self.note_at(node, epoch, boot));
+        }
+    }
+
+    fn note_at(&mut self, node: usize, epoch: Epoch, boot: BootId) {
+        let latest = &mut self.0[node];
+        let same = latest.iter().position(|it| it.is_some_and(|(_, known)| known == boot));
+        let slot = &mut latest[same.unwrap_or(1)];
+        *slot = (*slot).max(Some((epoch, boot)));
+        latest.sort_unstable_by_key(|&it| Reverse(it));
+    }
+
+    /// Whether another process of the same node was named after `epoch`.
+    pub(crate) fn is_replaced(&self, process: Member, epoch: Epoch) -> bool {
+        let mut named = self.0[process.node.index()].iter().flatten();
+        named.any(|&(named_in, boot)| boot != process.boot && named_in > epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use reprise_host::NodeId;
+
+    #[test]
+    fn naming_a_process_again_does_not_hide_the_one_that_replaced_it() {
+        let epoch = |counter| Epoch { counter, proposer: BootId(0) };
+        let [old, new] = [1, 2].map(|boot| Member { node: NodeId(4), boot: BootId(boot) });
+        let (mut known, mut later) = (Processes::default(), Processes::default());
+        known.note(epoch(1), old);
+        assert!(!known.is_replaced(old, epoch(1)));
+        known.note(epoch(2), new);
+        (3..6).for_each(|counter| later.note(epoch(counter), old));
+        known.merge(&later);
+        assert!(known.is_replaced(old, epoch(1)) && known.is_replaced(new, epoch(2)));
+        assert!(!known.is_replaced(old, epoch(5)));
+    }
+}

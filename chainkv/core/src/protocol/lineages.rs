@@ -1,0 +1,188 @@
+//! Peers of another [`Lineage`]. A node takes nothing from them but heartbeats, and uses those only
+//! to decide whether to follow them. It follows in place if its log fits theirs. If not, it gives
+//! up its data and exits, so that no vote, route or session survives.
+
+use super::Protocol;
+use super::health::Verdict;
+use crate::chain::{MAJORITY, all_nodes};
+use crate::engine::StorageError;
+use crate::io::{Io, info};
+use crate::{Epoch, Lineage, LineageId, NODES, Status};
+use alloc::format;
+use reprise_host::{Instant, NodeId, Span, sometimes};
+
+/// By this many ticks after its boot, a node has heard every peer that it can.
+const TICKS_TO_LISTEN: u64 = 4;
+
+/// Each peer's latest heartbeat, whatever its lineage, and when it came.
+#[derive(Default)]
+pub(super) struct Lineages([Option<(Status, Instant)>; NODES]);
+
+/// How good a lineage's claim on a blank disk is. The fields are in order of importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    /// Three disks that are not blank are of it, as they are wherever a chain serves.
+    has_majority: bool,
+    /// An operator has ordered its recovery, and there is a disk to recover from.
+    is_recovering: bool,
+    has_used_disk: bool,
+    has_entries: bool,
+    /// Lets blank disks agree where there is no other. Between used disks, they stay as they are.
+    id: Option<LineageId>,
+}
+
+impl Protocol {
+    pub(crate) fn lineage(&self) -> &Lineage {
+        self.store.log.lineage()
+    }
+
+    /// The peers that have been heard from lately, of any lineage.
+    pub(super) fn heard_of_any_lineage(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (NodeId, &Status)> {
+        let silence = Span::millis(self.settings.silence_ms);
+        all_nodes().filter_map(move |node| {
+            let (status, at) = self.lineages.0[node.index()].as_ref()?;
+            (now.since(*at) < silence).then_some((node, status))
+        })
+    }
+
+    /// Those of them that hold data of another lineage than this node's.
+    pub(super) fn of_other_lineages(
+        &self,
+        now: Instant,
+    ) -> impl Iterator<Item = (NodeId, &Status)> {
+        let heard = self.heard_of_any_lineage(now);
+        heard.filter(|(_, peer)| !peer.blank && peer.lineage.id != self.lineage().id)
+    }
+
+    pub(super) fn on_heartbeat(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        status: Status,
+    ) -> Result<(), StorageError> {
+        let now = io.host.now();
+        self.lineages.0[from.index()] = Some((status, now));
+        if status.lineage.id != self.lineage().id {
+            self.consider_following(io, &status.lineage, now)?;
+        }
+        if status.lineage.id == self.lineage().id {
+            self.on_status(io, from, status);
+        }
+        Ok(())
+    }
+
+    fn consider_following(
+        &mut self,
+        io: &mut Io<'_>,
+        other: &Lineage,
+        now: Instant,
+    ) -> Result<(), StorageError> {
+        let may_give_up = if self.has_confirmed(other, now) {
+            false
+        } else if self.knows_serving_chain(now)
+            || self.health.verdict(now) == Some(Verdict::Healthy)
+        {
+            return Ok(());
+        } else if self.store.log.is_blank() {
+            let (theirs, ours) = (self.claim(other.id, now), self.claim(self.lineage().id, now));
+            if theirs <= ours || (!theirs.has_majority && self.ticks < TICKS_TO_LISTEN) {
+                return Ok(());
+            }
+            // Otherwise its copy may be all that is left, and nobody needs the disk yet.
+            theirs.has_majority || theirs.is_recovering || !self.has_data()
+        } else if self.is_superseded_by(other, now) {
+            true
+        } else {
+            return Ok(());
+        };
+        if self.fits(other) {
+            self.follow(io, *other);
+        } else if may_give_up {
+            sometimes!(io.host, "lineage.data_given_up");
+            let (ours, theirs) = (self.lineage().id, other.id);
+            return Err(StorageError::Superseded(format!(
+                "this node's data is of lineage {ours}, but the cluster has gone on in {theirs}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether this node holds just the log that `other` began with, and was sealed for that. Such
+    /// a node may have restarted since, or been sealed by a later order that came to nothing.
+    fn has_confirmed(&self, other: &Lineage, now: Instant) -> bool {
+        let (log, own) = (&self.store.log, self.lineage());
+        // A backup, or a copy of one, ends at the fork of each earlier restore of it too.
+        let is_copy = log.is_blank() || self.store.is_restored;
+        let is_needed = || {
+            self.membership.is_some()
+                || self.knows_serving_chain(now)
+                || self.claim(own.id, now).is_recovering
+        };
+        let was_sealed_again = || log.promised() > other.epoch && !is_copy && !is_needed();
+        other.is_child_of(own)
+            && log.last() == other.fork
+            && (log.promised() == other.epoch || was_sealed_again())
+    }
+
+    /// Whether `other` descends from this node's lineage, and three disks hold its first START. So
+    /// the recovery has taken effect, and too few disks are left for another chain in this lineage.
+    fn is_superseded_by(&self, other: &Lineage, now: Instant) -> bool {
+        let holds_start = |(_, peer): &(NodeId, &Status)| {
+            peer.lineage.id == other.id && peer.last_position.epoch >= other.epoch
+        };
+        other.descends_from(self.lineage())
+            && self.of_other_lineages(now).filter(holds_start).count() >= MAJORITY
+    }
+
+    fn claim(&self, id: LineageId, now: Instant) -> Claim {
+        let own = self.status(now);
+        let nodes = || {
+            let peers = self.heard_of_any_lineage(now).map(|(_, peer)| peer);
+            peers.chain([&own]).filter(|it| it.lineage.id == id)
+        };
+        let used = nodes().filter(|it| !it.blank).count();
+        Claim {
+            has_majority: used >= MAJORITY,
+            is_recovering: used > 0 && nodes().any(|it| it.forcing),
+            has_used_disk: used > 0,
+            has_entries: nodes().any(|it| it.last_position.index > 0),
+            id: (used == 0).then_some(id),
+        }
+    }
+
+    /// Whether all that this process holds and knows is just as true in `other`.
+    fn fits(&self, other: &Lineage) -> bool {
+        let last = self.store.log.last();
+        let is_before_fork = other.is_child_of(self.lineage())
+            && last <= other.fork
+            && self.route.is_none_or(|route| route.epoch < other.epoch);
+        self.catch_up.snapshot.is_empty()
+            && (is_before_fork || (last.index == 0 && self.route.is_none()))
+    }
+
+    fn follow(&mut self, io: &mut Io<'_>, lineage: Lineage) {
+        sometimes!(io.host, "lineage.followed");
+        let promised = self.store.log.promised();
+        let is_engaged = self.membership.is_some() || self.reconfiguration.is_under_way();
+        if is_engaged && promised != lineage.epoch {
+            self.promise(io, Epoch { counter: promised.counter + 1, proposer: self.me.boot });
+        }
+        if self.membership.is_none() {
+            self.processes = Default::default();
+        }
+        self.catch_up.stop();
+        self.enter_lineage(io, lineage);
+    }
+
+    /// The log takes the lineage to the disk no later than any entry of it.
+    pub(super) fn enter_lineage(&mut self, io: &mut Io<'_>, lineage: Lineage) {
+        info!(io.host, "going on in lineage {}, after {}", lineage.id, self.lineage().id);
+        self.store.log.set_lineage(lineage);
+        io.outbox.lineage = lineage.id;
+        self.voted_in = None;
+        self.heartbeat(io);
+    }
+}

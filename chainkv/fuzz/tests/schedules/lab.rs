@@ -1,0 +1,402 @@
+//! Any number of machines in one thread, with a network that a test can cut between two events.
+
+use chainkv_core::{Config, Message, NODES, Replica, Secrets, Settings};
+use chainkv_fuzz::Memory;
+use reprise_host::{
+    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
+    TimerId, WallTime,
+};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+pub const ALL: [usize; NODES] = [0, 1, 2, 3, 4];
+const PATIENCE: Span = Span::secs(30);
+
+/// Machines 0 to 4 are those nodes' first, and [`Lab::add_machine`] makes more.
+pub struct Lab {
+    replicas: Vec<Option<Replica>>,
+    world: World,
+}
+
+type Filter = Box<dyn Fn(usize, usize, &str) -> bool>;
+
+struct World {
+    machines: Vec<Machine>,
+    /// The machine whose handler is running.
+    current: usize,
+    now: Span,
+    random: fastrand::Rng,
+    /// The most microseconds that a message or a sync takes.
+    delay_max: u64,
+    /// By time, and then in order of creation.
+    due: BTreeMap<(Span, u64), (usize, Due)>,
+    created: u64,
+    /// A message goes to the first running machine on its sender's side that has the number.
+    sides: Vec<Vec<usize>>,
+    loses: Filter,
+    replies: Vec<Vec<u8>>,
+    exits: Vec<usize>,
+    has_exited: bool,
+}
+
+#[derive(Default)]
+struct Machine {
+    node: u8,
+    disk: Arc<Memory>,
+    is_running: bool,
+    timers: BTreeMap<u8, (Span, u64)>,
+    /// What has fallen due, while it is paused.
+    held: Option<Vec<Due>>,
+}
+
+enum Due {
+    Message(NodeId, Vec<u8>),
+    Request(ConnId, String),
+    Write { file: Arc<dyn File>, offset: u64, bytes: Vec<u8>, token: u64 },
+    Job(Job),
+    Other(Event<'static>),
+}
+
+impl Lab {
+    /// Five blank nodes in one network.
+    pub fn new(seed: u64) -> Lab {
+        let world = World {
+            machines: Vec::new(),
+            current: 0,
+            now: Span::ZERO,
+            random: fastrand::Rng::with_seed(seed),
+            delay_max: 1_000,
+            due: BTreeMap::new(),
+            created: 0,
+            sides: vec![ALL.into()],
+            loses: Box::new(|_, _, _| false),
+            replies: Vec::new(),
+            exits: Vec::new(),
+            has_exited: false,
+        };
+        let mut lab = Lab { replicas: Vec::new(), world };
+        ALL.into_iter().for_each(|node| _ = lab.add_machine(node));
+        lab.start(&ALL);
+        lab
+    }
+
+    /// Five nodes in one chain.
+    pub fn founded(seed: u64) -> Lab {
+        let mut lab = Lab::new(seed);
+        lab.recover(&ALL);
+        lab
+    }
+
+    pub fn add_machine(&mut self, node: usize) -> usize {
+        self.world.machines.push(Machine { node: node as u8, ..Machine::default() });
+        self.replicas.push(None);
+        self.replicas.len() - 1
+    }
+
+    pub fn start(&mut self, machines: &[usize]) {
+        // Small sizes, so that logs are trimmed and copies take many steps.
+        let settings = Settings {
+            checkpoint_bytes: 2 << 10,
+            segment_bytes: 2 << 10,
+            log_retain_bytes: 2 << 10,
+            chunk_bytes: 256,
+            ..Settings::default()
+        };
+        for &machine in machines {
+            self.kill(&[machine]);
+            let config = Config {
+                node: NodeId(self.world.machines[machine].node),
+                cluster: 1,
+                never_frozen: false,
+                settings,
+                secrets: Secrets::default(),
+                open_engine: chainkv_engine::open,
+            };
+            self.world.current = machine;
+            self.world.machines[machine].is_running = true;
+            self.replicas[machine] = Some(Replica::boot(&mut self.world, config).unwrap());
+        }
+    }
+
+    /// As in a power cut, a batch whose sync has not ended is lost.
+    pub fn kill(&mut self, machines: &[usize]) {
+        self.world.due.retain(|_, (machine, _)| !machines.contains(machine));
+        for &machine in machines {
+            self.replicas[machine] = None;
+            let machine = &mut self.world.machines[machine];
+            (machine.is_running, machine.held) = (false, None);
+        }
+    }
+
+    pub fn wipe(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&machine| self.put_disk(machine, &Memory::default()));
+    }
+
+    pub fn disk(&self, machine: usize) -> Arc<Memory> {
+        Memory::of(self.world.machines[machine].disk.files())
+    }
+
+    pub fn put_disk(&mut self, machine: usize, disk: &Memory) {
+        self.kill(&[machine]);
+        self.world.machines[machine].disk = Memory::of(disk.files());
+    }
+
+    pub fn pause(&mut self, machines: &[usize]) {
+        machines.iter().for_each(|&it| _ = self.world.machines[it].held.get_or_insert_default());
+    }
+
+    pub fn resume(&mut self, machines: &[usize]) {
+        for &machine in machines {
+            for due in self.world.machines[machine].held.take().into_iter().flatten() {
+                self.world.schedule(Span::ZERO, machine, due);
+            }
+        }
+    }
+
+    pub fn split(&mut self, sides: &[&[usize]]) {
+        self.world.sides = sides.iter().map(|side| side.to_vec()).collect();
+    }
+
+    /// Loses each message for which `loses(from, to, kind)` holds.
+    pub fn lose(&mut self, loses: impl Fn(usize, usize, &str) -> bool + 'static) {
+        self.world.loses = Box::new(loses);
+    }
+
+    pub fn slow_down(&mut self, delay_max: Span) {
+        self.world.delay_max = delay_max.as_micros();
+    }
+
+    /// The machines whose processes have exited. Each was started again at once.
+    pub fn exits(&self) -> &[usize] {
+        &self.world.exits
+    }
+
+    /// A field of a machine's status, or nothing if it is down.
+    pub fn field(&self, machine: usize, name: &str) -> String {
+        let status = self.replicas[machine].as_ref().map(Replica::status).unwrap_or_default();
+        let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+        value.unwrap_or_default().into()
+    }
+
+    /// Whether exactly these machines are in a serving chain.
+    pub fn is_chain(&self, machines: &[usize]) -> bool {
+        machines.iter().all(|&it| {
+            self.field(it, "chain").split('>').count() == machines.len()
+                && self.field(it, "promised") == self.field(machines[0], "promised")
+                && self.field(it, "last_position").starts_with(&self.field(it, "promised"))
+                && self.field(it, "committed_index") == self.field(it, "last_index")
+                && self.field(it, "serving") == "1"
+        })
+    }
+
+    #[track_caller]
+    pub fn await_chain(&mut self, machines: &[usize]) {
+        for _ in 0..PATIENCE.as_micros() / 100_000 {
+            if self.is_chain(machines) {
+                return;
+            }
+            self.wait(Span::millis(100));
+        }
+        panic!("no chain of {machines:?} formed");
+    }
+
+    /// Sends a command on a new connection.
+    pub fn send(&mut self, machine: usize, command: &str) -> ConnId {
+        let conn = ConnId(self.world.replies.len() as u64);
+        self.world.replies.push(Vec::new());
+        self.world.schedule(Span::ZERO, machine, Due::Other(Event::Opened(conn)));
+        self.world.schedule(Span::ZERO, machine, Due::Request(conn, format!("{command}\r\n")));
+        conn
+    }
+
+    /// The last line of its reply, if that has come.
+    pub fn reply(&self, conn: ConnId) -> Option<String> {
+        let text = String::from_utf8_lossy(&self.world.replies[conn.0 as usize]);
+        text.lines().last().map(String::from)
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, machine: usize, command: &str) -> String {
+        let conn = self.send(machine, command);
+        self.until(|lab| lab.reply(conn).is_some());
+        self.reply(conn).unwrap()
+    }
+
+    /// The reply to one of a few tries, unless all fail.
+    pub fn persist(&mut self, machine: usize, command: &str) -> Option<String> {
+        (0..4).map(|_| self.ask(machine, command)).find(|reply| !reply.starts_with('-'))
+    }
+
+    #[track_caller]
+    pub fn set(&mut self, machine: usize, key: &str, value: &str) {
+        assert_eq!(self.persist(machine, &format!("SET {key} {value}")).as_deref(), Some("+OK"));
+    }
+
+    #[track_caller]
+    pub fn get(&mut self, machine: usize, key: &str) -> String {
+        self.persist(machine, &format!("GET {key}")).expect("the cluster does not serve")
+    }
+
+    /// The command that forces recovery with these machines' processes.
+    pub fn order(&self, machines: &[usize]) -> String {
+        let ids: Vec<_> = machines.iter().map(|&it| self.field(it, "boot_id")).collect();
+        format!("CHAINKV RECOVER {}", ids.join(" "))
+    }
+
+    /// Gives the order to the first of the machines, once they have had time to hear each other.
+    pub fn force(&mut self, machines: &[usize]) -> String {
+        self.wait(Span::secs(3));
+        self.ask(machines[0], &self.order(machines))
+    }
+
+    #[track_caller]
+    pub fn recover(&mut self, machines: &[usize]) {
+        assert_eq!(self.force(machines), "+OK");
+        self.await_chain(machines);
+    }
+
+    pub fn wait(&mut self, span: Span) {
+        let end = self.world.now + span;
+        while self.step(end) {}
+        self.world.now = end;
+    }
+
+    /// Stops at the very event after which `holds` does.
+    #[track_caller]
+    pub fn until(&mut self, holds: impl Fn(&Lab) -> bool) {
+        let end = self.world.now + PATIENCE;
+        while !holds(self) {
+            assert!(self.step(end), "gave up waiting");
+        }
+    }
+
+    /// Handles the next event, if there is one by `end`.
+    pub fn step(&mut self, end: Span) -> bool {
+        let world = &mut self.world;
+        let Some(next) = world.due.first_entry().filter(|it| it.key().0 <= end) else {
+            return false;
+        };
+        let ((time, _), (machine, due)) = next.remove_entry();
+        (world.now, world.current) = (time, machine);
+        let Some(replica) = &mut self.replicas[machine] else { return true };
+        if let Some(held) = &mut world.machines[machine].held {
+            held.push(due);
+            return true;
+        }
+        match due {
+            Due::Message(from, ref bytes) => replica.handle(world, Event::Message { from, bytes }),
+            Due::Request(conn, text) => {
+                replica.handle(world, Event::Received { conn, bytes: text.as_bytes() })
+            }
+            Due::Write { file, offset, bytes, token } => {
+                file.write(offset, &bytes).unwrap();
+                replica.handle(world, Event::Synced { token, result: Ok(()) });
+            }
+            Due::Job(job) => {
+                let output = job(world);
+                replica.handle(world, Event::JobDone(output));
+            }
+            Due::Other(event) => replica.handle(world, event),
+        }
+        if std::mem::take(&mut world.has_exited) {
+            world.exits.push(machine);
+            self.start(&[machine]);
+        }
+        true
+    }
+
+    pub fn now(&self) -> Span {
+        self.world.now
+    }
+}
+
+impl World {
+    fn schedule(&mut self, after: Span, machine: usize, due: Due) -> (Span, u64) {
+        self.created += 1;
+        let key = (self.now + after, self.created);
+        self.due.insert(key, (machine, due));
+        key
+    }
+
+    fn soon(&mut self, machine: usize, due: Due) {
+        let delay = Span::micros(self.random.u64(1..=self.delay_max));
+        self.schedule(delay, machine, due);
+    }
+}
+
+impl Host for World {
+    fn now(&mut self) -> Instant {
+        Instant(self.now)
+    }
+
+    fn wall_time(&mut self) -> WallTime {
+        WallTime(self.now.as_micros() as i64)
+    }
+
+    fn random(&mut self) -> u64 {
+        self.random.u64(..)
+    }
+
+    fn set_timer(&mut self, timer: TimerId, after: Span) {
+        let key = self.schedule(after, self.current, Due::Other(Event::Timer(timer)));
+        if let Some(replaced) = self.machines[self.current].timers.insert(timer.0, key) {
+            self.due.remove(&replaced);
+        }
+    }
+
+    fn send(&mut self, to: NodeId, bytes: &[u8]) {
+        let (from, kind) = (self.current, Message::KINDS[Message::kind(bytes).unwrap()]);
+        let mut side = self.sides.iter().filter(|side| side.contains(&from)).flatten().copied();
+        let to = side.find(|&it| self.machines[it].node == to.0 && self.machines[it].is_running);
+        if let Some(to) = to.filter(|&to| !(self.loses)(from, to, kind)) {
+            self.soon(to, Due::Message(NodeId(self.machines[from].node), bytes.into()));
+        }
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        self.replies[conn.0 as usize].extend(bytes);
+    }
+
+    fn unsent(&mut self, _conn: ConnId) -> usize {
+        0
+    }
+
+    fn set_reading(&mut self, _conn: ConnId, _reading: bool) {}
+
+    fn close(&mut self, _conn: ConnId) {}
+
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        self.machines[self.current].disk.clone()
+    }
+
+    fn sync(&mut self, _file: &Arc<dyn File>, token: u64) {
+        self.soon(self.current, Due::Other(Event::Synced { token, result: Ok(()) }));
+    }
+
+    fn write_and_sync(&mut self, file: &Arc<dyn File>, offset: u64, bytes: &[u8], token: u64) {
+        let write = Due::Write { file: file.clone(), offset, bytes: bytes.into(), token };
+        self.soon(self.current, write);
+    }
+
+    fn spawn(&mut self, job: Job) {
+        self.soon(self.current, Due::Job(job));
+    }
+
+    fn exit(&mut self, reason: fmt::Arguments<'_>) {
+        self.log(Level::Warn, format_args!("exiting: {reason}"));
+        self.has_exited = true;
+    }
+}
+
+impl JobHost for World {
+    fn disk(&mut self) -> Arc<dyn Disk> {
+        Host::disk(self)
+    }
+}
+
+impl Instruments for World {
+    fn log(&mut self, _level: Level, message: fmt::Arguments<'_>) {
+        println!("{} machine {}: {message}", self.now, self.current);
+    }
+}

@@ -1,0 +1,310 @@
+//! Forced recovery, and the disks that it left behind.
+
+use crate::lab::{ALL, Lab};
+use chainkv_fuzz::Memory;
+use reprise_host::{Disk, Span};
+use std::sync::Arc;
+
+const LONG: Span = Span::secs(20);
+
+fn has_superseded_files(lab: &Lab, machine: usize) -> bool {
+    lab.disk(machine).list().unwrap().iter().any(|name| name.starts_with("superseded.0.state"))
+}
+
+/// Enough to trim the log.
+fn fill(lab: &mut Lab, machine: usize) {
+    (0..100).for_each(|key| lab.set(machine, &format!("filler{key}"), &"v".repeat(100)));
+}
+
+fn change_chain_twice(lab: &mut Lab, chain: &[usize]) {
+    for &machine in &chain[..2] {
+        lab.start(&[machine]);
+        lab.await_chain(chain);
+    }
+}
+
+/// Node 0 has a stale disk, and 1 and 2 have lost theirs. 3 and 4 are paused, with later epochs.
+fn after_a_disaster() -> Lab {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.kill(&[0]);
+    lab.await_chain(&[1, 2, 3, 4]);
+    change_chain_twice(&mut lab, &[1, 2, 3, 4]);
+    fill(&mut lab, 1);
+    lab.set(1, "key", "middle");
+    lab.pause(&[3, 4]);
+    lab.wipe(&[1, 2]);
+    lab.start(&[0, 1, 2]);
+    lab
+}
+
+/// Gives a copy of node 2's disk, and leaves every disk with later data and epochs.
+fn backed_up_and_lost(lab: &mut Lab) -> Arc<Memory> {
+    fill(lab, 0);
+    lab.set(0, "key", "backup");
+    let backup = lab.disk(2);
+    change_chain_twice(lab, &ALL);
+    lab.set(0, "key", "later");
+    lab.kill(&ALL);
+    backup
+}
+
+fn restore(lab: &mut Lab, backup: &Memory) {
+    lab.wipe(&[0, 1, 3]);
+    backup.put("restored", Vec::new());
+    lab.put_disk(2, backup);
+    lab.start(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn absent_nodes_keep_their_data_aside_and_rejoin() {
+    for has_rebooted in [false, true] {
+        let mut lab = after_a_disaster();
+        lab.recover(&[0, 1, 2]);
+        lab.set(0, "key", "late");
+        if has_rebooted {
+            lab.start(&[3, 4])
+        } else {
+            lab.resume(&[3, 4])
+        }
+        lab.await_chain(&ALL);
+        assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);
+        assert_eq!(ALL.map(|it| has_superseded_files(&lab, it)), [false, false, false, true, true]);
+        assert_eq!(lab.exits().len(), 2);
+    }
+}
+
+#[test]
+fn absent_nodes_do_not_prevail_while_the_recovered_chain_is_down() {
+    let mut lab = after_a_disaster();
+    lab.recover(&[0, 1, 2]);
+    lab.set(0, "key", "late");
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    assert_eq!(lab.get(4, "key"), "late");
+}
+
+#[test]
+fn an_absent_node_that_holds_nothing_newer_just_catches_up() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.kill(&ALL);
+    lab.start(&[0, 1, 2]);
+    lab.recover(&[0, 1, 2]);
+    lab.set(0, "key", "late");
+    lab.start(&[3, 4]);
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("late".into(), &[][..]));
+}
+
+#[test]
+fn an_old_disk_does_not_replace_a_restored_cluster() {
+    let mut lab = Lab::founded(1);
+    let backup = backed_up_and_lost(&mut lab);
+    restore(&mut lab, &backup);
+    lab.recover(&[2, 0, 1, 3]);
+    assert_eq!(lab.get(0, "key"), "backup");
+    lab.set(0, "key", "restored");
+    lab.start(&[4]);
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("restored".into(), &[4][..]));
+}
+
+#[test]
+fn three_restored_disks_wait_for_an_order() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "backup");
+    let backups = [0, 1, 2].map(|machine| lab.disk(machine));
+    change_chain_twice(&mut lab, &ALL);
+    let old = lab.disk(4);
+    lab.wipe(&ALL);
+    for (machine, backup) in backups.iter().enumerate() {
+        backup.put("restored", Vec::new());
+        lab.put_disk(machine, backup);
+    }
+    lab.start(&ALL);
+    assert_eq!(lab.persist(0, "GET key"), None, "they went on in the old lineage");
+    lab.recover(&ALL);
+    lab.set(0, "key", "restored");
+    lab.put_disk(4, &old);
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    assert_eq!(lab.get(4, "key"), "restored");
+}
+
+#[test]
+fn a_disk_of_an_earlier_cluster_is_shown_and_left_alone() {
+    let mut lab = Lab::founded(1);
+    backed_up_and_lost(&mut lab);
+    let old = lab.disk(4);
+    lab.wipe(&ALL);
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    lab.set(0, "key", "anew");
+    lab.put_disk(4, &old);
+    lab.start(&[4]);
+    lab.wait(LONG);
+    assert_eq!(lab.get(0, "key"), "anew");
+    assert!(lab.ask(4, "GET key").starts_with("-UNAVAILABLE"));
+    assert_eq!((lab.field(0, "other_lineages"), lab.exits()), ("n4".into(), &[][..]));
+
+    // A blank disk hears both, and must end up with the chain.
+    lab.wipe(&[3]);
+    lab.split(&[&[0, 1, 2], &[3, 4]]);
+    lab.start(&[3]);
+    lab.until(|lab| lab.field(3, "last_index") != "0");
+    lab.split(&[&ALL]);
+    lab.await_chain(&[0, 1, 2, 3]);
+    assert_eq!(lab.get(3, "key"), "anew");
+}
+
+#[test]
+fn a_thawed_node_of_an_earlier_cluster_does_not_stop_the_live_one() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "old");
+    lab.pause(&[4]);
+    let spare = lab.add_machine(4);
+    let live = [0, 1, 2, 3, spare];
+    lab.wipe(&live);
+    lab.split(&[&live]);
+    lab.start(&live);
+    lab.recover(&live);
+    lab.set(0, "key", "anew");
+    lab.split(&[&ALL]);
+    lab.resume(&[4]);
+    lab.wait(LONG);
+    assert_eq!((lab.get(0, "key"), lab.exits()), ("anew".into(), &[][..]));
+}
+
+#[test]
+fn a_restored_node_keeps_its_backup_when_a_descendant_of_it_boots() {
+    for (seed, boots_first) in (0..8).map(|seed| (seed, seed % 2 == 1)) {
+        let mut lab = Lab::founded(seed);
+        let backup = backed_up_and_lost(&mut lab);
+        lab.wipe(&[4]);
+        restore(&mut lab, &backup);
+        lab.start(&[4]);
+        lab.recover(&[2, 0, 1, 3, 4]);
+        lab.set(0, "key", "restored-once");
+        lab.kill(&ALL);
+
+        restore(&mut lab, &backup);
+        lab.kill(if boots_first { &[2] } else { &[] });
+        lab.start(&[4]);
+        lab.wait(LONG);
+        lab.start(&[2]);
+        assert!(lab.force(&[2, 0, 1, 3, 4]).contains("different lineages"));
+        // Blank disks that have copied the wrong history restart, so it takes a second order.
+        assert_eq!(lab.force(&[2, 0, 1, 3]), "+OK");
+        lab.wait(if boots_first { LONG } else { Span::ZERO });
+        lab.force(&[2, 0, 1, 3]);
+        lab.await_chain(&[0, 1, 2, 3]);
+        assert_eq!(lab.get(0, "key"), "backup");
+        assert!(!lab.exits().contains(&2) && !lab.exits().contains(&4));
+    }
+}
+
+/// Node 0 has synced the START of a recovery with nodes 1 and 2, and has crashed. Nobody heard of
+/// it. Node 2 was a voter, as 3 and 4 are, which are cut off.
+fn with_a_start_on_the_head_alone() -> Lab {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.split(&[&[0, 1, 2], &[3, 4]]);
+    lab.start(&[0, 1]);
+    let before = lab.field(0, "last_index");
+    assert_eq!(lab.force(&[0, 1, 2]), "+OK");
+    lab.until(|lab| {
+        [1, 2].iter().all(|&it| {
+            lab.field(it, "chain").starts_with("n0>")
+                && lab.field(it, "promised") == lab.field(0, "promised")
+        })
+    });
+    lab.lose(|from, _, _| from == 0);
+    lab.until(|lab| !lab.field(0, "last_position").ends_with(&format!("#{before}")));
+    lab.kill(&[0]);
+    lab.lose(|_, _, _| false);
+    lab
+}
+
+#[test]
+fn a_start_that_only_its_head_synced_erases_nothing() {
+    let mut lab = with_a_start_on_the_head_alone();
+    lab.split(&[&ALL]);
+    assert_eq!(lab.persist(3, "SET key absent"), None, "node 2 voted in two lineages");
+    lab.start(&[0]);
+    lab.wait(LONG);
+    assert!(lab.exits().is_empty());
+    lab.force(&[0, 1, 2]);
+    lab.await_chain(&ALL);
+    assert_eq!(lab.get(3, "key"), "early");
+}
+
+#[test]
+fn a_head_that_returns_with_an_uncommitted_start_does_not_undo_a_later_recovery() {
+    let mut lab = with_a_start_on_the_head_alone();
+    lab.split(&[&ALL]);
+    lab.recover(&[1, 2, 3, 4]);
+    lab.set(3, "key", "late");
+    lab.start(&[0]);
+    lab.wait(LONG);
+    assert_eq!((lab.get(1, "key"), lab.exits()), ("late".into(), &[][..]));
+}
+
+#[test]
+fn named_nodes_keep_their_data_though_they_restart_before_the_start_reaches_them() {
+    let mut lab = with_a_start_on_the_head_alone();
+    lab.start(&[0, 1, 2]);
+    lab.recover(&[1, 0, 2]);
+    assert_eq!((lab.get(1, "key"), lab.exits()), ("early".into(), &[][..]));
+}
+
+#[test]
+fn a_repeated_order_begins_one_lineage() {
+    let mut lab = after_a_disaster();
+    lab.slow_down(Span::millis(20));
+    lab.wait(Span::secs(3));
+    let (order, mut seen) = (lab.order(&[0, 1, 2]), Vec::new());
+    while !lab.is_chain(&[0, 1, 2]) {
+        lab.ask(0, &order);
+        seen.push(lab.field(0, "lineage"));
+        lab.wait(Span::millis(5));
+    }
+    seen.dedup();
+    assert_eq!(seen.len(), 2, "{seen:?}");
+}
+
+#[test]
+fn blank_disks_with_part_of_a_copy_cannot_be_forced() {
+    for field in ["last_index", "rebuild_bytes"] {
+        let mut lab = Lab::founded(1);
+        match field {
+            "last_index" => (0..10).for_each(|_| lab.set(0, "key", &"v".repeat(100))),
+            _ => fill(&mut lab, 0),
+        }
+        let keys = lab.ask(0, "DBSIZE");
+        let backup = lab.disk(2);
+        lab.wipe(&[4]);
+        restore(&mut lab, &backup);
+        lab.until(|lab| lab.field(0, field) != "0");
+        lab.kill(&[2]);
+        assert!(lab.force(&[0, 1, 3]).contains("an absent node may hold the data"));
+        lab.wipe(&[2]);
+        lab.start(&[2, 4]);
+        assert!(lab.force(&ALL).contains("may be a part of the data"));
+
+        // An order that comes before any heartbeat is judged by the sealed reports.
+        lab.lose(|_, to, kind| to == 4 && kind == "heartbeat");
+        lab.wipe(&[4]);
+        lab.start(&[4, 0]);
+        lab.send(4, &lab.order(&ALL));
+        assert_eq!(lab.ask(0, &lab.order(&ALL)), "+OK");
+        lab.wait(LONG);
+        assert_eq!(ALL.map(|it| lab.field(it, "blank")), ["1"; 5]);
+
+        lab.lose(|_, _, _| false);
+        lab.put_disk(2, &backup);
+        lab.start(&[2]);
+        lab.recover(&ALL);
+        assert_eq!(lab.ask(0, "DBSIZE"), keys);
+    }
+}

@@ -1,0 +1,7 @@
+//! Schedules that the simulator does not make: forced recovery over data, directories that come
+//! back from an earlier life, and two processes of one node.
+
+mod lab;
+mod lineages;
+mod random;
+mod replacements;

@@ -1,0 +1,146 @@
+//! Random schedules under a load of `INCR`s. No count may be acknowledged twice or be lost, except
+//! by a forced recovery that comes later.
+
+use crate::lab::{ALL, Lab};
+use fastrand::Rng;
+use reprise_host::{ConnId, Span};
+use std::collections::BTreeSet;
+
+/// `SCHEDULES=FIRST..END` tries others.
+fn seeds() -> std::ops::Range<u64> {
+    let range = std::env::var("SCHEDULES").unwrap_or("0..20".into());
+    let (first, end) = range.split_once("..").expect("SCHEDULES is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[derive(Default)]
+struct Counter {
+    /// Each with its machine, and with the lineage and highest count from when it was sent.
+    waiting: Vec<(ConnId, usize, (usize, u64))>,
+    /// In the order in which they first acknowledged a write, with their counts.
+    lineages: Vec<(String, BTreeSet<u64>)>,
+}
+
+impl Counter {
+    fn latest(&self) -> (usize, u64) {
+        let highest = self.lineages.last().and_then(|(_, counts)| counts.last());
+        (self.lineages.len().saturating_sub(1), highest.copied().unwrap_or(0))
+    }
+
+    fn load(&mut self, lab: &mut Lab, machine: usize, span: Span) {
+        self.waiting.push((lab.send(machine, "INCR count"), machine, self.latest()));
+        let end = lab.now() + span;
+        while lab.step(end) {
+            if let Some(at) = self.waiting.iter().position(|it| lab.reply(it.0).is_some()) {
+                let (conn, machine, floor) = self.waiting.remove(at);
+                if let Some(count) = lab.reply(conn).unwrap().strip_prefix(':') {
+                    self.acknowledged(lab.field(machine, "lineage"), count.parse().unwrap(), floor);
+                }
+            }
+        }
+        lab.wait(end.saturating_sub(lab.now()));
+        self.waiting.drain(..self.waiting.len().saturating_sub(20));
+    }
+
+    fn acknowledged(&mut self, lineage: String, count: u64, floor: (usize, u64)) {
+        let at = self.lineages.iter().position(|(id, _)| *id == lineage).unwrap_or_else(|| {
+            self.lineages.push((lineage, BTreeSet::new()));
+            self.lineages.len() - 1
+        });
+        assert!((at, count) > floor, "{:?} follows {floor:?}", (at, count));
+        assert!(self.lineages[at].1.insert(count), "{count} was acknowledged twice");
+    }
+
+    fn finish(&mut self, lab: &mut Lab, machine: usize) {
+        let floor = self.latest();
+        let reply = lab.persist(machine, "INCR count").expect("the cluster does not serve");
+        self.acknowledged(lab.field(machine, "lineage"), reply[1..].parse().unwrap(), floor);
+    }
+}
+
+fn some_time(random: &mut Rng) -> Span {
+    let longest = [50, 500, 5_000][random.usize(..3)];
+    Span::millis(random.u64(1..longest))
+}
+
+fn split_at_random(lab: &mut Lab, random: &mut Rng, mut machines: Vec<usize>) {
+    random.shuffle(&mut machines);
+    let (one, other) = machines.split_at(random.usize(..machines.len()));
+    lab.split(&[one, other]);
+}
+
+/// Two nodes have two machines each, so every chain keeps an intact replica within reach.
+#[test]
+fn two_processes_of_one_node_never_make_two_histories() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(seed));
+        let (spares, mut counter) = ([3, 4].map(|node| lab.add_machine(node)), Counter::default());
+        lab.start(&spares);
+        lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
+        for _ in 0..80 {
+            let mut machines = vec![0, 1, 2, 3, 4, spares[0], spares[1]];
+            random.shuffle(&mut machines);
+            match random.u8(..12) {
+                0 => lab.start(&machines[..1]),
+                1 => lab.pause(&machines[..1]),
+                2 | 3 => lab.resume(&machines),
+                4 | 5 => lab.split(&[&machines]),
+                6..=8 => split_at_random(&mut lab, &mut random, machines.clone()),
+                _ => {}
+            }
+            for &machine in &machines[1..4] {
+                counter.load(&mut lab, machine, some_time(&mut random));
+            }
+        }
+        lab.split(&[&ALL]);
+        lab.start(&ALL);
+        counter.finish(&mut lab, 0);
+        assert!(lab.exits().is_empty());
+    }
+}
+
+#[test]
+fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(seed));
+        let mut counter = Counter::default();
+        // Only two disks are ever harmed, so each chain keeps an intact replica.
+        let mut old_disks = vec![(3, lab.disk(3)), (4, lab.disk(4))];
+        lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
+        for _ in 0..80 {
+            let mut machines = ALL.to_vec();
+            random.shuffle(&mut machines);
+            let harmed = random.usize(3..5);
+            match random.u8(..14) {
+                0 | 1 => lab.start(&machines[..random.usize(1..4)]),
+                2 => old_disks.push((harmed, lab.disk(harmed))),
+                3 => {
+                    let (machine, disk) = &old_disks[random.usize(..old_disks.len())];
+                    lab.put_disk(*machine, disk);
+                    lab.start(&[*machine]);
+                }
+                4 => {
+                    lab.wipe(&[harmed]);
+                    lab.start(&[harmed]);
+                }
+                5 | 6 => lab.split(&[&machines]),
+                7 | 8 => split_at_random(&mut lab, &mut random, machines.clone()),
+                9..=11 => {
+                    let (named, absent) = machines.split_at(random.usize(3..=5));
+                    lab.split(&[named, absent]);
+                    lab.start(&named[..random.usize(..3)]);
+                    counter.load(&mut lab, named[0], some_time(&mut random));
+                    lab.send(named[0], &lab.order(named));
+                }
+                _ => {}
+            }
+            for &machine in &machines[1..3] {
+                counter.load(&mut lab, machine, some_time(&mut random));
+            }
+        }
+        lab.split(&[&ALL]);
+        (0..20).for_each(|turn| counter.load(&mut lab, turn % 5, Span::secs(1)));
+    }
+}

@@ -1,0 +1,32 @@
+# operator-1, operator-2, protocol-1: an old disk erased a recovered, restored or refounded cluster
+
+## How it showed
+
+A node that was absent from `recover` came back with its data. In the audit's runs the cluster stopped serving, or lost 20 of 20 writes that it had acknowledged since.
+
+## Cause
+
+Forced recovery begins a new history, but nothing named it. Its epoch was one above those present, so the absent log outranked it, and the others copied that.
+
+## Fix
+
+Each forced chain begins a [lineage](../docs/chainkv/protocol.md#lineages-lineagers-protocollineagesrs), which is in every message and log batch. Three choices differ from the audit's sketch:
+
+- The new lineage is not made durable at CONFIRM. A process gives up its *vote* there, and enters the lineage when it hears that the START exists; its durable promise and log show that it is meant.
+  Either way no named process helps the absent ones to go on. But this way an order that fails before its START leaves all disks in one lineage, and can simply be given again.
+- A node gives up its data when three used disks hold a descendant's START, which is so wherever that serves. Asking for a serving chain would leave all five waiting for
+  an operator after a total outage. One heartbeat that says "serving" could also come from a thawed node.
+- A node whose log does not pass the fork loses nothing, and follows without a restart.
+
+Three restored backups and two blank disks made a quorum of all five with no `recover`, and so with no new lineage. A restored disk no longer counts there.
+
+## Test
+
+`chainkv/fuzz/tests/schedules/lineages.rs` has the audit's schedules, and `random.rs` mixes forced recoveries with wipes, old disks and partitions.
+`chainkv/server/tests/processes/recovery.rs` uses real processes. The audit's three scripts hold.
+
+## Cost
+
+Protocol 7, and a field in disk format 2. Each message grows by 8 bytes, and each batch and heartbeat by the lineage: some 40 bytes, and 9 more for each of up to eight earlier recoveries.
+A returning node with later data exits once, and needs room for two copies until an operator deletes `superseded.*`. A blank node must hear a lineage before the others hear it, which can add a heartbeat's time to a rebuild.
+All directories of format 1 share one lineage, so two histories that both date from before the upgrade still cannot be told apart.
