@@ -4,8 +4,9 @@
 
 **Cause.** When the hinted order failed, each group of keys was checked alone. That is sound for real time, but a connection's order links the groups.
 
-**Fix.** The groups' orders are merged under real time and each connection's order (`linearizability/merge.rs`). If they form a cycle, the groups on it are joined
-and checked again as one, until the orders merge or a group has none.
+**Fix.** The groups' orders are merged under real time and each connection's order (`linearizability/merge.rs`). If they form a cycle, one group is searched for an order
+that breaks it (`repair.rs`). Failing that, the groups on the cycle are joined and checked again as one, until the orders merge or a group has none.
+Joining alone was tried first. It ran out of budget on a correct store with no hints, which `bad_hints_invent_no_violation` showed.
 
 **Test.** `reprise/sim/tests/checker/brute_force.rs` compares the checker with a search of every order, on 60,000 random histories with true, false and no hints.
 

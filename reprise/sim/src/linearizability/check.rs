@@ -5,7 +5,8 @@ use crate::linearizability::merge::merge;
 use crate::linearizability::order::{self, DeadEnd, took_effect};
 use crate::linearizability::partition::{Part, parts};
 use crate::linearizability::refute::refute;
-use crate::linearizability::search::{Item, Searched, search};
+use crate::linearizability::repair::{OrderedPart, repair};
+use crate::linearizability::search::{Searched, search};
 use crate::linearizability::window::fails_near;
 use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdict};
 
@@ -20,19 +21,20 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
         return Verdict::Linearizable;
     }
     let (mut unordered, mut ordered) = (parts(history), Vec::new());
+    let mut repair_budget = budget / 2;
     loop {
-        match order_each(history, unordered, &mut budget) {
+        match order_each(history, std::mem::take(&mut unordered), &mut budget) {
             Ok(more) => ordered.extend(more),
             Err(verdict) => return verdict,
         }
-        let Err(cycle) = merge(history, ordered.iter().map(|(_, order)| &order[..])) else {
+        let Err(cycle) = merge(history, ordered.iter().map(|it| &it.order[..])) else {
             return Verdict::Linearizable;
         };
-        let is_in_cycle =
-            |(part, _): &mut (Part, _)| cycle.iter().any(|id| part.ops.binary_search(id).is_ok());
-        let tangled: Vec<_> = ordered.extract_if(.., is_in_cycle).collect();
-        assert!(tangled.len() > 1, "one part's order has no cycle");
-        unordered = vec![Part::join(history, tangled.into_iter().map(|(part, _)| part))];
+        repair_budget = repair_budget.saturating_sub(all.len() as u64);
+        if !repair(history, &mut ordered, &cycle, &mut repair_budget) {
+            let tangled = ordered.extract_if(.., |it| cycle.iter().any(|&id| it.has(id)));
+            unordered.push(Part::join(history, tangled.map(|it| it.part)));
+        }
     }
 }
 
@@ -41,12 +43,12 @@ fn order_each<M: Model>(
     history: &History<M>,
     parts: Vec<Part>,
     budget: &mut u64,
-) -> Result<Vec<(Part, Vec<OpId>)>, Verdict> {
+) -> Result<Vec<OrderedPart>, Verdict> {
     let (mut ordered, mut suspects) = (Vec::new(), Vec::new());
     for part in parts {
         let order = order::hinted(history, &part.ops, &part.returns, took_effect);
         match order::replay(history, &order) {
-            Ok(()) => ordered.push((part, order)),
+            Ok(()) => ordered.push(OrderedPart::new(part, order)),
             Err(dead_end) => suspects.push((part, dead_end)),
         }
     }
@@ -58,7 +60,7 @@ fn order_each<M: Model>(
         let mut share = *budget / 2;
         *budget -= share;
         match decide(history, &part, &dead_end, &mut share) {
-            Some(Ok(order)) => ordered.push((part, order)),
+            Some(Ok(order)) => ordered.push(OrderedPart::new(part, order)),
             Some(Err(proof)) => return Err(Verdict::Violated(proof)),
             None => _ = undecided.get_or_insert((part, dead_end)),
         }
@@ -106,8 +108,7 @@ fn decide<M: Model>(
         return explain(hinted);
     }
 
-    let items = part.ops.iter().map(|&id| Item { id, required: history.op(id).output().is_some() });
-    match search(history, items, history.fresh_cells(), budget) {
+    match search(history, part.items(history), &[], history.fresh_cells(), budget) {
         Searched::Found(order) => Some(Ok(order)),
         Searched::Exhausted(furthest) if furthest.culprit == hinted.culprit => explain(hinted),
         Searched::Exhausted(furthest) => explain(&furthest),

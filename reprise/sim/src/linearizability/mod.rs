@@ -10,8 +10,9 @@
 //! 3. `refute`: look for a few operations that cannot all be right, whatever the others did;
 //! 4. `window`: search a short stretch of time around the failure;
 //! 5. `search`: search the whole part.
-//! 6. `merge`: if every part has an order, merge those under the order of each stream. Parts whose
-//!    orders do not merge are joined, and checked again as one.
+//! 6. `merge`: if every part has an order, merge those under the order of each stream.
+//! 7. `repair`: if they form a cycle, look for another order of one part. Failing that, the parts
+//!    on the cycle are joined, and checked again as one.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
@@ -25,6 +26,7 @@ mod model;
 mod order;
 mod partition;
 mod refute;
+mod repair;
 mod search;
 mod verdict;
 mod window;

@@ -1,5 +1,6 @@
 //! Splits a history into parts that share no key. It is linearizable only if each part is.
 
+use crate::linearizability::search::Item;
 use crate::linearizability::{History, Key, Model, OpId};
 use std::collections::BTreeMap;
 
@@ -13,6 +14,10 @@ pub(crate) struct Part {
 }
 
 impl Part {
+    pub fn items<M: Model>(&self, history: &History<M>) -> impl Iterator<Item = Item> {
+        self.ops.iter().map(|&id| Item { id, required: history.op(id).output().is_some() })
+    }
+
     pub fn join<M: Model>(history: &History<M>, parts: impl Iterator<Item = Part>) -> Part {
         let mut whole = Part::default();
         for part in parts {

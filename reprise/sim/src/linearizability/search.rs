@@ -24,13 +24,21 @@ pub(crate) enum Searched {
 }
 
 /// Looks for an order of `items`, which are in the order of their calls, starting from `cells`.
+/// Of each `pinned` pair, the second is placed only after the first.
 pub(crate) fn search<M: Model>(
     history: &History<M>,
     items: impl Iterator<Item = Item>,
+    pinned: &[(OpId, OpId)],
     cells: Cells<M::Value>,
     budget: &mut u64,
 ) -> Searched {
     let mut search = Search::new(history, items, cells);
+    for (first, second) in pinned {
+        let find = |id| search.entries.binary_search_by_key(id, |entry| entry.id);
+        if let (Ok(first), Ok(second)) = (find(first), find(second)) {
+            search.entries[second].follows.push(first);
+        }
+    }
     let searched = search.run(*budget);
     *budget = budget.saturating_sub(search.steps);
     searched
@@ -42,8 +50,8 @@ struct Entry {
     /// [`NEVER`] if it is optional.
     deadline: Tick,
     writes: bool,
-    /// The entry before it in its stream.
-    follows: Option<usize>,
+    /// The entry before it in its stream, and any that are pinned before it.
+    follows: Vec<usize>,
     placed: bool,
 }
 
@@ -102,7 +110,7 @@ impl<'a, M: Model> Search<'a, M> {
                 continue;
             }
             let stream = op.stream.filter(|_| required);
-            let follows = stream.and_then(|stream| last_in_stream.insert(stream, at));
+            let follows = Vec::from_iter(stream.and_then(|it| last_in_stream.insert(it, at)));
             let deadline = if required { op.returned } else { NEVER };
             entries.push(Entry { id, called: op.called, deadline, writes, follows, placed: false });
         }
@@ -198,7 +206,7 @@ impl<'a, M: Model> Search<'a, M> {
             let entry = &self.entries[rank.2];
             self.steps += 1;
             self.cells.rewind(mark);
-            entry.follows.is_none_or(|before| self.entries[before].placed)
+            entry.follows.iter().all(|&before| self.entries[before].placed)
                 && self.history.fits(entry.id, &mut self.cells)
         });
         let Some(&rank) = fitting else {

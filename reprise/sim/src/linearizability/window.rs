@@ -31,7 +31,7 @@ pub(crate) fn fails_near<M: Model>(
             id,
             required: history.precedes(anchor, id) && history.op(id).returned <= closes,
         });
-        match search(history, items, cells_after(history, anchor), budget) {
+        match search(history, items, &[], cells_after(history, anchor), budget) {
             Searched::Found(_) => {}
             Searched::Exhausted(_) => return true,
             Searched::OutOfBudget => break,
