@@ -21,12 +21,12 @@ pub fn check(record: &Record) -> Result<(), Violation> {
         Verdict::Violated(found) => {
             Err(violation(record, &found, "no order of the operations explains"))
         }
-        // The symptom is the same either way, so that shrinking can go on until there is a proof.
-        Verdict::Undecided(found) => Err(violation(
-            record,
-            &found,
-            "undecided: as far as the search got before it ran out, no order of the operations explains",
-        )),
+        // Neither a pass nor a proof. Its own symptom keeps a shrinker from trading a proof for it.
+        Verdict::Undecided(found) => Err(Violation {
+            property: Violation::UNSUPPORTED.into(),
+            symptom: "history too hard".into(),
+            ..violation(record, &found, "the search ran out before it found an order that explains")
+        }),
     }
 }
 

@@ -419,13 +419,18 @@ impl Checks {
         record: &Record,
         workload: &Workload,
     ) -> Result<(), Violation> {
-        world.reported(linearizability::check(record))?;
+        let undecided = match linearizability::check(record) {
+            Err(doubt) if !doubt.kind().is_bug() => Some(doubt),
+            decided => world.reported(decided).map(|()| None)?,
+        };
         world.reported(self.check_disks(world, record, workload))?;
         world.reported(liveness::check_recovered(world, record, &self.chains, workload))?;
         if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
         }
-        self.deferred.take().or(self.handlers.violation.take()).map_or(Ok(()), Err)
+        let deferred = self.deferred.take().or(self.handlers.violation.take());
+        world.reported(deferred.map_or(Ok(()), Err))?;
+        undecided.filter(|_| world.reports(linearizability::PROPERTY.0)).map_or(Ok(()), Err)
     }
 
     fn check_disks(

@@ -56,6 +56,16 @@ fn bad_hints_invent_no_violation() {
 }
 
 #[test]
+fn a_history_too_hard_to_check_without_hints_is_neither_passed_nor_blamed() {
+    let mut plan = plan(json!([]));
+    let burst = json!([{ "at": "5s", "lasts": "100ms", "rate": 60_000 }]);
+    (plan.workload.clients, plan.workload.keys) = (64, 4);
+    plan.workload.bursts = serde_json::from_value(burst).unwrap();
+    let found = run::<WithBug<WrongHints<NoBug, false>>>(&plan).violation.unwrap();
+    assert_eq!((&*found.property, &*found.symptom), ("unsupported", "history too hard"));
+}
+
+#[test]
 fn bad_hints_hide_no_stale_read() {
     assert_eq!(broken_properties::<CachesReads>().map(Option::unwrap), ["linearizability"; 2]);
 }

@@ -8,8 +8,10 @@ use crate::{Handler, LogSource, OsShim, StackSource, Watcher};
 use reprise_plan::protocol::{Cause, DISCARD_LINE, HOLD_LINE, Limits, RELEASE_LINE, Tracing};
 use reprise_plan::{Plan, Span, TraceEvent, TraceOptions};
 
-/// The most events at one instant of simulated time.
+/// The most events that one instant of simulated time may cause within itself.
 const EVENTS_AT_ONCE_MAX: u64 = 500_000;
+/// And so many more for each event that was caused earlier, such as one that a long pause held up.
+const EVENTS_PER_EARLIER_CAUSE: u64 = 16;
 
 /// Enough for the simulator's own calls, and the system's nearest ones.
 const STACK_FRAMES_MAX: usize = 24;
@@ -25,9 +27,28 @@ pub struct Observer<'a> {
     events_max: u64,
     /// The event before which to stop: `events_max`, unless this is a trial.
     stop_at: u64,
-    now: Span,
-    /// The first event that ran at `now`.
-    first_of_now: u64,
+    instant: Instant,
+}
+
+/// The events at the present instant of simulated time.
+#[derive(Default)]
+struct Instant {
+    at: Span,
+    first: u64,
+    caused_earlier: u64,
+}
+
+impl Instant {
+    /// Counts an event, and says whether time stands still.
+    #[inline]
+    fn stands_still(&mut self, at: Span, number: u64, cause: Option<u64>) -> bool {
+        if at != self.at {
+            *self = Instant { at, first: number, caused_earlier: 0 };
+            return false;
+        }
+        self.caused_earlier += u64::from(cause.is_some_and(|cause| cause < self.first));
+        number - self.first >= EVENTS_AT_ONCE_MAX + self.caused_earlier * EVENTS_PER_EARLIER_CAUSE
+    }
 }
 
 impl<'a> Observer<'a> {
@@ -40,7 +61,7 @@ impl<'a> Observer<'a> {
         let events_max = allowance(plan).saturating_mul(limits.events_percent) / 100;
         let stop_at = events_max;
         logging::begin_run(!matches!(tracing, Tracing::Off));
-        Observer { recorder, tracing, events_max, stop_at, now: Span::ZERO, first_of_now: 0 }
+        Observer { recorder, tracing, events_max, stop_at, instant: Instant::default() }
     }
 
     /// Makes the run a trial that ends after this event.
@@ -86,10 +107,7 @@ impl Watcher for Observer<'_> {
     fn entering(&mut self, handler: &Handler) {
         watchdog::note_progress();
         self.recorder.note(handler);
-        if handler.at != self.now {
-            (self.now, self.first_of_now) = (handler.at, handler.number);
-        }
-        if handler.number - self.first_of_now == EVENTS_AT_ONCE_MAX {
+        if self.instant.stands_still(handler.at, handler.number, handler.cause) {
             let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
             die(Cause::Standstill, detail);
         }
@@ -121,7 +139,25 @@ impl Watcher for Observer<'_> {
     fn restarting(&mut self) {
         self.send(|| channel::send_line(DISCARD_LINE));
         self.recorder.begin_run();
-        (self.now, self.first_of_now) = (Span::ZERO, 0);
+        self.instant = Instant::default();
         output::count_afresh();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first of two million events at one instant at which time is found to stand still.
+    fn standstill(cause: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut instant = Instant::default();
+        (10..2_000_000).find(|&it| instant.stands_still(Span::secs(1), it, Some(cause(it))))
+    }
+
+    #[test]
+    fn a_backlog_is_no_standstill_but_events_that_cause_each_other_are() {
+        assert_eq!(standstill(|_| 3), None);
+        assert_eq!(standstill(|event| if event < 700_000 { 3 } else { 10 }), None);
+        assert_eq!(standstill(|event| event - 1), Some(10 + EVENTS_AT_ONCE_MAX));
     }
 }

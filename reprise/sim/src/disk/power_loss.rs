@@ -63,6 +63,19 @@ impl PowerCut<'_> {
     }
 }
 
+/// A name that is taken anew must first have been given up. Otherwise its old file would lose it
+/// without getting its new one, which is half a rename.
+fn keep_renames_that_free_names(changes: &[NameChange], fates: &mut [Fate]) {
+    let mut taken = Vec::new();
+    for (change, fate) in changes.iter().zip(fates).rev() {
+        let Some(name) = &change.name else { continue };
+        if change.old_name.as_ref().is_some_and(|old| taken.contains(&old)) {
+            *fate = Fate::Kept;
+        }
+        taken.extend((*fate == Fate::Kept).then_some(name));
+    }
+}
+
 fn describe_name_change(names: &Names, change: &NameChange) -> (String, String) {
     let path = |name: &Option<Rc<str>>| name.as_deref().map(|name| names.path_of(name));
     match (path(&change.old_name), path(&change.name)) {
@@ -95,7 +108,9 @@ impl FileSystem {
             _ => rest.by_ref().take(count).collect(),
         };
         let (mut harmed, mut torn_write_kind) = (0, 0);
-        for (change, fate) in self.unsynced.iter().zip(fates(self.unsynced.len(), rng)) {
+        let mut name_fates = fates(self.unsynced.len(), rng);
+        keep_renames_that_free_names(&self.unsynced, &mut name_fates);
+        for (change, fate) in self.unsynced.iter().zip(name_fates) {
             let fate = if fate == Fate::Torn { Fate::Dropped } else { fate };
             match cut.settle(fate, || describe_name_change(&self.names, change)) {
                 Fate::Kept => drop(self.durable_names.apply(change)),

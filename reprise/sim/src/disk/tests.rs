@@ -57,6 +57,22 @@ fn a_rename_is_atomic_but_volatile() {
 }
 
 #[test]
+fn a_renamed_file_keeps_a_name_even_if_its_old_one_is_used_again() {
+    let (mount, _) = disk_with(b"old");
+    let disk = mount.directory();
+    disk.rename("data", "data.1").unwrap();
+    disk.create("data").unwrap();
+    disk.rename("data.1", "data.2").unwrap();
+    disk.rename("data", "data.1").unwrap();
+    disk.create("data").unwrap();
+    let holders = |disk: &dyn Disk| {
+        let holds = |name: &String| contents(&*disk.open(name).unwrap()) == b"old";
+        disk.list().unwrap().into_iter().filter(holds).collect::<String>()
+    };
+    assert!(possible(&mount, holders).iter().eq(["data", "data.1", "data.2"]));
+}
+
+#[test]
 fn a_later_removal_can_outlive_an_earlier_creation() {
     let (mount, _) = disk_with(b"old");
     mount.directory().create("next").unwrap();
