@@ -17,6 +17,9 @@ the host is full, it drops a closed connection that it was still draining. It ac
 displace a client whose login is waiting to be read. On the peer port a new connection is safe for 50 ms, and those from hosts that are not
 in `peers` are displaced first.
 
+P-384 is no longer offered for key exchange. With it, a flood of handshakes from four processes kept a login waiting for 9 s. Without it, the
+longest of 174 took 0.5 s, and a restarted peer rejoined in 0.7 s.
+
 ## Test
 
 `strangers::silent_connections_keep_out_no_client_or_peer_and_leave_descriptors_for_files`. The audit's script holds.
@@ -24,3 +27,4 @@ in `peers` are displaced first.
 ## Cost
 
 Under a limit of 4,096 open files, a node takes 3,328 clients, where it took 3,840. It says so as it starts.
+A client must support X25519 or P-256, as TLS 1.3 requires. A flood of more handshakes than one core can answer still delays new connections.

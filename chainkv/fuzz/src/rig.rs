@@ -161,6 +161,17 @@ impl Rig {
         value.unwrap_or_else(|| panic!("no {name} in {page}")).parse().unwrap()
     }
 
+    /// Begins a planned stop of node 0.
+    pub fn begin_stop(&mut self) {
+        self.world.node = 0;
+        self.replicas[0].begin_stop(&mut self.world);
+    }
+
+    /// Whether its process should end.
+    pub fn has_stopped(&self) -> bool {
+        self.replicas[0].has_stopped()
+    }
+
     /// Loses all messages between nodes, or no longer does.
     pub fn partition(&mut self, is_partitioned: bool) {
         self.world.is_partitioned = is_partitioned;

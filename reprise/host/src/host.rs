@@ -57,6 +57,12 @@ pub trait Host: Instruments {
     /// Closes a connection once its queued bytes are sent. No more events arrive for it.
     fn close(&mut self, conn: ConnId);
 
+    /// Whether a closed connection could lose bytes if the process ended now. Never in simulation,
+    /// where clients read at once.
+    fn is_delivering(&mut self) -> bool {
+        false
+    }
+
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;
 

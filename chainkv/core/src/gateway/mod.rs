@@ -191,9 +191,7 @@ impl Gateway {
         }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         connection.push_back(io, is_low_on_memory);
-        if connection.finished
-            || (is_draining && connection.waiting.is_none() && !connection.is_deferred)
-        {
+        if connection.finished || (is_draining && connection.is_settled(io)) {
             self.forget(conn);
             io.host.close(conn);
         }
@@ -201,7 +199,7 @@ impl Gateway {
 
     /// Sends what is queued, and after a chain change resends what is in flight.
     pub(crate) fn follow(&mut self, io: &mut Io<'_>, route: Option<Route>) {
-        let Some(route) = route else { return };
+        let Some(route) = route.filter(|_| !self.is_out_of_time()) else { return };
         if self.route.is_none_or(|known| known.epoch != route.epoch) {
             self.route = Some(route);
             self.metrics.chains += 1;

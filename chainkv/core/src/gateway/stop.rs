@@ -2,22 +2,30 @@
 //! another node fails. It then answers what its own clients have sent, and closes their
 //! connections.
 
-use super::Gateway;
+use super::lanes::Path;
+use super::{Failure, Gateway};
 use crate::CheckEvent;
 use crate::io::{Io, info, warning};
 use crate::protocol::Protocol;
 use alloc::vec::Vec;
 use reprise_host::{Instant, Span, emit, sometimes};
 
-/// The node stops after this long even if it could not be replaced, as when the others stop too.
-const HANDOVER_TIMEOUT: Span = Span::secs(5);
-/// And after this long even if some client is still sending.
-const STOP_TIMEOUT: Span = Span::secs(10);
+/// A node that has not been replaced by now, as when the others stop too, begins to close its
+/// connections all the same.
+const HANDOVER_TIMEOUT: Span = Span::secs(4);
+/// When whatever is still unanswered fails, for a node that has been replaced and for one that has
+/// not. The process ends up to two ticks later, and so within 10 s and 5 s.
+const DEADLINE: Span = Span::secs(9);
+const DEADLINE_WITHOUT_HANDOVER: Span = Span::millis(4_500);
+
+/// The most queued batches that are failed then, so that long pipelines cannot delay the end.
+const FAILED_MAX: usize = 50_000;
 
 pub(super) struct Stop {
     since: Instant,
     /// Whether the replica ends the process itself, for its supervisor to start another.
     restarts: bool,
+    has_handed_over: bool,
     phase: Phase,
 }
 
@@ -25,6 +33,8 @@ pub(super) struct Stop {
 enum Phase {
     HandingOver,
     Draining,
+    /// Time is up, and the last errors are on their way.
+    Closing,
     Done,
 }
 
@@ -33,7 +43,7 @@ impl Stop {
         info!(io.host, "handing over before a planned stop");
         emit!(io.host, CheckEvent::Stopping);
         protocol.begin_leaving(io);
-        Stop { since: io.host.now(), restarts, phase: Phase::HandingOver }
+        Stop { since: io.host.now(), restarts, has_handed_over: false, phase: Phase::HandingOver }
     }
 }
 
@@ -52,30 +62,61 @@ impl Gateway {
         self.stop.as_ref().is_some_and(|stop| stop.phase != Phase::HandingOver)
     }
 
+    /// Whether nothing more may be sent to the chain.
+    pub(super) fn is_out_of_time(&self) -> bool {
+        self.stop.as_ref().is_some_and(|stop| stop.phase == Phase::Closing)
+    }
+
     pub(super) fn tick_stop(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
         let Some(stop) = &mut self.stop else { return };
         let waited = now.since(stop.since);
-        match stop.phase {
-            Phase::HandingOver if protocol.has_handed_over(now) => {
-                sometimes!(io.host, "stop.handed_over");
-                stop.phase = Phase::Draining;
-            }
-            Phase::HandingOver if waited >= HANDOVER_TIMEOUT => {
-                warning!(io.host, "stopping although no chain has formed without this node");
-                stop.phase = Phase::Draining;
-            }
-            Phase::Draining if self.connections.is_empty() || waited >= STOP_TIMEOUT => {
-                stop.phase = Phase::Done;
-                if stop.restarts {
-                    io.host.exit(format_args!("an operator asked for a restart"));
+        if !stop.has_handed_over && protocol.has_handed_over(now) {
+            sometimes!(io.host, "stop.handed_over");
+            stop.has_handed_over = true;
+        }
+        let deadline = if stop.has_handed_over { DEADLINE } else { DEADLINE_WITHOUT_HANDOVER };
+        let is_drained = self.connections.is_empty() && !io.host.is_delivering();
+        stop.phase = match stop.phase {
+            Phase::Closing | Phase::Done => Phase::Done,
+            Phase::Draining if stop.has_handed_over && is_drained => Phase::Done,
+            _ if waited >= deadline => {
+                match stop.has_handed_over {
+                    true => warning!(io.host, "stopping although some clients are not done"),
+                    false => {
+                        warning!(io.host, "stopping although no chain has formed without this node")
+                    }
                 }
+                Phase::Closing
             }
-            _ => {}
+            _ if stop.has_handed_over || waited >= HANDOVER_TIMEOUT => Phase::Draining,
+            phase => phase,
+        };
+        if stop.phase == Phase::Done && stop.restarts {
+            io.host.exit(format_args!("an operator asked for a restart"));
+        }
+        if self.is_out_of_time() {
+            self.fail_all(io, protocol, now);
         }
         if self.is_draining() {
             for conn in self.connections.keys().copied().collect::<Vec<_>>() {
                 self.serve(io, protocol, conn, |_, _| {});
             }
+        }
+    }
+
+    /// Fails what is in flight, what is queued, and the commands that were waiting behind those.
+    fn fail_all(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
+        for path in Path::ALL {
+            let why = if path == Path::Write { Failure::Unknown } else { Failure::Unavailable };
+            while let Some(in_flight) = self.paths[path.index()].take_in_flight(now, |_| true) {
+                self.fail(io, protocol, &in_flight.sources, in_flight.commands(), why);
+            }
+        }
+        let end_of_time = Instant(Span::micros(u64::MAX));
+        for _ in 0..FAILED_MAX {
+            let queued = self.paths.iter_mut().find_map(|lanes| lanes.pop_late(end_of_time));
+            let Some(batch) = queued else { return };
+            self.fail(io, protocol, &[batch.source], &batch.load.commands, Failure::Unavailable);
         }
     }
 }

@@ -3,3 +3,4 @@
 mod clients;
 mod formats;
 mod mutations;
+mod stopping;

@@ -88,15 +88,14 @@ struct Server {
 impl Node for Server {
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
         if self.is_terminated.load(Ordering::Relaxed) {
-            // Asked only at timers, by when the last replies have been handed to the kernel.
-            if matches!(event, Event::Timer(_)) && self.replica.has_stopped() {
-                host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
-                Log::flush();
-                std::process::exit(0);
-            }
             self.replica.begin_stop(host);
         }
         self.replica.handle(host, event);
+        if self.replica.has_stopped() {
+            host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
+            Log::flush();
+            std::process::exit(0);
+        }
     }
 }
 

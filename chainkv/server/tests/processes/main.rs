@@ -9,6 +9,7 @@ mod operating;
 mod recovery;
 mod secured;
 mod serving;
+mod stopping;
 mod strangers;
 mod stuck_log;
 mod upgrades;

@@ -41,6 +41,9 @@ struct Client {
     reading: bool,
     /// The node has closed it, but its remaining output must still be sent.
     closed: bool,
+    /// Since then it has been slow to read, or has sent more. So the kernel may still hold replies,
+    /// which it would drop if more came once the socket is gone.
+    is_behind: bool,
     input_ended: bool,
 }
 
@@ -164,6 +167,7 @@ impl Clients {
             progress_at: clock::now(),
             reading: true,
             closed: false,
+            is_behind: false,
             input_ended: false,
         };
         self.open.insert(conn, client);
@@ -195,6 +199,7 @@ impl Clients {
             self.to_flush.insert(conn);
             return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
         };
+        client.is_behind |= client.closed && length > 0;
         if client.stream.readable || !client.early_input.is_empty() {
             self.to_read.insert(conn);
         }
@@ -245,12 +250,17 @@ impl Clients {
         self.to_flush.insert(conn);
     }
 
+    pub fn is_delivering(&self) -> bool {
+        self.open.values().any(|it| it.closed && (it.is_behind || !it.output.is_empty()))
+    }
+
     pub fn flush(&mut self) {
         while let Some(conn) = self.to_flush.pop_first() {
             let Some(client) = self.open.get_mut(&conn) else { continue };
             let queued = client.output.len();
             let sent = client.stream.send(&mut client.output);
             self.output_bytes -= queued - client.output.len();
+            client.is_behind |= client.closed && !client.output.is_empty();
             let finished = client.closed && client.output.is_empty();
             let is_hopeless = client.input_ended && client.stream.is_handshaking();
             if finished {

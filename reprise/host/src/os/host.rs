@@ -103,6 +103,10 @@ impl Host for RealHost {
         self.clients.close(conn);
     }
 
+    fn is_delivering(&mut self) -> bool {
+        self.clients.is_delivering()
+    }
+
     fn disk(&mut self) -> Arc<dyn Disk> {
         self.disk.clone()
     }

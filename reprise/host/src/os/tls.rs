@@ -11,8 +11,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
-    ClientConfig, ClientConnection, ConfigBuilder, ConfigSide, Connection, RootCertStore,
-    ServerConfig, ServerConnection, WantsVerifier, WantsVersions,
+    ClientConfig, ClientConnection, ConfigBuilder, ConfigSide, Connection, NamedGroup,
+    RootCertStore, ServerConfig, ServerConnection, WantsVerifier, WantsVersions,
 };
 use std::error::Error;
 use std::io::{self, ErrorKind, Read, Write};
@@ -110,7 +110,11 @@ pub fn trusting(authority: &Path) -> Result<Arc<ClientConfig>, HostError> {
 
 #[allow(deprecated, reason = "ring has no post-quantum algorithms, but compiles far sooner")]
 fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    let mut provider = rustls::crypto::ring::default_provider();
+    // Any stranger can ask for a key exchange, and this one costs a millisecond. Every TLS 1.3
+    // client has P-256.
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    provider.into()
 }
 
 fn modern<Side: ConfigSide>(

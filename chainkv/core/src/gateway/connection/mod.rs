@@ -142,6 +142,13 @@ impl Connection {
         self.waiting.is_some() || self.has_unread_replies || self.is_deferred
     }
 
+    /// Whether all that the client has sent is answered. Behind much unread output, more may wait
+    /// that the host has not read. A stranger is owed nothing.
+    pub(super) fn is_settled(&self, io: &mut Io<'_>) -> bool {
+        let has_more = self.backlog() > 0 || io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
+        self.is_anonymous() || !(self.is_held_up() || has_more)
+    }
+
     pub(super) fn check_clogged(&mut self, io: &mut Io<'_>) -> bool {
         self.has_unread_replies = self.backlog() > 0 && io.host.unsent(self.id) >= UNREAD_BYTES_MAX;
         self.has_unread_replies

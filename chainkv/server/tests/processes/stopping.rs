@@ -1,0 +1,29 @@
+//! What a planned stop owes the node's own clients.
+
+use crate::harness::{Cluster, eventually, read, redis, signal};
+use rustix::process::Signal;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+#[test]
+fn a_planned_stop_waits_for_a_slow_reader() {
+    // The second is more than a node holds for one client, so that its last commands have to wait.
+    for reads in [200, 400] {
+        let cluster = Cluster::serving();
+        cluster.await_full_chain();
+        assert_eq!(redis(cluster.port, &format!("SET long {}", "v".repeat(65_536))), "OK");
+        let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+        let pipeline = format!("INCR begun\n{}INCR ended\n", "GET long\n".repeat(reads));
+        client.write_all(pipeline.as_bytes()).unwrap();
+        eventually("the pipeline has begun", || read(cluster.port, "GET begun") == "1");
+        signal(cluster.pids()[2], Signal::TERM);
+        // Longer than a stop takes that waits for nobody.
+        std::thread::sleep(Duration::from_secs(2));
+
+        let mut replies = String::new();
+        client.read_to_string(&mut replies).unwrap();
+        assert_eq!(replies.matches("$65536").count(), reads);
+        assert!(replies.ends_with(":1\r\n"));
+    }
+}

@@ -1,0 +1,22 @@
+# operator-20 and STORE-12: a planned stop dropped replies
+
+## How it showed
+
+A client that read 13 MB of replies at 4 MB/s got 104 of 201, although every command was executed, and the node exited with 0.
+
+## Cause
+
+The stop ended once the gateway had handed its replies to the host, which had not yet sent them. A connection was also closed while its commands
+waited behind unread replies.
+
+## Fix
+
+A connection stays open until it has no command left. The stop then waits for `Host::is_delivering` to turn false, up to its deadline.
+
+## Test
+
+`stopping::a_planned_stop_waits_for_a_slow_reader`.
+
+## Cost
+
+A slow client can make a stop take its full 10 s. One that needs longer still loses replies.
