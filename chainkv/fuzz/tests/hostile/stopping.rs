@@ -10,7 +10,7 @@ fn a_stop_without_a_chain_answers_what_waits_and_is_over_after_five_seconds() {
     let (writer, reader) = (rig.log_in(), rig.log_in());
     rig.partition(true);
     rig.send(writer, "SET key value\nPING\n".repeat(20).as_bytes());
-    rig.send(reader, b"READMODE CLOCKFREE\nGET key\n");
+    rig.send(reader, b"READMODE CLOCKFREE\nGET key\nGET unfini");
     rig.begin_stop();
     rig.wait(Span::secs(5));
     assert!(rig.has_stopped() && rig.is_closed(writer) && rig.is_closed(reader));

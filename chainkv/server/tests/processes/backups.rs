@@ -255,6 +255,21 @@ fn a_backup_does_not_believe_a_tail_that_was_frozen_while_the_chain_went_on() {
 }
 
 #[test]
+fn a_backup_is_refused_for_a_directory_of_an_earlier_lineage_that_is_further_along() {
+    let mut nodes = Nodes::serving("");
+    nodes.write(100);
+    nodes.stop();
+    nodes.copy_directory("data/2", "earlier");
+    nodes.lose_every_disk();
+    nodes.found();
+    nodes.write(1);
+    nodes.stop();
+    nodes.copy_directory("earlier", "data/2");
+    assert_unable(&nodes.run("backup", "copy"), "another history");
+    assert_eq!(nodes.files("copy").count(), 0);
+}
+
+#[test]
 fn what_is_left_of_a_dead_cluster_is_saved_and_restored_only_under_a_flag() {
     let mut nodes = Nodes::with_one_stopped();
     nodes.processes = Default::default();
