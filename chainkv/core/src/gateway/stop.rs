@@ -94,12 +94,14 @@ impl Gateway {
         if stop.phase == Phase::Done && stop.restarts {
             io.host.exit(format_args!("an operator asked for a restart"));
         }
-        if self.is_out_of_time() {
+        let is_over = self.is_out_of_time();
+        if is_over {
             self.fail_all(io, protocol, now);
         }
         if self.is_draining() {
             for conn in self.connections.keys().copied().collect::<Vec<_>>() {
-                self.serve(io, protocol, conn, |_, _| {});
+                // Once time is up, the rest of an unfinished command is no longer waited for.
+                self.serve(io, protocol, conn, |connection, _| connection.finished |= is_over);
             }
         }
     }
