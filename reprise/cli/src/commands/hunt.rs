@@ -139,7 +139,14 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     let priority = if args.background { Priority::Background } else { Priority::Normal };
     let (corpus, directory) = (goal.corpus_name(&catalog.system), args.search.corpus.as_deref());
     corpus.iter().for_each(|name| farm::corpus::upload(farm, directory, name));
-    let submission = Submission { key: Key::random(), build_id, catalog, goal, priority };
+    let submission = Submission {
+        key: Key::random(),
+        build_id,
+        catalog,
+        goal,
+        priority,
+        corpus: corpus.clone(),
+    };
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;

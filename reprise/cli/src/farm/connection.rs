@@ -8,7 +8,7 @@ use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
 use reprise_driver::runner::Build;
 use reprise_farm::api::{Client, Ending, Error, Status};
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,19 +27,13 @@ pub struct Farm {
     pub url: String,
     /// It tries each coordinator once.
     pub client: Client,
-    has_answered: Cell<bool>,
     interrupted: OnceCell<Arc<AtomicBool>>,
 }
 
 impl Farm {
     pub fn new(url: &str, client: Client) -> Farm {
         let client = client.with_timeout(Duration::ZERO);
-        Farm {
-            url: url.into(),
-            client,
-            has_answered: Cell::new(false),
-            interrupted: OnceCell::new(),
-        }
+        Farm { url: url.into(), client, interrupted: OnceCell::new() }
     }
 
     /// From now on, Ctrl-C does not end the process. It only shortens the time for which requests
@@ -68,9 +62,8 @@ impl Farm {
         let (began, mut tell) = (Instant::now(), Some(tell));
         loop {
             let answer = request(&self.client);
-            self.has_answered.set(self.has_answered.get() || answer.is_ok());
             let Err(error @ Error::Unreachable(_)) = &answer else { return answer };
-            let timeout = match (self.is_interrupted(), self.has_answered.get()) {
+            let timeout = match (self.is_interrupted(), self.client.has_been_answered()) {
                 (true, _) => TIMEOUT_AFTER_CTRL_C,
                 (false, true) => TIMEOUT,
                 (false, false) => TIMEOUT_AT_FIRST,
@@ -105,6 +98,7 @@ impl Farm {
     /// Copies a campaign into the state directory, with the build that its findings need.
     pub fn copy(&self, cx: &Context, state: &State, status: &Status) -> Result<Campaign> {
         let import = self.ask(|client| client.export(status.id))?;
+        self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
         if import.tally.totals.seeds_failed > 0 && cx.builds().find(build.as_str()).is_err() {
             let _spinner = spinner("Fetching", format!("build {}", build.short()));

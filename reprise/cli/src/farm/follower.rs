@@ -5,7 +5,7 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context};
 use anyhow::{Context as _, Result};
 use reprise_campaign::{Notice, Progress, Report, State};
-use reprise_farm::api::{Client, Error, FarmId, Status};
+use reprise_farm::api::{Client, Error, Status};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
@@ -70,13 +70,14 @@ impl<'a> Follower<'a> {
             }
             std::thread::sleep(POLL);
             let tell = |line| view.aside(|| note(line));
-            status = self.farm.ask_or_tell(|client| self.poll(client, status.id), tell)?;
+            status = self.farm.ask_or_tell(|client| self.poll(client, &status), tell)?;
         }
     }
 
-    fn poll(&self, client: &Client, id: FarmId) -> Result<Status, Error> {
+    fn poll(&self, client: &Client, known: &Status) -> Result<Status, Error> {
+        let status = client.status_again(known)?;
         let is_stopping = self.farm.is_interrupted() && self.role == FollowerRole::Submitter;
-        if is_stopping { client.cancel(id) } else { client.status(id) }
+        if is_stopping { client.cancel(known.id) } else { Ok(status) }
     }
 
     /// Whatever cannot be fetched now is announced later.

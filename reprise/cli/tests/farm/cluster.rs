@@ -22,16 +22,23 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn on_sqlite() -> Cluster {
-        Cluster::new("record.sqlite".into(), None)
+        Cluster::new(Workdir::new(), "record.sqlite".into(), None)
+    }
+
+    /// On a SQLite database that has these bytes.
+    pub fn on_sqlite_file(contents: &[u8]) -> Cluster {
+        let workdir = Workdir::new();
+        std::fs::write(workdir.path("record.sqlite"), contents).unwrap();
+        Cluster::new(workdir, "record.sqlite".into(), None)
     }
 
     pub fn on_postgres() -> Cluster {
         let server = Postgres::start();
-        Cluster::new(server.url(), Some(server))
+        Cluster::new(Workdir::new(), server.url(), Some(server))
     }
 
-    fn new(database: String, server: Option<Postgres>) -> Cluster {
-        let (workdir, (url, token)) = (Workdir::new(), Default::default());
+    fn new(workdir: Workdir, database: String, server: Option<Postgres>) -> Cluster {
+        let (url, token) = Default::default();
         let mut cluster = Cluster { coordinator: None, url, token, workdir, database, server };
         cluster.token = cluster.make_token("user", "user");
         cluster.workdir.write("worker-token", &cluster.make_token("workers", "worker"));

@@ -180,6 +180,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         catalog: catalog.clone(),
         goal: Goal { shrink: false, ..Goal::new("0..100".parse().unwrap()) },
         priority: Priority::Normal,
+        corpus: None,
     };
     let campaign = user.submit(&submission).unwrap().id;
 

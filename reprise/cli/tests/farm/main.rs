@@ -21,6 +21,8 @@ mod one_machine;
 mod outages;
 mod sandbox;
 mod security;
+mod spool;
+mod troubles;
 #[path = "../driver/workdir.rs"]
 #[expect(dead_code, reason = "it also serves the driver's tests")]
 mod workdir;

@@ -51,6 +51,7 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
             catalog: catalog.clone(),
             goal: Goal::new("0..1000".parse().unwrap()),
             priority: Priority::Normal,
+            corpus: None,
         };
         client.submit(&submission).unwrap().id
     };

@@ -20,6 +20,12 @@ pub const UPDATES_MAX: usize = 1024;
 /// The most entries in one [`CorpusPart`]. Even the largest fit in a request.
 pub const CORPUS_PART_ENTRIES_MAX: usize = 200;
 
+/// The largest plan, and the largest failure, as JSON.
+pub const PLAN_BYTES_MAX: usize = 1 << 20;
+pub const FAILURE_BYTES_MAX: usize = 256 << 10;
+/// The most features in a failure's signature.
+pub const FEATURES_MAX: usize = 512;
+
 const CORES_MAX: u32 = 1024;
 const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const NAMES_MAX: usize = 4096;
@@ -52,6 +58,7 @@ impl Submission {
     pub fn check(&self) -> Result<(), String> {
         name("key", &self.key.0)?;
         name("catalog.system", &self.catalog.system)?;
+        self.corpus.iter().try_for_each(|corpus| name("corpus", corpus))?;
         require(self.priority != crate::api::Priority::Canary, "only the farm submits canaries")?;
         within(64 << 10, "the goal, with its profile,", &self.goal)?;
         within(1 << 20, "the catalog", &self.catalog)
@@ -94,14 +101,27 @@ impl LeaseUpdate {
         self.batch.analyses.iter().try_for_each(|it| within(1 << 20, "a shrunk plan", it))?;
         self.batch.rechecks.iter().try_for_each(|it| within(4 << 20, "a recheck", it))?;
         let mut plans = self.plans.values().chain(self.batch.plans.values());
-        plans.try_for_each(|plan| within(1 << 20, "a plan", plan))?;
+        plans.try_for_each(|plan| within(PLAN_BYTES_MAX, "a plan", plan))?;
         match &self.end {
             Some(End::Failed(why)) => within(16 << 10, "the reason for failing", why),
             Some(End::Repeated(repetition)) => within(1 << 20, "a repetition", repetition),
             Some(End::Located(bisect_step)) => within(256 << 10, "a part of a trace", bisect_step),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
+            Some(End::Expanded(plan)) => within(PLAN_BYTES_MAX, "a plan", plan),
             Some(End::Done) | None => Ok(()),
         }
+    }
+
+    /// Whether two updates that pass their checks still would as one, apart from their size.
+    pub(crate) fn can_merge(&self, later: &LeaseUpdate) -> bool {
+        let [one, other] = [self, later].map(|it| &it.batch);
+        let sum = |of: fn(&Tally) -> usize| of(&one.tally) + of(&other.tally);
+        let time = |of: fn(&Tally) -> Duration| of(&one.tally) + of(&other.tally);
+        let is_repeat = |(seed, _): &(_, _)| one.failures.iter().any(|(known, _)| known == seed);
+        time(|it| it.totals.cpu).max(time(|it| it.totals.elapsed)) <= TIME_MAX
+            && sum(|it| it.totals.stats.len()).max(sum(|it| it.totals.faults.len())) <= NAMES_MAX
+            && sum(|it| it.histograms.len()) <= NAMES_MAX
+            && !other.failures.iter().any(is_repeat)
     }
 }
 
@@ -125,7 +145,10 @@ fn check_results(batch: &Batch) -> Result<(), String> {
             batch.examples.contains_key(&signature.failure_type),
             "a failure type must have an example",
         )?;
-        require(signature.features.numbers().len() <= 512, "a signature may have 512 features")?;
+        require(
+            signature.features.numbers().len() <= FEATURES_MAX,
+            "a signature may have 512 features",
+        )?;
     }
     let is_named = |(id, plan)| failing.contains(id) && *id == failure_id(plan);
     require(
@@ -139,8 +162,7 @@ fn check_results(batch: &Batch) -> Result<(), String> {
         let genuine =
             FailureType::of(&example.failure) == *failure_type && batch.failures.iter().any(is_it);
         require(genuine, "an example must be one of the update's failures")?;
-        within(8 << 10, "a failure's property and symptom", failure_type)?;
-        within(256 << 10, "a failure", example)?;
+        within(FAILURE_BYTES_MAX, "a failure", example)?;
     }
     Ok(())
 }

@@ -21,6 +21,10 @@ pub struct Submission {
     pub goal: Goal,
     /// Its scheduling priority.
     pub priority: Priority,
+    /// The goal's [corpus name](Goal::corpus_name), which a coordinator cannot work out from a
+    /// profile without parsing that.
+    #[serde(default)]
+    pub corpus: Option<String>,
 }
 
 /// A campaign's scheduling priority.
@@ -69,6 +73,10 @@ impl fmt::Display for Ending {
 pub struct Status {
     /// Its name.
     pub id: FarmId,
+    /// A random number. A database that is restored from a backup gives names out again, and this
+    /// tells their campaigns apart.
+    #[serde(default)]
+    pub nonce: u32,
     /// Who submitted it.
     pub owner: String,
     /// The name of the system under test.
@@ -108,6 +116,13 @@ pub struct Status {
     pub leases: usize,
     /// How many seeds are being shrunk, or waiting to be.
     pub shrinking: usize,
+}
+
+impl Status {
+    /// Whether two statuses are of one campaign, and not merely of one name.
+    pub fn is_of_same_campaign(&self, other: &Status) -> bool {
+        (self.id, self.nonce, self.submitted) == (other.id, other.nonce, other.submitted)
+    }
 }
 
 /// What a campaign has found so far.

@@ -37,6 +37,11 @@ impl Client {
         self
     }
 
+    /// Whether a coordinator has ever answered, if only to say that its database is away.
+    pub fn has_been_answered(&self) -> bool {
+        self.0.has_been_answered()
+    }
+
     /// Gives the farm an executable, unless it has it already.
     pub fn upload(&self, executable: &[u8]) -> Result<BuildId, Error> {
         let id = BuildId::of(executable);
@@ -80,6 +85,20 @@ impl Client {
     /// How a campaign stands.
     pub fn status(&self, campaign: FarmId) -> Result<Status, Error> {
         self.get(&format!("/campaigns/{campaign}"), Load::Light)
+    }
+
+    /// How a campaign stands now, unless its name has been given to another.
+    pub fn status_again(&self, known: &Status) -> Result<Status, Error> {
+        let status = self.status(known.id)?;
+        if status.is_of_same_campaign(known) {
+            return Ok(status);
+        }
+        let message = format!(
+            "{} is now another campaign, so the farm's database has been replaced, or restored from \
+             a backup; start the hunt again",
+            known.id
+        );
+        Err(Error::Refused { status: 410, message })
     }
 
     /// What a campaign has found so far.

@@ -35,7 +35,10 @@ mod token;
 mod transport;
 mod work;
 
-pub(crate) use bounds::{BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, UPDATES_MAX};
+pub(crate) use bounds::{
+    BUILD_BYTES_MAX, EXECUTABLE_BYTES_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, PLAN_BYTES_MAX,
+    UPDATES_MAX,
+};
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,

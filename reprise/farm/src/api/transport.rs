@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use ureq::Agent;
 use ureq::http::{Method, Request, Uri};
@@ -51,6 +51,13 @@ pub enum Error {
     Garbled(String),
 }
 
+impl Error {
+    /// Whether a request was refused for what it carried, by a coordinator or by a proxy.
+    pub fn blames_request(&self) -> bool {
+        matches!(self, Error::Refused { status: 400 | 413 | 422, .. })
+    }
+}
+
 /// How much a request may carry, and so how long it may take.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Load {
@@ -64,6 +71,7 @@ pub(crate) struct Transport {
     urls: Arc<[String]>,
     /// The coordinator to try first. It starts at random, which spreads clients over them.
     current: Arc<AtomicUsize>,
+    answered: Arc<AtomicBool>,
     token: String,
     stall: Duration,
     pub timeout: Duration,
@@ -89,10 +97,15 @@ impl Transport {
             agent: config.build().into(),
             current: Arc::new(fastrand::usize(..urls.len()).into()),
             urls,
+            answered: Arc::default(),
             token: format!("Bearer {token}"),
             stall: STALL,
             timeout: Duration::from_secs(60),
         })
+    }
+
+    pub fn has_been_answered(&self) -> bool {
+        self.answered.load(Relaxed)
     }
 
     /// Tries each coordinator in turn, and then all again after a pause, until the timeout.
@@ -148,9 +161,11 @@ impl Transport {
         let mut answer = Vec::new();
         body.read_to_end(&mut answer).map_err(|error| Error::Unreachable(error.to_string()))?;
         if status.is_success() {
+            self.answered.store(true, Relaxed);
             return Ok(answer);
         }
         let problem = serde_json::from_slice::<ErrorBody>(&answer);
+        self.answered.fetch_or(problem.is_ok(), Relaxed);
         let message = problem.map_or_else(|_| format!("HTTP status {status}"), |it| it.error);
         if status.is_server_error() || status == 408 {
             return Err(Error::Unreachable(message));

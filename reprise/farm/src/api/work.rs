@@ -46,6 +46,7 @@ pub struct Exchange {
 
 /// The answer to an [`Exchange`]. It acknowledges all of its updates: each is durably recorded, or
 /// was already, or belongs to a withdrawn lease, of which only the failures are recorded.
+/// The only exception is [`ExchangeReply::unrecorded`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExchangeReply {
     /// New leases. One whose first announcement was lost is announced again.
@@ -55,6 +56,10 @@ pub struct ExchangeReply {
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
     /// those of their updates that have failures.
     pub withdrawn: Vec<LeaseId>,
+    /// Leases whose failures could not be recorded, since the farm knows of no such work of this
+    /// worker's. Keep those updates.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unrecorded: Vec<LeaseId>,
     /// When to make the next exchange, at the latest.
     pub again_in: Duration,
 }
@@ -140,6 +145,8 @@ pub enum Task {
     Recheck(Box<RecheckTask>),
     /// Draw this finding's page. The answer is [`End::Drawn`].
     Diagram(Box<Finding>),
+    /// Make this seed's [`Goal::plan`]. The answer is [`End::Expanded`].
+    Expand(Seed),
 }
 
 /// Some results of a lease, which are recorded together or not at all.
@@ -162,6 +169,10 @@ pub struct LeaseUpdate {
     pub corpus: Option<CorpusPart>,
     /// How the lease ends, if this is its last update.
     pub end: Option<End>,
+    /// If the lease was cut short, the seed that was under way. With [`End::Failed`], that seed may
+    /// be to blame.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped_at: Option<Seed>,
 }
 
 impl LeaseUpdate {
@@ -170,10 +181,17 @@ impl LeaseUpdate {
         self.batch.plans.get(&seed).or_else(|| self.plans.get(&seed))
     }
 
+    /// Whether it has a failure, or a spot check that differs. That may never happen again, so the
+    /// update must not be lost.
+    pub fn has_failure(&self) -> bool {
+        let differs = matches!(&self.end, Some(End::Repeated(it)) if it.plan.is_some());
+        differs || !self.batch.failures.is_empty()
+    }
+
     /// An update with nothing in it yet.
     pub fn new(lease: LeaseId, number: u32) -> LeaseUpdate {
-        let (batch, plans) = Default::default();
-        LeaseUpdate { lease, number, batch, plans, spot_check: None, corpus: None, end: None }
+        let (batch, plans, spot_check, corpus, end, stopped_at) = Default::default();
+        LeaseUpdate { lease, number, batch, plans, spot_check, corpus, end, stopped_at }
     }
 }
 
@@ -200,6 +218,8 @@ pub enum End {
     Located(Option<BisectStep>),
     /// The answer to [`Task::Diagram`]: a page of HTML that stands alone.
     Drawn(String),
+    /// The answer to [`Task::Expand`].
+    Expanded(Box<Plan>),
 }
 
 /// What a second machine saw.
@@ -209,6 +229,13 @@ pub struct Repetition {
     pub trace_hash: TraceHash,
     /// How it failed, if it did.
     pub failure: Option<Failure>,
-    /// The seed's [`Goal::plan`]. Needed only if a seed's check failed or had another hash.
+    /// The seed's [`Goal::plan`]. It is there only if a seed's check failed or had another hash.
     pub plan: Option<Plan>,
+}
+
+impl Repetition {
+    /// Whether it did not repeat this pass.
+    pub fn differs_from(&self, pass: SpotCheck) -> bool {
+        self.trace_hash != pass.trace_hash || self.failure.is_some()
+    }
 }

@@ -9,6 +9,7 @@ use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::in_time;
 use crate::coordinator::body::Message;
 use crate::database::{Database, Error};
+use axum::http::StatusCode;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -86,6 +87,11 @@ fn serve(db: &Database, mut all: Vec<(Waiting, Exchange)>) -> Duration {
         Err(Error::Inconsistent(_)) if all.len() > 1 => {
             let half = all.split_off(all.len() / 2);
             return serve(db, all).max(serve(db, half));
+        }
+        // Its worker sets aside the update that is to blame, and goes on with the others.
+        Err(error @ Error::Inconsistent(_)) if all.iter().any(|it| !it.1.updates.is_empty()) => {
+            tracing::error!(%error, worker = all[0].1.name, "an exchange cannot be recorded");
+            vec![Err(ApiError(StatusCode::UNPROCESSABLE_ENTITY, error.to_string()))]
         }
         Err(error) => all.iter().map(|_| Err(error.clone().into())).collect(),
     };

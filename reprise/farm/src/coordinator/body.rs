@@ -81,10 +81,14 @@ pub(crate) async fn receive(
     declared_size(&body, limit)?;
     let (start, mut chunks, mut size) = (Instant::now(), body.into_data_stream(), 0);
     let slow = |_| ApiError(StatusCode::REQUEST_TIMEOUT, "the request came too slowly".into());
+    // Nothing is wrong with such a request, so its sender should try again.
+    let cut_short = |error| {
+        ApiError(StatusCode::REQUEST_TIMEOUT, format!("the request was cut short: {error}"))
+    };
     loop {
         let deadline = (start + EACH_BYTE * size as u32).min(Instant::now()) + HEAD_START;
         let next = tokio::time::timeout_at(deadline.into(), chunks.next()).await.map_err(slow)?;
-        let Some(chunk) = next.transpose().map_err(ApiError::malformed)? else { return Ok(()) };
+        let Some(chunk) = next.transpose().map_err(cut_short)? else { return Ok(()) };
         size += chunk.len();
         if size > limit {
             return Err(too_large(limit));

@@ -11,7 +11,6 @@ const TALLIES_MIN: u64 = 32;
 /// Few enough that workers' transactions come between.
 const CAMPAIGNS_PER_TRANSACTION: usize = 8;
 const KEEP_WORKERS: i64 = 3_600_000;
-const KEEP_EXPIRED_LEASES: i64 = 30 * 24 * 3_600_000;
 const KEEP_THROUGHPUT: i64 = 30 * 24 * 3_600_000;
 
 /// How many a campaign has up to some number, and the number of the last.
@@ -30,10 +29,6 @@ impl Database {
             let (sql, now) = (&mut *tx.sql, tx.now);
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
-            sql.change(
-                "DELETE FROM expired_leases WHERE since < $1",
-                values![now - KEEP_EXPIRED_LEASES],
-            );
             quota::collect_expired(sql, now, &self.settings)?;
             Ok(Some((tx.campaigns.keys().copied().collect::<Vec<_>>(), tx.farm.serial)))
         })?;

@@ -19,6 +19,7 @@ mod sql;
 mod state;
 mod tokens;
 mod transaction;
+mod upgrade;
 
 pub use corpora::Corpora;
 pub use error::Error;
@@ -31,8 +32,9 @@ use state::Farm;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-/// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: i64 = 7;
+/// Raise this with any change to the schema, or to the JSON that is stored in it, and extend
+/// `upgrade`.
+const LAYOUT: i64 = 8;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]
@@ -44,25 +46,26 @@ pub struct Database {
 
 impl Database {
     /// Opens a `postgres://` URL, which may list several hosts, or else the SQLite file at this
-    /// path. An empty database is given its tables.
+    /// path. An empty database is given its tables, and one of the previous layout is upgraded.
     pub fn open(location: &str) -> Result<Database, Error> {
         let pool = Pool::new(location)?;
-        let layout: i64 = pool.set_up(include_str!("schema.sql"), |sql, is_new| {
+        pool.set_up(include_str!("schema.sql"), |sql, is_new| {
             if is_new {
                 let row = values![LAYOUT, Json(Farm::default())];
                 sql.change("INSERT INTO farm VALUES ($1, 0, $2)", row);
             }
-            sql.one("SELECT layout FROM farm", values![])
-        })?;
-        if layout != LAYOUT {
-            return Err(Error::Setup(format!(
+            let layout: i64 = sql.one("SELECT layout FROM farm", values![])?;
+            if layout == LAYOUT || (layout == 7 && upgrade::from_layout_7(sql)?) {
+                return Ok(());
+            }
+            Err(Error::Setup(format!(
                 "another version of reprise made it (its layout is {layout}, and this version's is \
                  {LAYOUT}), and it has been left unchanged. To keep its results, serve it with that \
                  version and copy each campaign with `reprise report CAMPAIGN --farm URL`. To run \
                  this version, name an empty database with --database, or give `farm up` another \
                  --state"
-            )));
-        }
+            )))
+        })?;
         let (settings, transaction_stats) = Default::default();
         Ok(Database { pool: Arc::new(pool), settings, transaction_stats })
     }

@@ -7,6 +7,9 @@ use crate::database::{Error, Settings};
 /// A build that was used this lately may be about to be submitted.
 const IN_USE: i64 = 3_600_000;
 
+/// How long a build waits for a worker that fell silent, and may come back with a failure.
+const AWAIT_WORKER: i64 = 90 * 24 * 3_600_000;
+
 /// Builds that no open campaign runs and no finding replays on, least lately used first.
 macro_rules! unneeded {
     ($condition:literal) => {
@@ -24,9 +27,16 @@ macro_rules! unneeded {
 
 /// Deletes a few builds that nobody has used for long, and that nothing needs.
 pub(crate) fn collect_expired(sql: &mut Sql, now: i64, settings: &Settings) -> Result<(), Error> {
-    let query = concat!(unneeded!("used < $1"), " LIMIT 4");
+    let query = concat!(
+        unneeded!(
+            "used < $1 AND NOT EXISTS (
+                SELECT 1 FROM campaigns JOIN closed_leases ON campaign = campaigns.id
+                WHERE build = builds.id AND system <> '' AND awaited > $2)"
+        ),
+        " LIMIT 4"
+    );
     let expired: Vec<(String, u64)> =
-        sql.rows(query, values![now - millis(settings.keep_builds)])?;
+        sql.rows(query, values![now - millis(settings.keep_builds), now - AWAIT_WORKER])?;
     expired.iter().for_each(|(build, _)| delete(sql, build));
     Ok(())
 }
@@ -44,12 +54,15 @@ pub(crate) fn make_room(
     let since = now - millis(settings.keep_builds);
     let query = "SELECT bytes FROM builds WHERE owner = $1 AND used >= $2";
     let held: u64 = sql.rows::<u64>(query, values![owner, since])?.iter().sum();
+    let overdue: Vec<(String, u64)> =
+        sql.rows(unneeded!("owner = $1 AND used < $2"), values![owner, since])?;
+    let held = held + overdue.iter().map(|(_, bytes)| bytes).sum::<u64>();
     let mut excess = held.saturating_sub(settings.build_quota);
     if excess == 0 {
         return Ok(());
     }
-    let query = unneeded!("owner = $1 AND used >= $2 AND used < $3");
-    let spare: Vec<(String, u64)> = sql.rows(query, values![owner, since, now - IN_USE])?;
+    let query = unneeded!("owner = $1 AND used < $2");
+    let spare: Vec<(String, u64)> = sql.rows(query, values![owner, since.max(now - IN_USE)])?;
     if spare.iter().map(|(_, bytes)| bytes).sum::<u64>() < excess {
         return Err(Error::Invalid(format!(
             "this would put {owner}'s builds over the quota of {} MiB, and too few can be deleted: \

@@ -73,18 +73,20 @@ CREATE TABLE leases (
 );
 CREATE INDEX leases_by_worker ON leases (worker);
 
--- Leases that were taken back, with the seeds that they had left, and the count of their campaign's
--- failures at the time. Their workers may yet report that one of those seeds failed.
-CREATE TABLE expired_leases (
-    id       BIGINT PRIMARY KEY,
-    worker   BIGINT NOT NULL,
-    campaign BIGINT NOT NULL,
-    next     BIGINT NOT NULL,
-    until    BIGINT NOT NULL,
-    failures BIGINT NOT NULL,
-    since    BIGINT NOT NULL
+-- The closed leases under which a failure may yet come, for the first time or again: those that
+-- were taken back or cut short, and those that had one. They are kept for good. `spot_check` is the
+-- pass that one was to repeat, or `null`. `awaited` is the time at which it was taken back, until
+-- its worker is heard from, and otherwise 0.
+CREATE TABLE closed_leases (
+    id         BIGINT PRIMARY KEY,
+    worker     BIGINT NOT NULL,
+    campaign   BIGINT NOT NULL,
+    start      BIGINT NOT NULL,
+    until      BIGINT NOT NULL,
+    spot_check TEXT NOT NULL,
+    awaited    BIGINT NOT NULL
 );
-CREATE INDEX expired_leases_by_age ON expired_leases (since);
+CREATE INDEX closed_leases_by_campaign ON closed_leases (campaign, awaited);
 
 -- Work other than seeds, waiting or leased. `subject` is the plan or finding that it is about.
 CREATE TABLE jobs (
@@ -112,6 +114,7 @@ CREATE TABLE failures (
     features     BYTEA NOT NULL,
     PRIMARY KEY (campaign, number)
 ) /* clustered */;
+CREATE UNIQUE INDEX failures_by_seed ON failures (campaign, seed);
 
 -- The plans of the guided search's failing runs. Their `seed` here and above is the plan's ID.
 CREATE TABLE plans (
@@ -121,7 +124,9 @@ CREATE TABLE plans (
     PRIMARY KEY (campaign, seed)
 );
 
--- Each way in which a campaign's seeds failed, with the first such failure in full.
+-- Each way in which a campaign's seeds failed, with the first such failure in full. Its `plan` is
+-- `null` until a worker has supplied it. A type has no failure if all of its seeds have since ended
+-- in another way too.
 CREATE TABLE failure_types (
     campaign     BIGINT NOT NULL,
     number       BIGINT NOT NULL,

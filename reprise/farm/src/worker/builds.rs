@@ -3,7 +3,7 @@
 use crate::api::{Client, Error};
 use reprise_driver::runner::BuildId;
 use rustix::fs::{MemfdFlags, memfd_create};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -13,6 +13,8 @@ use std::time::{Duration, SystemTime};
 
 const CACHED_BUILDS_MAX: usize = 128;
 const CACHED_BYTES_MAX: u64 = 2 << 30;
+/// So many of the latest builds that the disk would not take are kept in memory.
+const UNCACHED_BUILDS_MAX: usize = 4;
 /// How long a core waits for a download before it gives its lease back.
 const FARM_TIMEOUT: Duration = Duration::from_secs(20);
 /// A mirror is only a convenience, so the farm is soon asked instead.
@@ -46,6 +48,8 @@ pub struct Builds {
     mirror: Option<Client>,
     folder: PathBuf,
     in_use: Mutex<BTreeMap<BuildId, Slot>>,
+    /// A download may outlast the lease that asked for it, and must not be in vain.
+    uncached: Mutex<VecDeque<Arc<Executable>>>,
 }
 
 impl Builds {
@@ -55,6 +59,7 @@ impl Builds {
             mirror: mirror.map(|it| it.with_timeout(MIRROR_TIMEOUT)),
             folder: work_dir.join("builds"),
             in_use: Mutex::default(),
+            uncached: Mutex::default(),
         }
     }
 
@@ -70,6 +75,11 @@ impl Builds {
             .map_err(|error| Error::Setup(format!("cannot hold the build in memory: {error}")))?;
         let executable = Arc::new(executable);
         *slot = Arc::downgrade(&executable);
+        if !self.folder.join(id.as_str()).is_file() {
+            let mut uncached = self.uncached.lock().expect("nothing panics over the list");
+            uncached.push_front(Arc::clone(&executable));
+            uncached.truncate(UNCACHED_BUILDS_MAX);
+        }
         Ok(executable)
     }
 
@@ -159,4 +169,23 @@ fn the_cache_drops_what_was_used_longest_ago_and_trusts_nothing_damaged() {
     assert_eq!(builds.read(&ids[2]), None);
     builds.make_room(CACHED_BYTES_MAX);
     assert_eq!(builds.cached(), []);
+}
+
+#[test]
+fn a_build_that_the_disk_will_not_take_is_downloaded_once() {
+    use std::io::{BufRead, BufReader};
+    let (id, packed) = crate::fixtures::fake::build("slow to come");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (number, mut stream) in listener.incoming().flatten().enumerate() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let (status, size) = (if number == 0 { 200 } else { 404 }, packed.len());
+            let head =
+                format!("HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {size}");
+            stream.write_all(&[head.as_bytes(), b"\r\n\r\n", &packed].concat()).unwrap();
+        }
+    });
+    let builds = Builds::new(Client::new(&url, "", None).unwrap(), None, Path::new("/dev/null"));
+    (0..2).for_each(|_| drop(builds.get(&id).unwrap()));
 }

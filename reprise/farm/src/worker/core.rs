@@ -1,11 +1,12 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, End, Error};
+use crate::api::{Assignment, End, Error, LeaseUpdate};
 use crate::worker::builds::{Builds, Executable};
 use crate::worker::executor::{Executor, ExecutorSpec, UpdateStream};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
+use crate::worker::spool::Spool;
 use reprise_driver::runner::BuildId;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ const IDLE_MAX: Duration = Duration::from_secs(1);
 pub struct Core {
     pub lease_table: Arc<LeaseTable>,
     pub builds: Arc<Builds>,
+    pub spool: Arc<Spool>,
     pub program: PathBuf,
     pub run_limit: Duration,
 }
@@ -93,11 +95,23 @@ impl Core {
         while let Some(sized) = updates.next() {
             *kills = 0;
             let end = sized.update.end.clone();
+            let failing = sized.update.has_failure().then(|| sized.update.clone());
+            let mut unsealed = None;
             let executor = self.lease_table.with(id, |lease| {
+                let is_wanted = failing.is_some() && !lease.has_ended();
                 let executor = end.as_ref().and_then(|_| lease.release());
                 lease.add(sized);
+                unsealed = lease.unsealed().filter(|_| is_wanted).cloned();
                 executor
             });
+            match (unsealed, failing) {
+                (Some(unsealed), _) => self.spool.keep_unsealed(unsealed),
+                // It was still in the pipe when its lease ended. Under this number it counts as late.
+                (None, Some(it)) => {
+                    self.spool.set_aside(vec![LeaseUpdate { number: u32::MAX, ..it }])
+                }
+                (None, None) => {}
+            }
             match (end, executor.flatten()) {
                 (None, _) => {}
                 (Some(end @ End::Failed(_)), _) | (Some(end), None) => return Err(end),

@@ -3,12 +3,12 @@
 use crate::api::{Assignment, End, LeaseUpdate, Task};
 use crate::worker::executor::Executor;
 use crate::worker::spool::needs_sync;
+use reprise_plan::Seed;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// Results are merged up to this size, beyond which an update might pass the farm's bounds.
 const MERGED_BYTES_MAX: usize = 512 << 10;
-const MERGED_NAMES_MAX: usize = 4096;
 /// A lease with so much unacknowledged is drained, whatever its build may have left to say.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 
@@ -34,12 +34,16 @@ pub struct Lease {
     pub stage: Stage,
     /// When it was announced, or its executor last spoke.
     pub heard: Instant,
+    /// How long its executor has been silent, apart from any time in which the worker was frozen.
+    pub silence: Duration,
+    /// Whether an executor has begun on it.
+    has_run: bool,
     /// When its seeds should run out, once they are under way.
     pub due: Option<Instant>,
     /// Sealed updates: they have their numbers, will not change, and are not yet acknowledged.
     pub sealed: VecDeque<SizedUpdate>,
     open: Option<SizedUpdate>,
-    updates_sealed: u32,
+    pub updates_sealed: u32,
     seeds_checked: u64,
     time_spent: Duration,
 }
@@ -50,6 +54,8 @@ impl Lease {
             assignment,
             stage: Stage::Waiting,
             heard: Instant::now(),
+            silence: Duration::ZERO,
+            has_run: false,
             due: None,
             sealed: VecDeque::new(),
             open: None,
@@ -65,6 +71,7 @@ impl Lease {
 
     pub fn run(&mut self, executor: Executor) {
         (self.stage, self.heard) = (Stage::Running(executor), Instant::now());
+        self.has_run = true;
         self.estimate();
     }
 
@@ -84,7 +91,7 @@ impl Lease {
         if self.has_ended() {
             return;
         }
-        self.heard = Instant::now();
+        (self.heard, self.silence) = (Instant::now(), Duration::ZERO);
         self.seeds_checked += more.update.batch.tally.totals.seeds_done();
         self.time_spent += more.update.batch.tally.totals.elapsed;
         self.estimate();
@@ -95,18 +102,54 @@ impl Lease {
             Some(open) if open.has_room_for(&more) => open.merge(more),
             _ => {
                 self.seal();
-                self.open = Some(more);
+                let update = LeaseUpdate { number: self.updates_sealed, ..more.update };
+                self.open = Some(SizedUpdate { update, ..more });
             }
         }
-        if self.sealed.iter().map(|sized| sized.bytes).sum::<usize>() > BACKLOG_BYTES_MAX {
-            self.end(End::Done);
-        }
+    }
+
+    /// The update that is taking in results.
+    pub fn unsealed(&self) -> Option<&LeaseUpdate> {
+        self.open.as_ref().map(|open| &open.update)
+    }
+
+    /// Whether it has too much unacknowledged to go on.
+    pub fn is_backed_up(&self) -> bool {
+        self.sealed.iter().map(|sized| sized.bytes).sum::<usize>() > BACKLOG_BYTES_MAX
     }
 
     /// Ends it now, unless it has ended, and kills its executor.
     pub fn end(&mut self, end: End) {
-        let update = LeaseUpdate { end: Some(end), ..LeaseUpdate::new(self.assignment.lease, 0) };
+        let stopped_at = self.seed(self.seeds_checked).filter(|_| self.has_run);
+        let update = LeaseUpdate::new(self.assignment.lease, 0);
+        let update = LeaseUpdate { end: Some(end), stopped_at, ..update };
         self.add(SizedUpdate { update, bytes: 16 << 10 });
+    }
+
+    /// Ends it in place of its first sealed update, which the farm refuses for this reason. Gives
+    /// the updates that have failures.
+    pub fn give_up(&mut self, why: &str) -> Vec<LeaseUpdate> {
+        self.end(End::Done);
+        self.seal();
+        let Some(refused) = self.sealed.front().map(|sized| &sized.update) else {
+            return Vec::new();
+        };
+        let unsent = self.sealed.iter().map(|sized| sized.update.batch.tally.totals.seeds_done());
+        let stopped_at = self.seed(self.seeds_checked - unsent.sum::<u64>());
+        let end = Some(End::Failed(why.chars().take(1000).collect()));
+        let update =
+            LeaseUpdate { end, stopped_at, ..LeaseUpdate::new(refused.lease, refused.number) };
+        let unsent =
+            std::mem::replace(&mut self.sealed, [SizedUpdate { update, bytes: 16 << 10 }].into());
+        // Their numbers are no longer theirs.
+        let late = |sized: SizedUpdate| LeaseUpdate { number: u32::MAX, ..sized.update };
+        unsent.into_iter().map(late).filter(LeaseUpdate::has_failure).collect()
+    }
+
+    /// The seed at this place in it, if there is one.
+    fn seed(&self, place: u64) -> Option<Seed> {
+        let Task::Seeds { seeds, .. } = &self.assignment.task else { return None };
+        (place < seeds.count()).then(|| Seed(seeds.numbers().start + place))
     }
 
     /// Ends it once the seed under way, if any, has its result.
@@ -121,7 +164,7 @@ impl Lease {
     pub fn withdraw(&mut self) {
         self.end(End::Done);
         self.seal();
-        self.sealed.retain(|sized| !sized.update.batch.failures.is_empty());
+        self.sealed.retain(|sized| sized.update.has_failure());
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.
@@ -130,8 +173,7 @@ impl Lease {
     }
 
     pub fn seal(&mut self) {
-        if let Some(mut open) = self.open.take() {
-            open.update.number = self.updates_sealed;
+        if let Some(open) = self.open.take() {
             self.updates_sealed += 1;
             self.sealed.push_back(open);
         }
@@ -141,8 +183,10 @@ impl Lease {
     /// the lease.
     pub fn unsent_updates(&self) -> impl Iterator<Item = LeaseUpdate> {
         let closed = self.sealed.back().is_some_and(|last| last.update.end.is_some());
+        let unsealed = self.unsealed().map_or(0, |it| it.batch.tally.totals.seeds_done());
         let end = LeaseUpdate {
             end: Some(End::Done),
+            stopped_at: self.seed(self.seeds_checked - unsealed),
             ..LeaseUpdate::new(self.assignment.lease, self.updates_sealed)
         };
         self.sealed.iter().map(|sized| sized.update.clone()).chain((!closed).then_some(end))
@@ -168,11 +212,7 @@ impl Lease {
 
 impl SizedUpdate {
     fn has_room_for(&self, more: &SizedUpdate) -> bool {
-        let names = |sized: &SizedUpdate| {
-            let totals = &sized.update.batch.tally.totals;
-            totals.stats.len().max(totals.faults.len())
-        };
-        self.bytes + more.bytes <= MERGED_BYTES_MAX && names(self) + names(more) <= MERGED_NAMES_MAX
+        self.bytes + more.bytes <= MERGED_BYTES_MAX && self.update.can_merge(&more.update)
     }
 
     fn merge(&mut self, SizedUpdate { update: more, bytes }: SizedUpdate) {
@@ -182,7 +222,7 @@ impl SizedUpdate {
         self.update.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));
         self.update.spot_check = self.update.spot_check.or(more.spot_check);
         self.update.corpus = more.corpus.or(self.update.corpus.take());
-        self.update.end = more.end;
+        (self.update.end, self.update.stopped_at) = (more.end, more.stopped_at);
         self.bytes += bytes;
     }
 }

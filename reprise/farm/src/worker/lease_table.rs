@@ -1,9 +1,7 @@
 //! The leases that a worker holds. The uploader and the cores meet here, and nothing here waits for
 //! a network or a disk.
 
-use crate::api::{
-    Assignment, End, ExchangeReply, LeaseId, LeaseUpdate, REQUEST_BYTES_MAX, Task, UPDATES_MAX,
-};
+use crate::api::{Assignment, End, ExchangeReply, LeaseId, LeaseUpdate, REQUEST_BYTES_MAX, Task};
 use crate::worker::lease::{Lease, Stage};
 use reprise_driver::runner::BuildId;
 use std::collections::BTreeMap;
@@ -69,12 +67,15 @@ impl LeaseTable {
         cores.saturating_sub(live().filter(lasts).count() as u32).min(room)
     }
 
-    /// Ends the leases that are getting nowhere.
-    pub fn end_stalled(&self) {
+    /// Ends the leases that are getting nowhere. The worker has been awake for `tick` since the last
+    /// call.
+    pub fn end_stalled(&self, tick: Duration) {
         for lease in self.leases().values_mut() {
+            lease.silence += tick;
             match lease.stage {
+                Stage::Running(_) if lease.is_backed_up() => lease.end(End::Done),
                 Stage::Waiting if lease.heard.elapsed() > WAITING_MAX => lease.end(End::Done),
-                Stage::Running(_) if lease.heard.elapsed() > SILENCE_MAX => {
+                Stage::Running(_) if lease.silence > SILENCE_MAX => {
                     lease.end(End::Failed("there was no result for half an hour".into()));
                 }
                 _ => {}
@@ -82,10 +83,10 @@ impl LeaseTable {
         }
     }
 
-    /// As many sealed updates as one request can carry, each lease's in order.
-    pub fn load(&self) -> Vec<LeaseUpdate> {
+    /// As many sealed updates as one request can carry, up to `count`, each lease's in order.
+    pub fn load(&self, count: usize) -> Vec<LeaseUpdate> {
         let (leases, mut bytes) = (self.leases(), 0);
-        let all = leases.values().flat_map(|lease| &lease.sealed).take(UPDATES_MAX);
+        let all = leases.values().flat_map(|lease| &lease.sealed).take(count);
         let fitting = all.take_while(|sized| {
             let is_first = bytes == 0;
             bytes += sized.bytes;
@@ -113,5 +114,64 @@ impl LeaseTable {
             leases.entry(id).and_modify(Lease::withdraw);
         }
         leases.retain(|_, lease| !lease.is_settled());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::FarmId;
+    use crate::fixtures::fake;
+    use crate::worker::executor::{Executor, ExecutorSpec};
+    use crate::worker::lease::SizedUpdate;
+    use reprise_plan::Seed;
+
+    const ID: LeaseId = LeaseId(1);
+
+    fn with_one_lease() -> LeaseTable {
+        let (table, submission) = (LeaseTable::default(), fake::submission("old", "0..9"));
+        let assignment = Assignment {
+            lease: ID,
+            campaign: FarmId(1),
+            task: Task::Seeds { seeds: submission.goal.seeds, known: Vec::new() },
+            build_id: submission.build_id,
+            goal: submission.goal,
+            limits: Default::default(),
+            plan: None,
+            corpus: None,
+            corpus_room: 0,
+            expected: Duration::ZERO,
+        };
+        table.leases().insert(ID, Lease::new(assignment));
+        table
+    }
+
+    #[test]
+    fn time_in_which_the_worker_was_frozen_is_not_held_against_a_build() {
+        let table = with_one_lease();
+        let (build_id, run_limit) = (BuildId::of(&[]), SILENCE_MAX);
+        let spec = ExecutorSpec { build_id, executable: "unused".into(), run_limit };
+        let (executor, _) = Executor::start("/bin/true".as_ref(), &spec).unwrap();
+        table.with(ID, |lease| {
+            lease.run(executor);
+            lease.heard -= 2 * SILENCE_MAX;
+        });
+        table.end_stalled(Duration::from_secs(1));
+        assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(false));
+        table.end_stalled(SILENCE_MAX);
+        assert_eq!(table.with(ID, |lease| lease.has_ended()), Some(true));
+    }
+
+    #[test]
+    fn updates_are_not_merged_into_one_that_the_farm_would_refuse() {
+        let table = with_one_lease();
+        for seed in 0..3 {
+            let mut update = LeaseUpdate::new(ID, 0);
+            fake::check(&mut update.batch, Seed(seed), Duration::from_secs(4 * 24 * 3600), None);
+            assert_eq!(update.check(), Ok(()));
+            table.with(ID, |lease| lease.add(SizedUpdate { update, bytes: 100 }));
+        }
+        table.with(ID, Lease::seal);
+        assert_eq!(table.load(9).iter().try_for_each(LeaseUpdate::check), Ok(()));
     }
 }

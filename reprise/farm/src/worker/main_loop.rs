@@ -1,11 +1,12 @@
 //! Starting and stopping a worker.
 
-use crate::api::{self as api, Client, Exchange, Key, REQUEST_BYTES_MAX};
+use crate::api::{self as api, Client, Exchange, Key};
 use crate::sandbox::{CannotConfine, Sandbox, Timeouts};
 use crate::worker::builds::Builds;
 use crate::worker::core::Core;
+use crate::worker::courier::Courier;
 use crate::worker::lease_table::LeaseTable;
-use crate::worker::spool::{Spool, SpooledReport};
+use crate::worker::spool::Spool;
 use crate::worker::uploader::Uploader;
 use reprise_campaign::Lock;
 use std::fs::DirBuilder;
@@ -70,17 +71,19 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     identity.check().map_err(Error::Config)?;
     Sandbox::new(&program, Timeouts::default())?;
 
-    let work_dir = WorkDir::claim(&state);
-    let (spool, left) = Spool::open(&work_dir.path);
-    let sender = (client.clone().with_timeout(Duration::MAX), identity.clone());
-    thread::spawn(move || left.iter().for_each(|file| deliver_spool(&sender.0, &sender.1, file)));
+    let workers = state.join("workers");
+    let work_dir = WorkDir::claim(&workers);
+    let spool = Arc::new(Spool::new(&work_dir.path, identity.key.clone()));
+    let mut courier = Courier::new(client.clone(), identity.clone(), Arc::clone(&spool), workers);
+    thread::spawn(move || courier.work());
 
     let lease_table = Arc::new(LeaseTable::default());
     let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path));
     for _ in 0..cores {
         let (lease_table, builds, program) =
             (Arc::clone(&lease_table), Arc::clone(&builds), program.clone());
-        thread::spawn(move || Core { lease_table, builds, program, run_limit }.work());
+        let spool = Arc::clone(&spool);
+        thread::spawn(move || Core { lease_table, builds, spool, program, run_limit }.work());
     }
     tracing::info!(name = identity.name, cores, "working");
     let client = client.with_timeout(Duration::ZERO);
@@ -88,37 +91,6 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     lease_table.leases().clear();
     tracing::info!("stopped");
     Ok(worked?)
-}
-
-/// Delivers what an earlier worker process left in `file`, and then removes that.
-fn deliver_spool(client: &Client, identity: &Exchange, file: &Path) {
-    if let Some(SpooledReport { key, updates }) = Spool::read(file) {
-        let mut holding: Vec<_> = updates.iter().map(|update| update.lease).collect();
-        holding.dedup();
-        let is_small =
-            std::fs::metadata(file).is_ok_and(|it| it.len() < REQUEST_BYTES_MAX as u64 / 2);
-        for updates in updates.chunks(if is_small { api::UPDATES_MAX } else { 1 }) {
-            let (key, holding, updates) = (key.clone(), holding.clone(), updates.to_vec());
-            match client.exchange(&Exchange {
-                key,
-                leaving: true,
-                holding,
-                updates,
-                ..identity.clone()
-            }) {
-                Ok(_) | Err(api::Error::Refused { status: 400 | 413 | 422, .. }) => {}
-                // A later worker process may have a better token.
-                Err(_) => return,
-            }
-        }
-        let failures: usize = updates.iter().map(|update| update.batch.failures.len()).sum();
-        tracing::info!(
-            leases = holding.len(),
-            failures,
-            "delivered the spool of an earlier worker process"
-        );
-    }
-    let _ = std::fs::remove_file(file);
 }
 
 /// The first numbered folder that no living worker has, so that many can share a state directory.
@@ -129,9 +101,8 @@ struct WorkDir {
 
 impl WorkDir {
     /// If the disk is full or read-only, the result is a path at which nothing can be written.
-    fn claim(state: &Path) -> WorkDir {
-        let workers = state.join("workers");
-        first_free(&workers).unwrap_or_else(|error| {
+    fn claim(workers: &Path) -> WorkDir {
+        first_free(workers).unwrap_or_else(|error| {
             tracing::warn!(%error, folder = %workers.display(), "working without a spool or a cache");
             WorkDir { path: "/dev/null".into(), _lock: None }
         })

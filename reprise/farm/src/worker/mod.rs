@@ -9,10 +9,11 @@
 //! - The **build** runs in a sandbox.
 //!
 //! Nothing on the worker's disk is needed for a right answer. The `spool` keeps unsent failures
-//! across a restart, and the cache of `builds` saves a download.
+//! across a restart, for the `courier` to deliver, and the cache of `builds` saves a download.
 
 mod builds;
 mod core;
+mod courier;
 mod executor;
 mod lease;
 mod lease_table;

@@ -1,10 +1,11 @@
 //! The thread that makes a worker's exchanges with the farm: it sends results and fetches leases.
 
-use crate::api::{Client, End, Error, Exchange, ExchangeReply, Key};
+use crate::api::{Client, End, Error, Exchange, ExchangeReply, LeaseUpdate, UPDATES_MAX};
 use crate::worker::builds::Builds;
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
-use crate::worker::spool::{Spool, SpooledReport};
+use crate::worker::spool::Spool;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +20,8 @@ const LEAD: Duration = Duration::from_millis(700);
 const BACKOFF_MIN: Duration = Duration::from_millis(200);
 /// Short, so that a worker is back before its leases are given to others.
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
+/// A lease is given up once its update has been refused this often by itself.
+const REFUSALS_MAX: u32 = 2;
 /// After being told to stop: how long seeds under way may take, and how long the farm may.
 const GRACE: Duration = Duration::from_secs(4);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -32,7 +35,7 @@ pub struct Uploader {
     identity: Exchange,
     lease_table: Arc<LeaseTable>,
     builds: Arc<Builds>,
-    spool: Spool,
+    spool: Arc<Spool>,
     /// When the last exchange began, how long it took, and when the next must be.
     sent: Instant,
     round_trip: Duration,
@@ -43,6 +46,9 @@ pub struct Uploader {
     backoff: Option<Duration>,
     /// When failures were last sealed.
     failures_sent: Option<Instant>,
+    /// Set while updates go one at a time, to find which the farm refuses. It counts how often the
+    /// first has been.
+    refusals: Option<u32>,
 }
 
 impl Uploader {
@@ -51,10 +57,10 @@ impl Uploader {
         identity: Exchange,
         lease_table: Arc<LeaseTable>,
         builds: Arc<Builds>,
-        spool: Spool,
+        spool: Arc<Spool>,
     ) -> Uploader {
         let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
-        let (unmet, backoff, failures_sent) = Default::default();
+        let (unmet, backoff, failures_sent, refusals) = Default::default();
         Uploader {
             client,
             identity,
@@ -67,11 +73,22 @@ impl Uploader {
             unmet,
             backoff,
             failures_sent,
+            refusals,
         }
     }
 
     /// Goes on until `stop` is set and the leases are given back, or the farm refuses the token.
     pub fn run(&mut self, stop: &AtomicBool) -> Result<(), Error> {
+        let ended = self.exchange_until(stop);
+        for lease in self.lease_table.leases().values_mut() {
+            lease.end(End::Done);
+            lease.seal();
+        }
+        self.update_spool();
+        ended
+    }
+
+    fn exchange_until(&mut self, stop: &AtomicBool) -> Result<(), Error> {
         let (mut pending, mut stopping, mut has_said_leaving) =
             (None::<PendingExchange>, None, false);
         loop {
@@ -80,7 +97,7 @@ impl Uploader {
                 self.receive(&sent, answer)?;
                 has_said_leaving = sent.leaving;
             }
-            self.lease_table.end_stalled();
+            self.lease_table.end_stalled(TICK);
             if stop.load(Relaxed) {
                 self.identity.leaving = true;
                 if !has_said_leaving {
@@ -142,8 +159,11 @@ impl Uploader {
         }
         self.update_spool();
         let holding = self.lease_table.leases().keys().copied().collect();
-        let (updates, builds) =
-            (self.lease_table.load(), if want > 0 { self.builds.cached() } else { Vec::new() });
+        let count = if self.refusals.is_some() { 1 } else { UPDATES_MAX };
+        let (updates, builds) = (
+            self.lease_table.load(count),
+            if want > 0 { self.builds.cached() } else { Vec::new() },
+        );
         let exchange = Exchange { want, holding, builds, updates, ..self.identity.clone() };
         let client = self.client.clone();
         self.sent = Instant::now();
@@ -167,21 +187,36 @@ impl Uploader {
                 self.next = Instant::now() + reply.again_in.min(Duration::from_secs(60));
                 self.unmet = sent.want.saturating_sub(reply.assignments.len() as u32);
                 self.prefetch(&reply);
+                let is_unrecorded =
+                    |it: &&LeaseUpdate| it.has_failure() && reply.unrecorded.contains(&it.lease);
+                self.spool.set_aside(sent.updates.iter().filter(is_unrecorded).cloned().collect());
                 self.lease_table.apply(&sent.updates, reply);
+                let has_more = !self.lease_table.load(1).is_empty();
+                self.refusals = self.refusals.and(has_more.then_some(0));
                 self.update_spool();
             }
             Err(error @ Error::Refused { status: 401 | 403, .. }) => return Err(error),
-            Err(error @ Error::Refused { status: 400 | 413 | 422, .. }) => {
-                // The same request would be refused for ever. Under a new key, the old leases
-                // expire.
-                tracing::error!(%error, "giving up every lease");
-                self.lease_table.leases().clear();
-                self.identity.key = Key::random();
+            Err(error) if error.blames_request() => {
+                self.take_refusal(&sent.updates, &error);
                 self.back_off(&error);
             }
             Err(error) => self.back_off(&error),
         }
         Ok(())
+    }
+
+    /// One update that the farm will never take must not hold up the others, or be lost.
+    fn take_refusal(&mut self, sent: &[LeaseUpdate], error: &Error) {
+        let refusals = self.refusals.get_or_insert(0);
+        let [update] = sent else { return };
+        *refusals += 1;
+        if *refusals >= REFUSALS_MAX {
+            *refusals = 0;
+            tracing::error!(%error, lease = update.lease.0, "giving up a lease");
+            let failing = self.lease_table.with(update.lease, |it| it.give_up(&error.to_string()));
+            self.spool.set_aside(failing.unwrap_or_default());
+            self.update_spool();
+        }
     }
 
     /// Downloads new builds while the cores finish what they have.
@@ -210,7 +245,11 @@ impl Uploader {
     }
 
     fn update_spool(&mut self) {
-        let updates = self.lease_table.leases().values().flat_map(Lease::unsent_updates).collect();
-        self.spool.keep(&SpooledReport { key: self.identity.key.clone(), updates });
+        let leases = self.lease_table.leases();
+        let updates = leases.values().flat_map(Lease::unsent_updates).collect();
+        let sealed = leases.iter().map(|(&id, lease)| (id, lease.updates_sealed));
+        let sealed = BTreeMap::from_iter(sealed);
+        drop(leases);
+        self.spool.keep(updates, |id, number| sealed.get(&id).is_some_and(|&next| number >= next));
     }
 }

@@ -3,7 +3,7 @@
 use crate::farm::*;
 use reprise_campaign::{IgnoredFinding, Label};
 use reprise_driver::triage::{FailureType, FindingId};
-use reprise_farm::api::{FarmId, Task};
+use reprise_farm::api::{Ending, FarmId, Task};
 use reprise_farm::database::{Grouper, Settings};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
@@ -22,6 +22,7 @@ on_both_databases!(
     a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes,
     a_build_cannot_invent_failure_types_without_end,
     the_canary_tells_whether_failures_get_through,
+    rows_that_cannot_be_grouped_cost_only_their_own_campaign,
 );
 
 fn a_finding_is_seen_at_once_then_shrunk_confirmed_elsewhere_and_drawn(database: TestDatabase) {
@@ -243,4 +244,48 @@ fn the_canary_tells_whether_failures_get_through(database: TestDatabase) {
     farm.finish(FarmId(3), &mut workers);
     farm.db.sweep().unwrap();
     assert!(!farm.db.overview().unwrap().canary.unwrap().healthy);
+}
+
+fn rows_that_cannot_be_grouped_cost_only_their_own_campaign(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let (bad, mut workers) = (farm.submit("ann", "0..1"), fake_workers(1, sevenths));
+    farm.talk(&mut workers[0]);
+    workers[0].work(1);
+    farm.talk(&mut workers[0]);
+    farm.database.execute("UPDATE failures SET failure_type = 99");
+    (0..5).for_each(|_| drop(farm.grouper.step()));
+    let status = farm.status(bad);
+    assert!(status.finished && matches!(status.ending, Some(Ending::Broken(_))), "{status:?}");
+    assert_eq!(farm.failing(bad), [0]);
+
+    let good = farm.submit("bob", "0..10");
+    assert_eq!(farm.finish(good, &mut workers).findings, 1);
+}
+
+/// The grouper is held up at its first read of `findings`, after it has taken its snapshot.
+#[test]
+fn a_failure_that_comes_while_the_final_findings_are_being_made_is_in_a_finding() {
+    let mut farm = Farm::on(TestDatabase::postgres());
+    let (id, mut worker) = (farm.submit("ann", "0..5"), FakeWorker::new("finder", sevenths));
+    farm.talk(&mut worker);
+    worker.work(1);
+    farm.db.cancel(&user("ann"), id).unwrap();
+    let (TestDatabase::Postgres(server), grouper) = (&farm.database, &mut farm.grouper) else {
+        unreachable!()
+    };
+    let locks = "SELECT count(*) FROM pg_locks WHERE relation = 'findings'::regclass AND";
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            server.sql(
+                "DO $$ BEGIN LOCK TABLE findings;
+                 WHILE NOT EXISTS (SELECT 1 FROM failures) LOOP PERFORM pg_sleep(0.01); END LOOP;
+                 END $$",
+            )
+        });
+        server.until(&format!("{locks} granted AND mode = 'AccessExclusiveLock'"), "1");
+        scope.spawn(|| while grouper.step().is_err() {});
+        server.until(&format!("SELECT ({locks} NOT granted) > 0"), "t");
+        farm.db.exchange(&[&worker.exchange()]).unwrap();
+    });
+    assert_eq!(farm.finish(id, &mut []).findings, 1);
 }

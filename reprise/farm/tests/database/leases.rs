@@ -21,6 +21,7 @@ on_both_databases!(
     a_bad_build_fails_on_a_large_farm_before_every_worker_has_tried_it,
     a_worker_that_keeps_giving_seeds_back_does_not_keep_getting_them,
     the_audit_sees_a_database_that_was_tampered_with,
+    an_older_database_gives_out_no_lease_or_campaign_again,
 );
 
 /// The seeds straddle 2^63, where the databases' numbers change sign.
@@ -245,15 +246,48 @@ fn the_audit_sees_a_database_that_was_tampered_with(database: TestDatabase) {
         ("UPDATE checked SET until = 19 WHERE campaign = 1", "19..20 are not accounted for"),
         ("INSERT INTO checked VALUES (2, 5, 6)", "5..6 are accounted for twice"),
         (
-            "INSERT INTO failures VALUES (7, 3, 99, 0, (SELECT features FROM failures LIMIT 1))",
+            "DROP INDEX failures_by_seed;
+             INSERT INTO failures VALUES (7, 3, 99, 0, (SELECT features FROM failures LIMIT 1))",
             "7 has failed twice",
         ),
         ("DELETE FROM failures WHERE campaign = 4 AND seed = 7", "2 seeds have failed, but"),
+        ("DELETE FROM findings WHERE campaign = 5", "7 has failed, but is in no finding"),
+        ("UPDATE failures SET seed = 8 WHERE campaign = 6 AND seed = 7", "7 is in a finding, but"),
+        ("UPDATE failures SET seed = 1 WHERE campaign = 7 AND seed = 0", "0 was seen to fail, but"),
+        ("INSERT INTO plans VALUES (77, 8, '{}')", "77 has a plan, but no failure"),
+        (
+            "INSERT INTO findings SELECT campaign, 'F-2', 1, system, summary, failure_type, seed,
+             finding, members FROM findings WHERE campaign = 9",
+            "7 is in two findings",
+        ),
+        (
+            r#"UPDATE progress SET state = replace(state, '"complete"', '"limit"') WHERE campaign = 10;
+               UPDATE checked SET start = 1 WHERE campaign = 10"#,
+            "0..1 were issued, but have no result",
+        ),
+        ("DELETE FROM builds", "the build that its findings need is gone"),
     ] {
         let id = farm.submit("ann", "0..20");
         farm.finish(id, &mut workers);
+        (0..3).for_each(|_| farm.round(&mut workers));
         farm.database.execute(tampering);
         let problems = farm.db.audit(id).unwrap().problems;
         assert!(problems.iter().any(|it| it.contains(problem)), "{problems:?}");
     }
+}
+
+/// Two databases that start alike stand for one that is restored from a backup.
+fn an_older_database_gives_out_no_lease_or_campaign_again(database: TestDatabase) {
+    let (first, mut restored) = (Farm::on(TestDatabase::sqlite()), Farm::on(database));
+    let [old, new] = [&first, &restored].map(|farm| farm.submit("ann", "0..1"));
+    assert!(old == new && !first.status(old).is_of_same_campaign(&restored.status(new)));
+
+    let mut worker = FakeWorker::new("worker", never);
+    first.talk(&mut worker);
+    worker.work(1);
+    worker.symptom = sevenths;
+    restored.hear(&worker);
+    restored.finish(new, &mut [worker]);
+    let findings = restored.db.results(new).unwrap().findings;
+    assert_eq!(findings[0].finding.failure.symptom, "stale read");
 }

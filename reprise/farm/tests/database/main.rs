@@ -7,5 +7,7 @@ mod findings;
 mod guided;
 mod late;
 mod leases;
+mod limits;
 mod maintenance;
 mod shares;
+mod upgrade;

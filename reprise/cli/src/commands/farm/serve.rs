@@ -108,6 +108,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         canary_every: (args.canary_every > 0).then(|| Duration::from_secs(args.canary_every)),
     };
     let coordinator = Coordinator::start(Config { database, listen: args.listen, tls, settings })?;
+    reprise_farm::coordinator::log_panics();
     let url = coordinator.url();
     let ready = Answer {
         exit: Exit::Clean,

@@ -17,6 +17,7 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,8 +64,11 @@ async fn exchange(
     message: Message,
 ) -> Answer<ExchangeReply> {
     let (mut reply, offered) = app.batcher.exchange(message).await?;
-    reply.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
-    offered.into_iter().for_each(|part| app.corpora.take(part));
+    // The exchange has committed, and a corpus is not worth withholding the answer for.
+    let _ = catch_unwind(AssertUnwindSafe(|| {
+        reply.assignments.iter_mut().for_each(|assignment| app.corpora.supply(assignment));
+        offered.into_iter().for_each(|part| app.corpora.take(part));
+    }));
     Ok(Json(reply))
 }
 

@@ -4,11 +4,12 @@ use super::Snapshot;
 use super::publish::Conclusion;
 use crate::api::Ending;
 use crate::database::sql::{Json, Sql, values};
+use crate::database::state::is_unfinished_run;
 use crate::database::{Database, Error};
-use reprise_campaign::{Batch, EarlierFinding, Example, Grouping, Throttle};
+use reprise_campaign::{Analysis, Batch, EarlierFinding, Example, Grouping, Throttle};
 use reprise_driver::triage::{FailureType, FindingId, Signature};
-use reprise_plan::{Plan, Seed};
-use std::collections::BTreeMap;
+use reprise_plan::{FailureKind, Plan, Seed, Span};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 /// Findings whose counts alone have changed are written no more often than this.
@@ -18,8 +19,11 @@ const TIME_IN_MEMORY_MIN: Duration = Duration::from_secs(30);
 
 pub(super) struct CampaignGrouper {
     grouping: Grouping,
-    failure_types: Vec<FailureType>,
+    failure_types: Vec<KnownType>,
     plans: BTreeMap<Seed, Plan>,
+    /// The seeds whose failures are nondeterminism.
+    unrepeatable: BTreeSet<Seed>,
+    revisions: u64,
     /// How many rows have been read.
     failures: u64,
     analyses: u64,
@@ -31,6 +35,13 @@ pub(super) struct CampaignGrouper {
     publishing: Throttle,
 }
 
+struct KnownType {
+    failure_type: FailureType,
+    /// Until its first failure has been read. Only then is it a finding.
+    example: Option<Example>,
+    is_unfinished_run: bool,
+}
+
 impl CampaignGrouper {
     pub fn new(db: &Database, snapshot: &Snapshot) -> Result<CampaignGrouper, Error> {
         let earlier = db.pool.read(|sql| earlier_findings(sql, snapshot))?;
@@ -39,6 +50,8 @@ impl CampaignGrouper {
             grouping: Grouping::new(progress.build.clone(), &progress.goal, earlier),
             failure_types: Vec::new(),
             plans: BTreeMap::new(),
+            unrepeatable: BTreeSet::new(),
+            revisions: progress.revisions,
             failures: 0,
             analyses: 0,
             rechecks: 0,
@@ -47,6 +60,15 @@ impl CampaignGrouper {
             published: None,
             publishing: Throttle::default(),
         })
+    }
+
+    /// Whether all that it has read still stands.
+    pub fn can_follow(&self, snapshot: &Snapshot) -> bool {
+        self.revisions == snapshot.progress.revisions
+    }
+
+    pub fn has_published(&self) -> bool {
+        self.published.is_some()
     }
 
     /// Whether it may be evicted: it has been in memory long enough, and has published findings.
@@ -79,15 +101,19 @@ impl CampaignGrouper {
 
     fn read(&mut self, sql: &mut Sql, snapshot: &Snapshot, until: u64) -> Result<Batch, Error> {
         let (Snapshot { id, progress, .. }, mut batch) = (snapshot, Batch::default());
-        let failure_types: Vec<(Json<Example>, Json<Plan>)> = sql.rows(
+        // A row may have been given a type that is later than the snapshot.
+        let failure_types: Vec<(Json<Example>, Json<Option<Plan>>)> = sql.rows(
             "SELECT example, plan FROM failure_types
-             WHERE campaign = $1 AND number >= $2 AND number < $3 ORDER BY number",
-            values![*id, self.failure_types.len(), progress.failure_types.len()],
+             WHERE campaign = $1 AND number >= $2 ORDER BY number",
+            values![*id, self.failure_types.len()],
         )?;
         for (Json(example), Json(plan)) in failure_types {
-            self.failure_types.push(FailureType::of(&example.failure));
-            self.plans.insert(example.seed, plan);
-            batch.examples.insert(FailureType::of(&example.failure), example);
+            self.plans.extend(plan.map(|plan| (example.seed, plan)));
+            self.failure_types.push(KnownType {
+                failure_type: FailureType::of(&example.failure),
+                is_unfinished_run: is_unfinished_run(&example.failure),
+                example: Some(example),
+            });
         }
         let failures: Vec<(Seed, usize, Vec<u8>)> = sql.rows(
             "SELECT seed, failure_type, features FROM failures
@@ -95,8 +121,16 @@ impl CampaignGrouper {
             values![*id, self.failures, until],
         )?;
         for (seed, failure_type, features) in failures {
+            let known = &mut self.failure_types[failure_type];
             let (failure_type, features) =
-                (self.failure_types[failure_type].clone(), progress.dictionary.decode(&features));
+                (known.failure_type.clone(), progress.dictionary.decode(&features));
+            batch.examples.extend(known.example.take().map(|it| (failure_type.clone(), it)));
+            if known.is_unfinished_run {
+                // No worker could shrink it either.
+                self.grouping.take(seed);
+            } else if failure_type.kind == FailureKind::Nondeterminism {
+                self.unrepeatable.insert(seed);
+            }
             batch.failures.push((seed, Signature { failure_type, features }));
         }
         self.failures = until;
@@ -113,7 +147,12 @@ impl CampaignGrouper {
                  WHERE campaign = $1 AND number >= $2 AND number < $3 ORDER BY number",
                 values![*id, self.analyses, progress.analyses],
             )?;
-            batch.analyses.extend(analyses.into_iter().map(|Json(it)| it));
+            // A seed may have been shrunk before it turned out to end in two ways.
+            let sound = |Json(it): Json<Analysis>| match self.unrepeatable.contains(&it.seed) {
+                true => Analysis::given_up(it.seed, "it does not repeat"),
+                false => it,
+            };
+            batch.analyses.extend(analyses.into_iter().map(sound));
             self.analyses = progress.analyses;
         }
         Ok(batch)
@@ -135,8 +174,9 @@ impl CampaignGrouper {
         let is_stale = self.published.is_none_or(|at| at.elapsed() >= REFRESH);
         let mut findings = None;
         if is_final || (self.grouping.has_changed() && (eventful || is_stale)) {
-            let lost = || Error::Inconsistent("an example has no plan".into());
-            let plan_of = |seed| self.plans.get(&seed).cloned().ok_or_else(lost);
+            let plan_of = |seed| {
+                Ok::<_, Error>(self.plans.get(&seed).cloned().unwrap_or_else(|| missing_plan(seed)))
+            };
             let sort = || self.grouping.findings(plan_of);
             findings = self.publishing.run(eventful, rest, sort).transpose()?;
             self.published = Some(Instant::now());
@@ -153,6 +193,19 @@ impl CampaignGrouper {
         let waiting = std::iter::from_fn(|| self.grouping.next_to_shrink());
         waiting.take(room.saturating_sub(snapshot.shrinking.len())).collect()
     }
+}
+
+/// Stands in for a seed's plan until a worker has supplied that, or for good if none can.
+fn missing_plan(seed: Seed) -> Plan {
+    let plan = serde_json::json!({
+        "note": format!("No worker has given the plan of seed {seed}, so this one is empty."),
+        "luck": seed, "calm_at": Span::secs(1), "calm_for": Span::secs(1), "faults": [],
+        "workload": {
+            "clients": 0, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 1,
+            "value_bytes_max": 1, "rate": 1,
+        },
+    });
+    serde_json::from_value(plan).expect("it has every field")
 }
 
 /// What earlier campaigns found in this system, the latest first.

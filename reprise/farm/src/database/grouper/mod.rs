@@ -32,6 +32,8 @@ const LARGE_CAMPAIGN_FAILURES: u64 = 2_000;
 const FAILURES_PER_STEP: u64 = 16_000;
 /// Keeps refreshing findings to 3% of a core.
 const IDLE_FACTOR: u32 = 33;
+/// A campaign is ended once so many attempts in a row to group it have failed.
+const ATTEMPTS_MAX: u32 = 3;
 
 /// One coordinator's part in grouping.
 pub struct Grouper {
@@ -40,6 +42,8 @@ pub struct Grouper {
     groupers: BTreeMap<FarmId, CampaignGrouper>,
     /// The large campaigns for which there is no room in memory, the longest waiting first.
     waiting: Vec<FarmId>,
+    /// How often grouping has failed for each campaign, since it last got to the end.
+    failed: BTreeMap<FarmId, u32>,
 }
 
 /// A campaign as a transaction saw it. That transaction has committed, so no failover can take any
@@ -58,7 +62,8 @@ struct Snapshot {
 impl Grouper {
     /// A grouper that has claimed nothing yet.
     pub fn new(db: Database) -> Grouper {
-        Grouper { db, id: fastrand::u64(..), groupers: BTreeMap::new(), waiting: Vec::new() }
+        let (groupers, waiting, failed) = Default::default();
+        Grouper { db, id: fastrand::u64(..), groupers, waiting, failed }
     }
 
     /// Does what there is to do. Call it a few times a second.
@@ -70,15 +75,29 @@ impl Grouper {
         let (rest, mut result) = (IDLE_FACTOR * snapshots.len() as u32, Ok(()));
         let mut allowance = FAILURES_PER_STEP;
         for snapshot in snapshots {
-            let grouper = groupers.remove(&snapshot.id);
+            let grouper = groupers.remove(&snapshot.id).filter(|it| it.can_follow(&snapshot));
             // What a build says is hostile, and must not stop other campaigns from being grouped.
             let process = || self.process(grouper, &snapshot, rest, &mut allowance);
             let processed = catch_unwind(AssertUnwindSafe(process));
-            let panicked = |_| Err(Error::Inconsistent(format!("cannot group {}", snapshot.id)));
+            let panicked =
+                |_| Err(Error::Inconsistent(format!("grouping {} panicked", snapshot.id)));
             match processed.unwrap_or_else(panicked) {
-                Ok(grouper) => drop(self.groupers.insert(snapshot.id, grouper)),
+                Ok(grouper) => {
+                    if grouper.has_published() {
+                        self.failed.remove(&snapshot.id);
+                    }
+                    self.groupers.insert(snapshot.id, grouper);
+                }
                 Err(error @ Error::Unavailable(_)) => return Err(error),
-                Err(error) => result = Err(error),
+                Err(error) => {
+                    let attempts = self.failed.entry(snapshot.id).or_default();
+                    *attempts += 1;
+                    if *attempts >= ATTEMPTS_MAX {
+                        self.db.transaction(|tx| publish::give_up(tx, snapshot.id, &error))?;
+                        self.failed.remove(&snapshot.id);
+                    }
+                    result = Err(error);
+                }
             }
         }
         result
@@ -182,5 +201,5 @@ fn is_quiet(tx: &Transaction<'_>, id: FarmId) -> bool {
         job_leases += usize::from(job.leased);
         !job.is_awaited()
     });
-    progress.ending.is_some() && none_awaited && progress.leases == job_leases
+    progress.has_issued_all() && none_awaited && progress.leases == job_leases
 }

@@ -1,9 +1,9 @@
 //! Writes a grouper's findings, and adds the jobs that shrink and draw them.
 
 use super::{Snapshot, is_quiet};
-use crate::api::{FarmId, FindingSummary, Priority};
+use crate::api::{Ending, FarmId, FindingSummary, Priority};
 use crate::database::sql::{Json, Packed, values};
-use crate::database::state::JobKind;
+use crate::database::state::{JobKind, is_unfinished_run};
 use crate::database::transaction::Transaction;
 use crate::database::{Error, compaction};
 use reprise_campaign::Finding;
@@ -37,14 +37,17 @@ pub(super) fn publish(
     if progress.finished.is_some() || progress.claim.is_none_or(|claim| claim.grouper != grouper) {
         return Ok(());
     }
-    let is_final = conclusion.is_final && is_quiet(tx, id);
+    // A late failure may have come while the snapshot was being grouped.
+    let is_current = progress.grouping_input() == snapshot.progress.grouping_input();
+    let is_final = conclusion.is_final && is_current && is_quiet(tx, id);
     let wants_jobs = !progress.is_abandoned() && progress.priority != Priority::Canary;
     for (seed, plan) in conclusion.to_shrink.into_iter().filter(|_| wants_jobs) {
         tx.add_job(id, JobKind::Shrink(seed), None, &plan);
     }
     let Some(findings) = conclusion.findings else { return Ok(()) };
     replace_findings(tx, id, &findings);
-    for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && (it.shrunk || is_final)) {
+    let can_draw = |it: &Finding| (it.shrunk || is_final) && !is_unfinished_run(&it.failure);
+    for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && can_draw(it)) {
         let drawn = &mut tx.campaigns.row(id).drawn;
         if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
             tx.add_job(id, JobKind::Diagram(finding.example_seed), None, finding);
@@ -57,6 +60,19 @@ pub(super) fn publish(
         (progress.finished, progress.claim) = (Some(tx.now), None);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
         tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
+    }
+    Ok(())
+}
+
+/// Ends a campaign whose failures cannot be grouped. They stay on record.
+pub(super) fn give_up(tx: &mut Transaction<'_>, id: FarmId, error: &Error) -> Result<(), Error> {
+    if tx.campaigns.get(&id).is_some_and(|progress| progress.finished.is_none()) {
+        let why =
+            format!("its failures cannot be grouped, because {error}; see the coordinators' logs");
+        tx.abandon(id, Ending::Broken(why.clone()))?;
+        let progress = tx.campaigns.row(id);
+        (progress.ending, progress.finished) = (Some(Ending::Broken(why)), Some(tx.now));
+        progress.claim = None;
     }
     Ok(())
 }

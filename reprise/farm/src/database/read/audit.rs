@@ -3,10 +3,12 @@
 use super::results::listed;
 use super::{accounted, failing, progress, tally};
 use crate::api::{Audit, Ending, FarmId};
-use crate::database::sql::values;
+use crate::database::grouper::from_gaps;
+use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error};
 use rangemap::RangeSet;
+use reprise_campaign::Example;
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,13 +16,23 @@ use std::ops::Range;
 const PROBLEMS_MAX: usize = 100;
 
 impl Database {
-    /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued.
+    /// Checks that each of a campaign's seeds is in exactly one place: checked, leased or unissued,
+    /// and that each failure is in one finding.
     pub fn audit(&self, id: FarmId) -> Result<Audit, Error> {
-        let (progress, (checked, leased), failing, totals, guided) = self.pool.read(|sql| {
-            let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
-            let (guided, totals) = (BTreeSet::<Seed>::from_iter(guided), tally(sql, id)?.totals);
-            Ok((progress(sql, id)?, accounted(sql, id)?, failing(sql, id)?, totals, guided))
-        })?;
+        let (progress, (checked, leased), failing, totals, guided, listing) =
+            self.pool.read(|sql| {
+                let guided = sql.rows("SELECT seed FROM plans WHERE campaign = $1", values![id])?;
+                let (guided, totals) =
+                    (BTreeSet::<Seed>::from_iter(guided), tally(sql, id)?.totals);
+                Ok((
+                    progress(sql, id)?,
+                    accounted(sql, id)?,
+                    failing(sql, id)?,
+                    totals,
+                    guided,
+                    Listing::read(sql, id)?,
+                ))
+            })?;
         let unissued: Vec<_> = progress.unissued.iter().cloned().collect();
         let mut problems = misplaced(&progress, [&checked, &leased, &unissued]);
         let [leased, unissued] = [leased, unissued].map(|ranges| count(&ranges));
@@ -49,6 +61,13 @@ impl Database {
             problems
                 .push(format!("it is complete, but {} seeds have no result", leased + unissued));
         }
+        if progress.finished.is_some() {
+            problems.extend(listing.problems(&failing));
+            problems.extend(skipped(&progress, &checked));
+        }
+        let is_unlisted = |seed: &&Seed| failing.binary_search(seed).is_err();
+        let unlisted = guided.iter().filter(is_unlisted);
+        problems.extend(unlisted.map(|id| format!("short run {id} has a plan, but no failure")));
         problems.truncate(PROBLEMS_MAX);
         Ok(Audit {
             campaign: id,
@@ -62,6 +81,62 @@ impl Database {
             problems,
         })
     }
+}
+
+/// What a campaign tells its users of its failures.
+struct Listing {
+    /// The seeds of every finding, in order.
+    members: Vec<Seed>,
+    /// The seed of each failure type's example.
+    examples: Vec<Seed>,
+    lacks_build: bool,
+}
+
+impl Listing {
+    fn read(sql: &mut Sql, id: FarmId) -> Result<Listing, Error> {
+        let query = "SELECT members FROM findings WHERE campaign = $1";
+        let members = sql.rows(query, values![id])?.into_iter();
+        let mut members: Vec<_> = members.flat_map(|Packed(gaps)| from_gaps(gaps)).collect();
+        members.sort_unstable();
+        let query = "SELECT example FROM failure_types WHERE campaign = $1";
+        let examples = sql.rows::<Json<Example>>(query, values![id])?;
+        let query = "SELECT count(*) FROM campaigns WHERE id = $1 AND system <> ''
+                     AND NOT EXISTS (SELECT 1 FROM builds WHERE builds.id = build)";
+        let lacks_build = sql.one(query, values![id])?;
+        Ok(Listing {
+            members,
+            examples: examples.iter().map(|it| it.0.seed).collect(),
+            lacks_build,
+        })
+    }
+
+    fn problems(&self, failing: &[Seed]) -> Vec<String> {
+        let missing = |these: &[Seed], from: &[Seed], what: &str| {
+            let missing = these.iter().filter(|seed| from.binary_search(seed).is_err());
+            Vec::from_iter(missing.take(PROBLEMS_MAX).map(|seed| format!("seed {seed} {what}")))
+        };
+        let twice = self.members.windows(2).filter(|pair| pair[0] == pair[1]).take(PROBLEMS_MAX);
+        let lacks_build = self.lacks_build && !self.members.is_empty();
+        [
+            missing(failing, &self.members, "has failed, but is in no finding"),
+            missing(&self.members, failing, "is in a finding, but has no failure on record"),
+            missing(&self.examples, failing, "was seen to fail, but has no failure on record"),
+            twice.map(|pair| format!("seed {} is in two findings", pair[0])).collect(),
+            Vec::from_iter(lacks_build.then(|| "the build that its findings need is gone".into())),
+        ]
+        .concat()
+    }
+}
+
+/// A limit stops only new seeds, so it leaves no gap below a seed that was checked or lost.
+fn skipped(progress: &Progress, checked: &RangeSet<u64>) -> Vec<String> {
+    if progress.ending != Some(Ending::Limit) || (progress.goal.first && progress.has_found) {
+        return Vec::new();
+    }
+    let start = progress.goal.seeds.numbers().start;
+    let until = checked.last().map_or(start, |it| it.end).max(progress.owed_until);
+    let skipped = |gap| format!("seeds {gap:?} were issued, but have no result");
+    checked.gaps(&(start..until)).map(skipped).collect()
 }
 
 fn count(ranges: &[Range<u64>]) -> u64 {

@@ -44,7 +44,7 @@ pub(crate) fn status(sql: &mut Sql, id: FarmId) -> Result<Status, Error> {
     Ok(progress.status(id, goal, farm.time(clock)))
 }
 
-fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
+pub(crate) fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
     tally_up_to(sql, id, i64::MAX.cast_unsigned())
 }
 
@@ -78,7 +78,7 @@ pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
 type Ranges = Vec<Range<u64>>;
 
 /// The ranges that have results, open leases' included, and those that are out on lease.
-fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
+pub(crate) fn accounted(sql: &mut Sql, id: FarmId) -> Result<(Ranges, Ranges), Error> {
     let (mut checked, mut leased) = (in_order(sql.rows(CHECKED, values![id])?), Vec::new());
     let query = "SELECT state FROM leases WHERE campaign = $1";
     for Json(lease) in sql.rows::<Json<Lease>>(query, values![id])? {

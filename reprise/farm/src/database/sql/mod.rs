@@ -46,6 +46,11 @@ trait Connection: Send {
 
     /// Runs several statements that have no parameters.
     fn script(&mut self, text: &str) -> Result<(), Error>;
+
+    /// The same, for statements that may take as long as their tables are large.
+    fn long_script(&mut self, text: &str) -> Result<(), Error> {
+        self.script(text)
+    }
 }
 
 /// What differs between the databases, beyond the wording of statements.
@@ -210,6 +215,12 @@ impl Sql {
         let later = self.later(text, values);
         self.flush()?;
         later.one()
+    }
+
+    /// Runs statements that change the schema.
+    pub fn long_script(&mut self, text: &str) -> Result<(), Error> {
+        self.flush()?;
+        self.connection.long_script(text)
     }
 
     /// Sends what is queued.

@@ -26,6 +26,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 /// The longest wait for a connection, or for one statement.
 const TIMEOUT: Duration = Duration::from_secs(5);
+const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// A coordinator that freezes or loses power while it holds the lock blocks the others for three
 /// seconds. Tables can grow a thousandfold within a minute, so no query plan may assume that one is
@@ -178,6 +179,19 @@ impl Connection for Open {
             .as_ref()
             .expect("it is open")
             .block_on(in_time(self.client.batch_execute(text)))
+    }
+
+    fn long_script(&mut self, text: &str) -> Result<(), Error> {
+        let text = format!(
+            "SET LOCAL enable_seqscan = on; SET LOCAL idle_in_transaction_session_timeout = '60s';
+             {text}"
+        );
+        let call = async {
+            let silent = |_| Error::Unavailable(format!("no answer in {LONG_TIMEOUT:?}"));
+            let call = tokio::time::timeout(LONG_TIMEOUT, self.client.batch_execute(&text));
+            Ok(call.await.map_err(silent)??)
+        };
+        self.runtime.as_ref().expect("it is open").block_on(call)
     }
 }
 

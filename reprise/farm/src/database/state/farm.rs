@@ -1,6 +1,6 @@
 //! The state of the farm as a whole: its clock, its counters and each user's share.
 
-use crate::api::{Canary, FarmId};
+use crate::api::{Canary, FarmId, LeaseId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 const OUTAGE: i64 = 4_000;
 /// How far behind a user may fall and still catch up. It lets refunds count.
 const CREDIT_MAX: i64 = 2_000;
+const LEASE_RANDOM_BITS: u32 = 24;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Farm {
@@ -20,6 +21,7 @@ pub struct Farm {
     /// When the tables were last tidied.
     pub tidied: i64,
     /// The latest number given to a lease, job or tally.
+    #[serde(rename = "last_serial")]
     pub serial: u64,
     pub campaigns: u32,
     pub worker_counts: WorkerCounts,
@@ -69,6 +71,12 @@ impl Farm {
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
+    }
+
+    /// Later leases have greater numbers. The low bits are random, so that a database which is
+    /// restored from a backup does not give out the numbers of leases that workers still hold.
+    pub fn next_lease(&mut self) -> LeaseId {
+        LeaseId(self.next_serial() << LEASE_RANDOM_BITS | fastrand::u64(..1 << LEASE_RANDOM_BITS))
     }
 }
 

@@ -3,12 +3,16 @@
 mod dictionary;
 mod farm;
 mod progress;
+mod suspect;
 mod work;
 
 pub(crate) use dictionary::FeatureDictionary;
 pub(crate) use farm::{Farm, WorkerCounts};
 pub(crate) use progress::{Claim, Progress};
-pub(crate) use work::{Job, JobKind, Lease, Mismatch, Origin, Side, Work, Worker};
+pub(crate) use suspect::{
+    FAILURE_PENALTY, PENALTY_MAX, Suspect, is_unfinished_run, unfinished_run,
+};
+pub(crate) use work::{Job, JobKind, Lease, Mismatch, Origin, Work, Worker};
 
 use std::time::Duration;
 

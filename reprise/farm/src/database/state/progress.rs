@@ -1,6 +1,6 @@
 //! How far a campaign has got, and what it may still hand out.
 
-use super::{FeatureDictionary, price, span};
+use super::{FeatureDictionary, Suspect, price, span};
 use crate::api::{Ending, FarmId, Priority, Status};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, Mode, SeedRange};
@@ -32,6 +32,12 @@ pub struct Progress {
     pub priority: Priority,
     /// Without its profile, which may be long.
     pub goal: Goal,
+    /// As in its submission.
+    #[serde(default)]
+    pub corpus: Option<String>,
+    /// As in its status.
+    #[serde(default)]
+    pub nonce: u32,
     pub submitted: i64,
     pub started: Option<i64>,
     pub ending: Option<Ending>,
@@ -52,6 +58,16 @@ pub struct Progress {
     /// Seeds that are on record as failing, by a late report, and are still unissued or leased.
     #[serde(default)]
     pub failed_ahead: RangeSet<u64>,
+    /// A limit does not stop the seeds below this from being issued. Each lies below a checked one,
+    /// or was lost with its lease, and may have failed there.
+    #[serde(default)]
+    pub owed_until: u64,
+    /// The seeds that workers could not finish, and that are to be tried again.
+    #[serde(default)]
+    pub suspects: BTreeMap<u64, Suspect>,
+    /// How many such seeds have been given up.
+    #[serde(default)]
+    pub seeds_given_up: u64,
     pub leases: usize,
     pub cpu: Duration,
     pub shrink_cpu: Duration,
@@ -72,6 +88,9 @@ pub struct Progress {
     /// A digest of each failure type, by its number.
     pub failure_types: Vec<i64>,
     pub dictionary: FeatureDictionary,
+    /// How often a row that grouping may have read has been changed.
+    #[serde(default)]
+    pub revisions: u64,
     pub analyses: u64,
     pub rechecks: u64,
     pub shrinking: usize,
@@ -113,6 +132,8 @@ impl Progress {
             build,
             priority,
             goal: Goal { profile: None, ..goal.clone() },
+            corpus: None,
+            nonce: fastrand::u32(1..),
             submitted: now,
             started: None,
             ending: None,
@@ -125,6 +146,9 @@ impl Progress {
             seeds_ignored: 0,
             has_found: false,
             failed_ahead: RangeSet::new(),
+            owed_until: 0,
+            suspects: BTreeMap::new(),
+            seeds_given_up: 0,
             leases: 0,
             cpu: Duration::ZERO,
             shrink_cpu: Duration::ZERO,
@@ -136,6 +160,7 @@ impl Progress {
             used: 0,
             failure_types: Vec::new(),
             dictionary: FeatureDictionary::default(),
+            revisions: 0,
             analyses: 0,
             rechecks: 0,
             shrinking: 0,
@@ -187,6 +212,44 @@ impl Progress {
         self.ending = self.ending.take().or(reached);
     }
 
+    /// Counts seeds that have got their results.
+    pub fn note_checked(&mut self, seeds: Range<u64>) {
+        self.seeds_checked += seeds.end - seeds.start;
+        self.suspects.retain(|seed, _| !seeds.contains(seed));
+        self.failed_ahead.remove(seeds);
+    }
+
+    /// Notes that every seed below `until` must get a result, whatever limit is reached.
+    pub fn owe(&mut self, until: u64) {
+        self.owed_until = self.owed_until.max(until);
+    }
+
+    /// The seeds below this are still wanted.
+    pub fn wanted_until(&self) -> u64 {
+        match self.ending {
+            None => u64::MAX,
+            Some(Ending::Limit) if !(self.goal.first && self.has_found) => self.owed_until,
+            Some(_) => 0,
+        }
+    }
+
+    /// The unissued seeds that are still wanted.
+    pub fn wanted(&self) -> impl Iterator<Item = Range<u64>> {
+        let until = self.wanted_until();
+        let below = self.unissued.iter().take_while(move |seeds| seeds.start < until);
+        below.map(move |seeds| seeds.start..seeds.end.min(until))
+    }
+
+    /// Whether it has an ending, and no seed is left to issue.
+    pub fn has_issued_all(&self) -> bool {
+        self.ending.is_some() && self.wanted().next().is_none()
+    }
+
+    /// What grouping has to take in. If this is the same, so are the findings.
+    pub fn grouping_input(&self) -> [u64; 4] {
+        [self.seeds_failed, self.revisions, self.analyses, self.rechecks]
+    }
+
     /// Has it grouped, and finished, again after a late failure. The time between is not counted.
     pub fn reopen(&mut self, now: i64) {
         if let Some(finished) = self.finished.take() {
@@ -203,18 +266,41 @@ impl Progress {
                 .div_duration_f64(self.each(self.seeds_cpu));
             (seeds.ceil() as u64).saturating_sub(self.seeds_leased)
         });
-        if self.ending.is_some() { 0 } else { unissued.min(affordable) }
+        match self.ending {
+            Some(_) => self.wanted().map(|seeds| seeds.end - seeds.start).sum(),
+            None => unissued.min(affordable),
+        }
     }
 
-    /// Takes the lowest unissued seeds: enough for `target`, but few while their speed is in doubt,
-    /// and few near the end, so that all `cores` finish together. Also gives their likely price.
-    pub fn issue(&mut self, target: Duration, cores: u64) -> (SeedRange, Duration) {
+    /// The lowest seeds that one of the farm's `workers` may have. A suspect goes by itself.
+    pub fn offer(&self, worker: i64, workers: u64) -> Option<Range<u64>> {
+        let able = workers.saturating_sub(self.worker_errors.len() as u64);
+        self.wanted().find_map(|Range { mut start, end }| {
+            for (&seed, suspect) in self.suspects.range(start..end) {
+                if start < seed || !suspect.avoids(worker, able) {
+                    return Some(start..seed.max(start + 1));
+                }
+                start += 1;
+            }
+            (start < end).then_some(start..end)
+        })
+    }
+
+    /// Takes some of an [offer](Progress::offer): enough for `target`, but few while their speed is
+    /// in doubt, and few near the end, so that all `cores` finish together. Also gives their likely
+    /// price.
+    pub fn issue(
+        &mut self,
+        offer: Range<u64>,
+        target: Duration,
+        cores: u64,
+    ) -> (SeedRange, Duration) {
         let each = self.each(self.seeds_held);
         let count = (target.div_duration_f64(each) as u64)
             .min(self.seeds_checked.saturating_mul(2))
             .min(self.available().div_ceil(cores))
             .clamp(1, LEASE_SEEDS_MAX);
-        let Range { start, end } = self.unissued.first().expect("some are available").clone();
+        let Range { start, end } = offer;
         let seeds = SeedRange::new(start, start + count.min(end - start)).expect("it has some");
         self.unissued.remove(seeds.numbers());
         self.seeds_leased += seeds.count();
@@ -262,6 +348,7 @@ impl Progress {
         let elapsed = self.elapsed(now);
         Status {
             id,
+            nonce: self.nonce,
             done: goal.done(self.seeds_checked, self.search_cpu(), self.search_elapsed(now)),
             owner: self.owner,
             system: self.system,

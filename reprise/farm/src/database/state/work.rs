@@ -1,11 +1,12 @@
 //! Workers, their leases, and jobs. A job is any work other than checking seeds, such as a shrink.
 
 use super::WorkerCounts;
-use crate::api::{FarmId, SpotCheck};
+use crate::api::{FarmId, Repetition, SpotCheck};
 use reprise_driver::runner::BisectStep;
 use reprise_driver::triage::FindingId;
-use reprise_plan::{Plan, Seed, TraceHash};
+use reprise_plan::{Failure, Plan, Seed, TraceHash};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// How long a job waits for another machine before it takes any.
 const PLACEMENT_TIMEOUT: i64 = 30_000;
@@ -33,6 +34,9 @@ pub struct Lease {
     /// The time that its owner has been charged for, beyond what those updates took.
     pub prepaid: i64,
     pub work: Work,
+    /// Whether any of its updates had a failure, which its worker may send again.
+    #[serde(default)]
+    pub has_failures: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -75,6 +79,8 @@ pub enum JobKind {
     Recheck(FarmId, FindingId),
     /// Draw the finding that has this example.
     Diagram(Seed),
+    /// Get this seed's plan, which is the example of the failure type with this number.
+    Expand(Seed, usize),
 }
 
 /// A seed that had different traces on two machines.
@@ -102,6 +108,39 @@ pub struct Side {
 pub struct Origin {
     worker: i64,
     machine: String,
+}
+
+impl Work {
+    /// All of its seeds.
+    pub fn seeds(self) -> Range<u64> {
+        if let Work::Seeds { start, until, .. } = self { start..until } else { 0..0 }
+    }
+
+    /// Those that have no result yet.
+    pub fn seeds_left(self) -> Range<u64> {
+        if let Work::Seeds { next, until, .. } = self { next..until } else { 0..0 }
+    }
+}
+
+impl Mismatch {
+    /// Between a pass on the `first` machine and its repetition on the `second`, if they differ.
+    pub fn of(
+        pass: SpotCheck,
+        first: &str,
+        repetition: &Repetition,
+        second: &str,
+    ) -> Option<Mismatch> {
+        let plan = repetition.plan.clone().filter(|_| repetition.differs_from(pass))?;
+        let side = |machine: &str, trace_hash, failure: Option<&Failure>| {
+            let ending = failure.map_or("it passed", |it| &it.summary).into();
+            Side { machine: machine.into(), trace_hash, ending }
+        };
+        let sides = [
+            side(first, pass.trace_hash, None),
+            side(second, repetition.trace_hash, repetition.failure.as_ref()),
+        ];
+        Some(Mismatch { seed: pass.seed, plan, sides, bisect_step: None, rounds: 0 })
+    }
 }
 
 impl Worker {

@@ -46,7 +46,7 @@ impl Database {
 
 impl Transaction<'_> {
     pub(super) fn start(&mut self, owner: &str, submission: &Submission) -> Result<FarmId, Error> {
-        let Submission { key, build_id, catalog, goal, priority } = submission;
+        let Submission { key, build_id, catalog, goal, priority, corpus } = submission;
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
         if self.sql.maybe::<u64>(touch, values![build_id.as_str(), self.now])?.is_none() {
             return Err(Error::Unknown(format!("build {build_id}")));
@@ -60,6 +60,7 @@ impl Transaction<'_> {
         let system = if *priority == Priority::Canary { "" } else { &catalog.system };
         let mut progress =
             Progress::new(owner, system, build_id.clone(), goal, *priority, self.now);
+        progress.corpus = corpus.clone();
         let rivals = own().filter(|it| it.priority == *priority && it.available() > 0);
         progress.used = rivals.map(|it| it.used).min().unwrap_or(0);
 
@@ -131,7 +132,7 @@ impl Transaction<'_> {
 
     /// Stops a campaign at once. Its results so far are kept, and grouped one last time. Its
     /// leases expire, so that failures which workers have yet to report are kept too.
-    pub(super) fn abandon(&mut self, id: FarmId, ending: Ending) -> Result<(), Error> {
+    pub(in crate::database) fn abandon(&mut self, id: FarmId, ending: Ending) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE campaign = $1";
         for lease in self.load_leases(query, values![id])? {
             self.expire_lease(lease);

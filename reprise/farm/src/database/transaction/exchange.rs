@@ -1,10 +1,12 @@
 //! Serves many workers' exchanges in one transaction.
 
 use super::Transaction;
-use crate::api::{Exchange, ExchangeReply, LeaseId};
+use crate::api::{Exchange, ExchangeReply, LeaseId, LeaseUpdate};
 use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Lease, Work, Worker, digest, millis, span};
 use crate::database::{Database, Error};
+use reprise_campaign::Mode;
+use std::collections::BTreeSet;
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
@@ -23,19 +25,21 @@ impl Database {
         let ask = |sql: &mut Sql| Callers::ask(sql, &ids);
         let (answers, task_specs) = self.transaction_with_queries(ask, |tx, known| {
             tx.load_workers(known)?;
-            let were_open = tx.leases.keys().copied().collect();
-            let holders = tx.seed_lease_holders();
+            let were_open: BTreeSet<_> = tx.leases.keys().copied().collect();
             // All results come first, since they may end a campaign or make new work.
-            let workers: Vec<_> =
-                callers().map(|(id, exchange)| tx.record_exchange(id, exchange)).collect();
-            let updates = workers.iter().zip(exchanges).flat_map(|(worker, exchange)| {
-                exchange.updates.iter().map(move |update| (worker, update))
-            });
-            tx.take_late_failures(updates.clone(), &were_open)?;
-            tx.take_guided_failures(updates, holders)?;
+            let recorded = callers().map(|(id, exchange)| tx.record_exchange(id, exchange));
+            let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
+            let late = recorded.iter().flat_map(|(by, late)| late.iter().map(move |&it| (by, it)));
+            let unrecorded = tx.take_late_failures(&Vec::from_iter(late))?;
+            tx.record_reports()?;
+            let held = exchanges.iter().flat_map(|exchange| exchange.holding.iter().copied());
+            tx.stop_awaiting(held.filter(|lease| !were_open.contains(lease)));
             let mut answers = Vec::new();
-            for (worker, exchange) in workers.iter().zip(exchanges) {
-                answers.push((tx.renew(worker, exchange), tx.supply(worker, exchange)));
+            for ((worker, _), exchange) in recorded.iter().zip(exchanges) {
+                let own = unrecorded.iter().filter(|(id, _)| *id == worker.id);
+                let unrecorded = own.map(|&(_, lease)| lease).collect();
+                let reply = ExchangeReply { unrecorded, ..tx.renew(worker, exchange) };
+                answers.push((reply, tx.supply(worker, exchange)));
             }
             let task_specs = tx.query_task_specs(answers.iter().flat_map(|(_, leases)| leases));
             Ok((answers, task_specs))
@@ -81,7 +85,12 @@ impl Transaction<'_> {
         self.now - written >= millis(self.settings.lease_life) / RENEWALS
     }
 
-    fn record_exchange(&mut self, id: i64, exchange: &Exchange) -> Worker {
+    /// Also gives the updates that have failures, and did not count.
+    fn record_exchange<'a>(
+        &mut self,
+        id: i64,
+        exchange: &'a Exchange,
+    ) -> Result<(Worker, Vec<&'a LeaseUpdate>), Error> {
         let mut worker = self.workers.get(&id).cloned().unwrap_or_else(|| {
             tracing::info!(worker = exchange.name, machine = exchange.machine, "worker joined");
             // The next sweep counts exactly.
@@ -91,14 +100,19 @@ impl Transaction<'_> {
         });
         (worker.name, worker.machine) = (exchange.name.clone(), exchange.machine.clone());
         worker.cores = exchange.cores;
-        exchange.updates.iter().for_each(|update| self.take_update(&mut worker, update));
+        let mut late = Vec::new();
+        for update in &exchange.updates {
+            if !self.take_update(&mut worker, update)? && update.has_failure() {
+                late.push(update);
+            }
+        }
         if exchange.leaving || self.workers.get(&id) != Some(&worker) || self.is_due(worker.seen) {
             // One that is leaving counts as silent already. Its leases last as long as ever.
             let silence = if exchange.leaving { millis(self.settings.lease_life) + 1 } else { 0 };
             worker.seen = self.now - silence;
             self.workers.insert(id, worker.clone());
         }
-        worker
+        Ok((worker, late))
     }
 
     fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> ExchangeReply {
@@ -113,8 +127,7 @@ impl Transaction<'_> {
             };
             let (campaign, since) = (lease.campaign, self.now - lease.renewed);
             let is_job = matches!(lease.work, Work::Job(_));
-            let is_over = self.campaigns[&campaign].ending.is_some();
-            if !is_job && (is_over || self.now - lease.granted > OVERDUE) {
+            if self.should_drain(lease) {
                 reply.drain.push(id);
             }
             if self.is_due(lease.renewed) {
@@ -126,6 +139,14 @@ impl Transaction<'_> {
             }
         }
         reply
+    }
+
+    fn should_drain(&self, lease: &Lease) -> bool {
+        let Work::Seeds { start, next, .. } = lease.work else { return false };
+        let progress = &self.campaigns[&lease.campaign];
+        // A drain cuts a guided seed short, and it would be begun again for ever.
+        let would_be_in_vain = progress.goal.mode == Mode::Guided && next == start;
+        next >= progress.wanted_until() || (self.now - lease.granted > OVERDUE && !would_be_in_vain)
     }
 
     /// The leases that a worker is to be told of: first those that it never heard of, then new

@@ -1,16 +1,13 @@
 //! Adds jobs, records their results, and retries or gives up those that fail.
 
 use super::Transaction;
-use crate::api::{Confirmation, End, FarmId, LeaseUpdate, Repetition, SpotCheck};
+use crate::api::{Confirmation, End, FarmId, LeaseUpdate, SpotCheck};
 use crate::database::sql::{Json, Packed, values};
-use crate::database::state::{Job, JobKind, Mismatch, Origin, Side, Worker};
+use crate::database::state::{
+    FAILURE_PENALTY, Job, JobKind, Mismatch, Origin, PENALTY_MAX, Worker,
+};
 use reprise_campaign::{Analysis, Presence, Recheck};
-use reprise_plan::Failure;
 use serde::Serialize;
-
-/// A job is given up after three failures, or nine lost workers.
-const PENALTY_MAX: u32 = 9;
-const FAILURE_PENALTY: u32 = 3;
 
 impl Transaction<'_> {
     pub fn add_job(
@@ -50,28 +47,20 @@ impl Transaction<'_> {
                 );
             }
             (JobKind::Compare(spot_check, first), End::Repeated(repetition), _) => {
-                if repetition.trace_hash != spot_check.trace_hash || repetition.failure.is_some() {
-                    let Some(plan) = repetition.plan.clone() else {
+                match Mismatch::of(spot_check, &first, repetition, &worker.machine) {
+                    Some(mismatch) => self.notice_mismatch(campaign, mismatch),
+                    None if repetition.differs_from(spot_check) => {
                         return self.job_failed(id, worker, "it sent a mismatch without its plan");
-                    };
-                    let side = |machine, trace_hash, failure: Option<&Failure>| {
-                        let ending = failure.map_or("it passed", |it| &it.summary).into();
-                        Side { machine, trace_hash, ending }
-                    };
-                    let Repetition { trace_hash, failure, .. } = &**repetition;
-                    let sides = [
-                        side(first, spot_check.trace_hash, None),
-                        side(worker.machine.clone(), *trace_hash, failure.as_ref()),
-                    ];
-                    let mismatch = Mismatch {
-                        seed: spot_check.seed,
-                        plan,
-                        sides,
-                        bisect_step: None,
-                        rounds: 0,
-                    };
-                    self.notice_mismatch(campaign, mismatch);
+                    }
+                    None => {}
                 }
+            }
+            (JobKind::Expand(_, failure_type), End::Expanded(plan), _) => {
+                self.sql.change(
+                    "UPDATE failure_types SET plan = $3 WHERE campaign = $1 AND number = $2",
+                    values![campaign, failure_type, Json(plan)],
+                );
+                self.campaigns.row(campaign).revisions += 1;
             }
             (JobKind::Locate(mismatch), End::Located(bisect_step), _) => match bisect_step {
                 Some(bisect_step) => self.take_bisect_step(campaign, *mismatch, bisect_step),

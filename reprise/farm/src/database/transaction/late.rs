@@ -1,164 +1,161 @@
-//! Failures that are reported after their lease has expired.
+//! Failures in updates that their lease was not waiting for: late ones, and repeats.
 //!
 //! A late pass is dropped, since the seed is run again. A late failure may be nondeterministic and
-//! never recur, so it becomes its seed's result, unless the seed has failed already.
+//! never recur, so it is recorded however late it is. A worker is told of any that cannot be.
 //!
 //! An update carries only the sum of its seeds' statistics, so a late failure is recorded without
 //! any. Its seed is still run again for those, unless the campaign ends first.
 
 use super::Transaction;
-use crate::api::{FarmId, LeaseId, LeaseUpdate};
+use super::failures::Source;
+use crate::api::{End, FarmId, LeaseId, LeaseUpdate, SpotCheck};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
-use crate::database::state::{Lease, Work, Worker};
-use reprise_campaign::Example;
-use reprise_driver::triage::{FailureFeatures, FailureType, Signature};
-use reprise_plan::{Failure, FailureKind, Seed};
+use crate::database::state::{JobKind, Lease, Mismatch, Work, Worker};
+use reprise_campaign::Mode;
+use reprise_plan::Seed;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-struct Late<'a> {
-    seed: Seed,
-    signature: &'a Signature,
-    update: &'a LeaseUpdate,
-    worker: &'a Worker,
-    /// So many of the campaign's first failures are known not to be this seed's.
-    failures_before: u64,
+/// What a lease, open or closed, lets its worker report.
+struct Grant {
+    worker: i64,
+    campaign: FarmId,
+    seeds: Range<u64>,
+    /// The pass that it was to repeat, with its machine, unless its answer came in time.
+    spot_check: Option<(SpotCheck, String)>,
 }
 
 impl Transaction<'_> {
-    /// Closes a lease whose worker may still be at it, and remembers which seeds it had left.
+    /// Closes a lease whose worker may still be at it.
     pub(super) fn expire_lease(&mut self, id: LeaseId) -> Lease {
         let lease = self.close(id);
-        if let Work::Seeds { next, until, .. } = lease.work {
-            let progress = &self.campaigns[&lease.campaign];
-            let has_failures = progress.failed_ahead.overlaps(&(next..until));
-            let failures = if has_failures { 0 } else { progress.seeds_failed };
-            self.sql.change(
-                "INSERT INTO expired_leases VALUES ($1, $2, $3, $4, $5, $6, $7)",
-                values![id, lease.worker, lease.campaign, next, until, failures, self.now],
-            );
+        if let Work::Seeds { until, .. } = lease.work {
+            self.campaigns.row(lease.campaign).owe(until);
         }
+        self.remember(id, &lease, None);
         lease
     }
 
-    /// Looks through all of a transaction's updates, after those of open leases have been taken.
-    pub(super) fn take_late_failures<'a>(
+    /// Keeps a closed lease for good, so that a failure which comes under it can be placed. It has
+    /// no `end` if it expired.
+    pub(super) fn remember(&mut self, id: LeaseId, lease: &Lease, end: Option<&End>) {
+        let spot_check = match lease.work {
+            Work::Job(job) if let JobKind::Compare(pass, machine) = &self.jobs[&job].kind => {
+                (!matches!(end, Some(End::Repeated(_)))).then_some((pass, machine))
+            }
+            _ => None,
+        };
+        let (Range { start, end }, awaited) =
+            (lease.work.seeds(), if end.is_none() { self.now } else { 0 });
+        self.sql.change(
+            "INSERT INTO closed_leases VALUES ($1, $2, $3, $4, $5, $6, $7)",
+            values![id, lease.worker, lease.campaign, start, end, Json(spot_check), awaited],
+        );
+    }
+
+    /// Notes that the workers of these expired leases are back, and have told what they know.
+    pub(super) fn stop_awaiting(&mut self, leases: impl Iterator<Item = LeaseId>) {
+        let ids: Vec<_> = leases.map(|id| id.0.cast_signed()).collect();
+        if !ids.is_empty() {
+            let update = "UPDATE closed_leases SET awaited = 0 WHERE id = ANY($1) AND awaited > 0";
+            self.sql.change(update, values![ids]);
+        }
+    }
+
+    /// Takes the failures of these updates, once those of open leases have been taken. Gives the
+    /// workers and leases of those that it could not.
+    pub(super) fn take_late_failures(
         &mut self,
-        updates: impl Iterator<Item = (&'a Worker, &'a LeaseUpdate)>,
-        were_open: &BTreeSet<LeaseId>,
-    ) -> Result<(), Error> {
-        let is_late =
-            |it: &LeaseUpdate| !it.batch.failures.is_empty() && !were_open.contains(&it.lease);
-        let updates: Vec<_> = updates.filter(|(_, update)| is_late(update)).collect();
+        updates: &[(&Worker, &LeaseUpdate)],
+    ) -> Result<BTreeSet<(i64, LeaseId)>, Error> {
+        let mut unrecorded = BTreeSet::new();
         if updates.is_empty() {
-            return Ok(());
+            return Ok(unrecorded);
         }
         let ids: Vec<_> = updates.iter().map(|(_, update)| update.lease.0.cast_signed()).collect();
-        let query = "SELECT id, worker, campaign, next, until, failures FROM expired_leases WHERE id = ANY($1)";
-        let expired: Vec<(LeaseId, i64, FarmId, u64, u64, u64)> =
-            self.sql.rows(query, values![ids])?;
-        let mut by_campaign = BTreeMap::<_, Vec<_>>::new();
-        for (id, holder, campaign, next, until, failures_before) in expired {
-            for &(worker, update) in
-                updates.iter().filter(|(by, it)| it.lease == id && by.id == holder)
-            {
-                let own = update.batch.failures.iter().filter(|(seed, _)| {
-                    (next..until).contains(&seed.0) && !update.batch.plans.contains_key(seed)
-                });
-                by_campaign.entry(campaign).or_default().extend(own.map(|(seed, signature)| {
-                    Late { seed: *seed, signature, update, worker, failures_before }
-                }));
-            }
-        }
-        by_campaign.into_iter().try_for_each(|(campaign, late)| self.take_late(campaign, &late))
-    }
-
-    fn take_late(&mut self, campaign: FarmId, late: &[Late<'_>]) -> Result<(), Error> {
-        let Some(since) = late.iter().map(|it| it.failures_before).min() else { return Ok(()) };
-        self.load_campaign(campaign)?;
-        self.save_failures();
-        let seeds: Vec<_> = late.iter().map(|it| it.seed.0.cast_signed()).collect();
-        let query =
-            "SELECT seed FROM failures WHERE seed = ANY($1) AND campaign = $2 AND number >= $3";
-        let failed = self.sql.rows(query, values![seeds, campaign, since])?;
-        let mut failed: BTreeSet<Seed> = failed.into_iter().collect();
-        let query = "SELECT id, state FROM leases WHERE campaign = $1";
-        let leases = self.load_leases(query, values![campaign])?;
-        for late in late.iter().filter(|it| failed.insert(it.seed)) {
-            let has_it = |id: &LeaseId| {
-                matches!(self.leases.get(id).map(|lease| lease.work),
-                    Some(Work::Seeds { next, until, .. }) if (next..until).contains(&late.seed.0))
-            };
-            let is_unissued = self.campaigns[&campaign].unissued.contains(&late.seed.0);
-            let has_passed = !is_unissued && !leases.iter().any(has_it);
-            self.add_late_failure(campaign, late, has_passed);
-        }
-        Ok(())
-    }
-
-    fn add_late_failure(&mut self, campaign: FarmId, late: &Late<'_>, has_passed: bool) {
-        let Late { seed, signature, update, worker, .. } = *late;
-        let example = &update.batch.examples[&signature.failure_type];
-        let plan = update.plan_of(example.seed);
-        // A failure type needs an example with its plan. Without one, the failure stands as it was
-        // seen.
-        let unrepeated =
-            Example { seed, failure: unrepeated(example, worker), replayed: false, hash: None };
-        let (example, features) = if has_passed
-            && signature.failure_type.kind != FailureKind::Nondeterminism
-            && (self.has_failure_type(campaign, &FailureType::of(&unrepeated.failure))
-                || (plan.is_some() && example.seed == seed))
-        {
-            (&unrepeated, &FailureFeatures::default())
-        } else if plan.is_some() || self.has_failure_type(campaign, &signature.failure_type) {
-            (example, &signature.features)
-        } else {
-            return;
+        let query = "SELECT id, worker, campaign, start, until, spot_check FROM closed_leases
+                     WHERE id = ANY($1)";
+        let grant = |(id, worker, campaign, start, until, Json(spot_check))| {
+            (id, Grant { worker, campaign, seeds: start..until, spot_check })
         };
-        tracing::warn!(%campaign, %seed, worker = worker.name, has_passed, "late failure kept");
-        let failure_type = self.failure_type_number(campaign, example, plan);
-        self.add_failure(campaign, seed, failure_type, features);
-        let (progress, tally) = (self.campaigns.row(campaign), self.tallies.entry(campaign));
-        tally.or_default().totals.seeds_failed += 1;
-        if !has_passed {
-            progress.failed_ahead.insert(seed.0..seed.0 + 1);
+        let closed: BTreeMap<LeaseId, _> =
+            self.sql.rows(query, values![ids])?.into_iter().map(grant).collect();
+        let mut loaded = BTreeSet::new();
+        for &(worker, update) in updates {
+            let open = self.leases.get(&update.lease).filter(|it| update.number < it.updates);
+            let open = open.map(|&Lease { worker, campaign, work, .. }| Grant {
+                worker,
+                campaign,
+                seeds: work.seeds(),
+                spot_check: None,
+            });
+            let grant = open.as_ref().or(closed.get(&update.lease));
+            let Some(grant) = grant.filter(|it| it.covers(worker, update)) else {
+                let (lease, name) = (update.lease.0, &worker.name);
+                tracing::warn!(
+                    lease,
+                    worker = name,
+                    "a failure is of no lease that its worker had"
+                );
+                unrecorded.insert((worker.id, update.lease));
+                continue;
+            };
+            if loaded.insert(grant.campaign) {
+                self.load_campaign(grant.campaign)?;
+                let query = "SELECT id, state FROM leases WHERE campaign = $1";
+                self.load_leases(query, values![grant.campaign])?;
+            }
+            self.take_late(grant, worker, update);
         }
-        progress.reopen(self.now);
+        Ok(unrecorded)
+    }
+
+    fn take_late(&mut self, grant: &Grant, worker: &Worker, update: &LeaseUpdate) {
+        let campaign = grant.campaign;
+        let leased = self.leases.values().filter(|lease| lease.campaign == campaign);
+        let leased: Vec<_> = leased.map(|lease| lease.work.seeds_left()).collect();
+        self.report_failures(campaign, worker, update, |tx, Seed(seed)| {
+            let is_ahead = tx.campaigns[&campaign].unissued.contains(&seed)
+                || leased.iter().any(|seeds| seeds.contains(&seed));
+            if is_ahead { Source::Ahead } else { Source::Checked }
+        });
+        if let (Some((pass, first)), Some(End::Repeated(repetition))) =
+            (&grant.spot_check, &update.end)
+            && let Some(mismatch) = Mismatch::of(*pass, first, repetition, &worker.machine)
+        {
+            self.record_mismatch(campaign, &mismatch);
+        }
     }
 
     /// A transaction starts with the unfinished campaigns, and a late failure may be of any.
-    pub(super) fn load_campaign(&mut self, campaign: FarmId) -> Result<(), Error> {
-        let Json(progress) =
-            self.sql.one("SELECT state FROM progress WHERE campaign = $1", values![campaign])?;
-        self.campaigns.load([(campaign, progress)]);
+    pub(in crate::database) fn load_campaign(&mut self, campaign: FarmId) -> Result<(), Error> {
+        if !self.campaigns.contains_key(&campaign) {
+            let query = "SELECT state FROM progress WHERE campaign = $1";
+            let Json(progress) = self.sql.one(query, values![campaign])?;
+            self.campaigns.load([(campaign, progress)]);
+        }
         Ok(())
     }
 
-    /// Counts as checked the seeds that failed late, and that no one will now run again.
-    pub(super) fn count_late_failures_as_checked(&mut self, campaign: FarmId) {
-        let progress = self.campaigns.row(campaign);
-        for seeds in std::mem::take(&mut progress.failed_ahead) {
-            let count = seeds.end - seeds.start;
-            progress.seeds_checked += count;
-            self.tallies.entry(campaign).or_default().totals.seeds_checked += count;
-            self.checked.push(values![campaign, seeds.start, seeds.end]);
-            progress.unissued.remove(seeds);
+    /// Counts as checked some unissued seeds that have failures, and that no one will run again.
+    pub(super) fn count_as_checked(&mut self, campaign: FarmId, seeds: Range<u64>) {
+        let (progress, count) = (self.campaigns.row(campaign), seeds.end - seeds.start);
+        let totals = &mut self.tallies.entry(campaign).or_default().totals;
+        match progress.goal.mode {
+            Mode::Guided => totals.guided.seeds += count,
+            _ => totals.seeds_checked += count,
         }
+        self.checked.push(values![campaign, seeds.start, seeds.end]);
+        progress.unissued.remove(seeds.clone());
+        progress.note_checked(seeds);
     }
 }
 
-fn unrepeated(example: &Example, worker: &Worker) -> Failure {
-    let Example { seed, failure, .. } = example;
-    let (kind, failure_type) = (failure.kind, FailureType::of(failure));
-    Failure {
-        kind: FailureKind::Nondeterminism,
-        property: "machine".into(),
-        symptom: "a failure did not repeat".into(),
-        summary: format!(
-            "Seed {seed} ended in a {kind}, {failure_type}, on {}, but passed when it was run again.",
-            worker.machine
-        ),
-        evidence: [&failure.summary].into_iter().chain(&failure.evidence).cloned().collect(),
-        ..failure.clone()
+impl Grant {
+    fn covers(&self, worker: &Worker, update: &LeaseUpdate) -> bool {
+        let batch = &update.batch;
+        let is_own = |seed: &Seed| self.seeds.contains(&seed.0) || batch.plans.contains_key(seed);
+        self.worker == worker.id && batch.failures.iter().all(|(seed, _)| is_own(seed))
     }
 }

@@ -23,9 +23,17 @@ impl Transaction<'_> {
     /// The time that it is expected to take is charged at once. Otherwise the user who has had
     /// least would get every core that came free before the first report.
     pub(super) fn open(&mut self, worker: i64, campaign: FarmId, work: Work, time: i64) -> LeaseId {
-        let (id, now) = (LeaseId(self.farm.next_serial()), self.now);
-        let lease =
-            Lease { worker, campaign, granted: now, renewed: now, updates: 0, prepaid: time, work };
+        let (id, now) = (self.farm.next_lease(), self.now);
+        let lease = Lease {
+            worker,
+            campaign,
+            granted: now,
+            renewed: now,
+            updates: 0,
+            prepaid: time,
+            work,
+            has_failures: false,
+        };
         self.leases.insert(id, lease);
         let progress = self.campaigns.row(campaign);
         progress.leases += 1;

@@ -4,11 +4,10 @@
 //! found the event that differs. If that search cannot finish, the failure is recorded without it.
 
 use super::Transaction;
+use super::failures::{Report, Source};
 use crate::api::FarmId;
 use crate::database::state::{JobKind, Mismatch};
-use reprise_campaign::Example;
 use reprise_driver::runner::{BisectStep, MACHINE_MISMATCH};
-use reprise_driver::triage::{FailureFeatures, FailureType};
 use reprise_plan::{Failure, FailureKind};
 
 /// No run is long enough to need more rounds of bisection than this.
@@ -17,7 +16,7 @@ const ROUNDS_MAX: u32 = 8;
 impl Transaction<'_> {
     pub(super) fn notice_mismatch(&mut self, campaign: FarmId, mismatch: Mismatch) {
         // Only the first failure of a failure type keeps its evidence.
-        if self.has_failure_type(campaign, &FailureType::of(&failure(&mismatch))) {
+        if self.has_failure_type(campaign, &failure(&mismatch)) {
             return self.record_mismatch(campaign, &mismatch);
         }
         self.add_job(campaign, JobKind::Locate(Box::new(mismatch)), None, &());
@@ -41,15 +40,8 @@ impl Transaction<'_> {
 
     /// Turns the seed's pass into a failure.
     pub(super) fn record_mismatch(&mut self, campaign: FarmId, mismatch: &Mismatch) {
-        let example = Example {
-            seed: mismatch.seed,
-            failure: failure(mismatch),
-            replayed: false,
-            hash: None,
-        };
-        let failure_type = self.failure_type_number(campaign, &example, Some(&mismatch.plan));
-        self.add_failure(campaign, mismatch.seed, failure_type, &FailureFeatures::default());
-        self.tallies.entry(campaign).or_default().totals.seeds_failed += 1;
+        let (seed, plan) = (mismatch.seed, Some(mismatch.plan.clone()));
+        self.report(campaign, Report::of(seed, failure(mismatch), plan, Source::Checked));
     }
 }
 

@@ -11,21 +11,24 @@
 
 mod campaigns;
 mod exchange;
-mod guided;
+mod failures;
 mod jobs;
 mod late;
 mod leases;
 mod mismatch;
 mod results;
 mod schedule;
+mod suspects;
 mod sweep;
 mod table;
 mod task_specs;
 
+pub(super) use failures::{Report, Sample, Source};
+
 use crate::api::{FarmId, Interval, LeaseId, Priority};
 use crate::database::sql::{Json, Packed, Row, Sql, values};
 use crate::database::state::{Farm, Job, Lease, Progress, Worker, millis, span};
-use crate::database::{Database, Error, Settings};
+use crate::database::{Database, Error, LAYOUT, Settings};
 use reprise_campaign::Tally;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -48,9 +51,12 @@ pub(crate) struct Transaction<'a> {
     workers: Table<i64, Worker>,
     /// What this transaction's results add to each campaign's statistics.
     tallies: BTreeMap<FarmId, Tally>,
+    /// How seeds have ended, until that is compared with the record.
+    reports: BTreeMap<FarmId, Vec<Report>>,
     /// New rows for the tables with these names.
     checked: Vec<Row>,
     failures: Vec<Row>,
+    plans: Vec<Row>,
     /// How many users had seeds to check when the transaction began.
     users: u64,
 }
@@ -86,20 +92,23 @@ impl Database {
     ) -> Result<T, Error> {
         let (start, mut waited, mut worked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
         let result = self.pool.write(|sql| {
-            let lock = "UPDATE farm SET transactions = transactions + 1 RETURNING state, NOW_MS";
-            let farm = sql.later(lock, values![]);
+            let lock = "UPDATE farm SET transactions = transactions + 1 WHERE layout = $1
+                        RETURNING state, NOW_MS";
+            let farm = sql.later(lock, values![LAYOUT]);
             // Each of these is run once the lock is held, and sees all that earlier transactions
             // did.
             let open = sql.later("SELECT campaign, state FROM progress WHERE open = 1", values![]);
             let jobs = sql.later("SELECT id, state FROM jobs", values![]);
             let asked = ask(sql);
             let all_read: i64 = sql.one("SELECT NOW_MS", values![])?;
-            let (Json(farm), clock) = farm.one()?;
+            let upgraded =
+                || Error::Unavailable("a later version of reprise has upgraded it".into());
+            let (Json(farm), clock) = farm.rows()?.pop().ok_or_else(upgraded)?;
             waited = start.elapsed().saturating_sub(span(all_read - clock));
             let mut tx = Transaction::begin(sql, farm, clock, self.settings);
             tx.load(open.rows()?, jobs.rows()?);
             let result = work(&mut tx, asked)?;
-            tx.save();
+            tx.save()?;
             worked = start.elapsed() - waited;
             Ok(result)
         });
@@ -117,7 +126,12 @@ impl Database {
 }
 
 impl Transaction<'_> {
-    fn begin(sql: &mut Sql, mut farm: Farm, clock: i64, settings: Settings) -> Transaction<'_> {
+    pub(super) fn begin(
+        sql: &mut Sql,
+        mut farm: Farm,
+        clock: i64,
+        settings: Settings,
+    ) -> Transaction<'_> {
         Transaction {
             sql,
             now: farm.tick(clock),
@@ -130,11 +144,17 @@ impl Transaction<'_> {
             tallies: BTreeMap::new(),
             checked: Vec::new(),
             failures: Vec::new(),
+            plans: Vec::new(),
+            reports: BTreeMap::new(),
             users: 1,
         }
     }
 
-    fn load(&mut self, open: Vec<(FarmId, Json<Progress>)>, jobs: Vec<(u64, Json<Job>)>) {
+    pub(super) fn load(
+        &mut self,
+        open: Vec<(FarmId, Json<Progress>)>,
+        jobs: Vec<(u64, Json<Job>)>,
+    ) {
         self.campaigns.load(open.into_iter().map(|(id, Json(progress))| (id, progress)));
         self.jobs.load(jobs.into_iter().map(|(id, Json(job))| (id, job)));
         let searching = self.campaigns.values().filter(|it| it.ending.is_none());
@@ -148,9 +168,9 @@ impl Transaction<'_> {
         self.farm.shares[progress.tier()].charge(&progress.owner, time);
     }
 
-    fn save(mut self) {
+    pub(super) fn save(mut self) -> Result<(), Error> {
+        self.record_reports()?;
         self.settle_campaigns();
-        self.save_failures();
         self.save_tallies();
         self.save_campaigns();
         let Transaction { sql, leases, workers, jobs, farm, checked, .. } = self;
@@ -181,17 +201,19 @@ impl Transaction<'_> {
         );
         sql.insert("INSERT INTO checked VALUES ROWS", checked);
         sql.change("UPDATE farm SET state = $1", values![Json(farm)]);
+        Ok(())
     }
 
     fn settle_campaigns(&mut self) {
         self.campaigns.values_mut().for_each(|progress| progress.settle(self.now));
-        let is_over = |it: &Progress| it.ending.is_some() && it.seeds_leased == 0;
-        let over = self.campaigns.iter().filter(|(_, it)| is_over(it)).map(|(&id, _)| id);
-        Vec::from_iter(over).into_iter().for_each(|id| self.count_late_failures_as_checked(id));
-    }
-
-    fn save_failures(&mut self) {
-        self.sql.insert("INSERT INTO failures VALUES ROWS", std::mem::take(&mut self.failures));
+        // Seeds that failed late, and that no one will now run again.
+        let over =
+            self.campaigns.iter().filter(|(_, it)| it.has_issued_all() && it.seeds_leased == 0);
+        let ahead =
+            over.flat_map(|(&id, it)| it.failed_ahead.iter().map(move |it| (id, it.clone())));
+        for (campaign, seeds) in Vec::from_iter(ahead) {
+            self.count_as_checked(campaign, seeds);
+        }
     }
 
     fn save_campaigns(&mut self) {
@@ -202,6 +224,10 @@ impl Transaction<'_> {
         let with_jobs: BTreeSet<_> = self.jobs.values().map(|job| job.campaign).collect();
         for (&id, progress) in self.campaigns.iter() {
             let open = progress.finished.is_none() || with_jobs.contains(&id);
+            if !open && progress.priority != Priority::Canary {
+                let touch = "UPDATE builds SET used = $2 WHERE id = $1";
+                self.sql.change(touch, values![progress.build.as_str(), self.now]);
+            }
             if !open || self.campaigns.has_changed(id) {
                 self.sql.change(
                     "INSERT INTO progress VALUES ($1, $2, $3)

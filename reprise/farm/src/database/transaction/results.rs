@@ -1,49 +1,64 @@
 //! Records workers' lease updates, so that each seed gets exactly one result.
 
 use super::Transaction;
+use super::failures::{Report, Source};
 use crate::api::{End, FarmId, LeaseUpdate, Priority, SpotCheck};
-use crate::database::sql::{Json, values};
-use crate::database::state::{JobKind, Work, Worker, digest, millis, price};
-use reprise_campaign::{Example, Tally};
-use reprise_driver::triage::{FailureFeatures, FailureType};
-use reprise_plan::{Plan, Seed};
+use crate::database::Error;
+use crate::database::state::{JobKind, Work, Worker, millis, price};
+use reprise_campaign::Tally;
+use reprise_plan::Seed;
 
 /// One pass in about this many is repeated on another machine.
 const SPOT_CHECK_EVERY: u64 = 200;
 /// How many of a campaign's may be under way at once, and one more for so many of the farm's cores.
 const COMPARISONS_MAX: u64 = 8;
 const CORES_A_COMPARISON: u64 = 16;
-/// Every transaction reads a campaign's failure types, and a build can make up any number. Beyond
-/// the first limit, new symptoms share one type for each property, so that a noisy assertion cannot
-/// bury a violation. Beyond the second, they share one for each kind.
-const SYMPTOMS_MAX: usize = 250;
-const FAILURE_TYPES_MAX: usize = 300;
-
-fn failure_type_digest(failure_type: &FailureType) -> i64 {
-    digest(&serde_json::to_vec(failure_type).expect("a failure type is plain data"))
-}
 
 impl Transaction<'_> {
     /// An update counts only if its lease is open, is this worker's, and is waiting for just that
-    /// update. Anything else is repeated, forged or late, and only a late one's failures are kept.
-    pub(super) fn take_update(&mut self, worker: &mut Worker, update: &LeaseUpdate) {
-        let Some(lease) = self.leases.get(&update.lease) else { return };
+    /// update. Anything else is repeated, forged or late. Says whether it counted.
+    pub(super) fn take_update(
+        &mut self,
+        worker: &mut Worker,
+        update: &LeaseUpdate,
+    ) -> Result<bool, Error> {
+        let Some(lease) = self.leases.get_mut(&update.lease) else { return Ok(false) };
         if lease.worker != worker.id || lease.updates != update.number {
-            return;
+            return Ok(false);
         }
+        lease.has_failures |= update.has_failure();
         let (campaign, work) = (lease.campaign, lease.work);
-        if let Err(why) = self.fits(campaign, work, update) {
-            self.close(update.lease);
-            return self.note_worker_error(campaign, work, worker, why);
+        if !is_in_order(work, update) {
+            self.expire_lease(update.lease);
+            let why = "it reported seeds that were not the next of its lease";
+            self.note_worker_error(campaign, work, worker, None, why)?;
+            return Ok(false);
         }
         self.account(campaign, update);
-        if let Work::Seeds { .. } = work {
-            self.take_seeds(campaign, worker, update);
+        self.report_failures(campaign, worker, update, |_, _| Source::Result);
+        self.take_seeds(campaign, worker, update);
+        if let Some(end) = &update.end {
+            self.take_end(worker, update, end)?;
         }
-        let Some(end) = &update.end else { return };
+        Ok(true)
+    }
+
+    fn take_end(
+        &mut self,
+        worker: &mut Worker,
+        update: &LeaseUpdate,
+        end: &End,
+    ) -> Result<(), Error> {
         let lease = self.close(update.lease);
-        match (end, lease.work) {
-            (End::Failed(why), _) => self.note_worker_error(campaign, work, worker, why),
+        let (campaign, work) = (lease.campaign, lease.work);
+        let stopped_at = update.stopped_at.filter(|seed| work.seeds().contains(&seed.0));
+        if lease.has_failures || stopped_at.is_some() || matches!(end, End::Failed(_)) {
+            self.remember(update.lease, &lease, Some(end));
+        }
+        match (end, work) {
+            (End::Failed(why), _) => {
+                self.note_worker_error(campaign, work, worker, stopped_at, why)?
+            }
             (_, Work::Job(job)) => self.take_answer(job, worker, update),
             (_, Work::Seeds { start, next, .. }) if start == next => {
                 self.campaigns.row(campaign).declined.insert(worker.id, self.now);
@@ -53,24 +68,13 @@ impl Transaction<'_> {
                 worker.trouble.clear();
             }
         }
-    }
-
-    fn fits(&self, campaign: FarmId, work: Work, update: &LeaseUpdate) -> Result<(), &'static str> {
-        let in_order = match (update.batch.checked.first(), work) {
-            (None, _) => true,
-            (Some(seeds), Work::Seeds { next, until, .. }) => {
-                seeds.start == next && seeds.end <= until
+        match (end, stopped_at) {
+            (End::Done, Some(seed)) if work.seeds_left().contains(&seed.0) => {
+                self.blame_seed(campaign, work, seed, None, "its runs kept being killed")?
             }
-            (Some(_), Work::Job(_)) => false,
-        };
-        if !in_order {
-            return Err("it reported seeds that were not the next of its lease");
+            _ => {}
         }
-        let is_whole = |(failure_type, example): (&FailureType, &Example)| {
-            self.has_failure_type(campaign, failure_type) || update.plan_of(example.seed).is_some()
-        };
-        let whole = update.batch.examples.iter().all(is_whole);
-        whole.then_some(()).ok_or("it reported a new kind of failure without its plan")
+        Ok(())
     }
 
     /// Counts what an update cost.
@@ -98,8 +102,8 @@ impl Transaction<'_> {
             progress.guided_runs = progress.guided_runs.saturating_add(totals.guided.runs);
             let sum = self.tallies.entry(campaign).or_default();
             sum.add(&update.batch.tally);
-            // Failing short runs are counted as they are recorded, since some may be repeats.
-            sum.totals.seeds_failed -= totals.guided.failed;
+            // Failures are counted as they are recorded, since some may be repeats.
+            sum.totals.seeds_failed -= totals.seeds_failed;
             sum.totals.guided.failed -= totals.guided.failed;
         }
         self.charge(campaign, cost - covered);
@@ -113,24 +117,22 @@ impl Transaction<'_> {
         }
         let progress = self.campaigns.row(campaign);
         progress.seeds_leased -= seeds.end - seeds.start;
-        progress.seeds_checked += seeds.end - seeds.start;
         progress.trouble = None;
         let is_canary = progress.priority == Priority::Canary;
         let ahead = progress.failed_ahead.clone();
-        progress.failed_ahead.remove(seeds.clone());
-        for (failure_type, example) in &batch.examples {
-            let number = self.failure_type_number(campaign, example, update.plan_of(example.seed));
-            let of_seeds = batch.failures.iter().filter(|(seed, _)| seeds.contains(&seed.0));
-            for (seed, signature) in of_seeds.filter(|(_, it)| it.failure_type == *failure_type) {
-                if ahead.contains(&seed.0) {
-                    // Both the late report and this update's tally have counted it.
-                    self.tallies.entry(campaign).or_default().totals.seeds_failed -= 1;
-                } else {
-                    self.add_failure(campaign, *seed, number, &signature.features);
-                }
+        progress.note_checked(seeds.clone());
+        progress.owe(seeds.end);
+        progress.settle(self.now);
+        let failed_before = ahead.overlapping(seeds).cloned().flatten();
+        for seed in failed_before.filter(|seed| seeds.contains(seed)).map(Seed) {
+            if batch.failures.iter().all(|(failing, _)| *failing != seed) {
+                let features = Default::default();
+                self.report(
+                    campaign,
+                    Report { seed, sample: None, features, source: Source::Result },
+                );
             }
         }
-        self.campaigns.row(campaign).settle(self.now);
         if !is_canary {
             self.farm.proven = Some(campaign);
             let passed = |it: &SpotCheck| {
@@ -156,73 +158,41 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn has_failure_type(&self, campaign: FarmId, failure_type: &FailureType) -> bool {
-        self.campaigns[&campaign].failure_types.contains(&failure_type_digest(failure_type))
-    }
-
-    /// The number of an example's failure type. If the failure type is new, there must be a plan.
-    pub(super) fn failure_type_number(
+    /// Notes that a worker could not do some work, perhaps because of one seed. Whose fault that is
+    /// shows when others try.
+    fn note_worker_error(
         &mut self,
         campaign: FarmId,
-        example: &Example,
-        plan: Option<&Plan>,
-    ) -> usize {
-        let progress = self.campaigns.row(campaign);
-        progress.has_found |= progress.goal.looks_for(&FailureType::of(&example.failure));
-        let failure_types = &mut progress.failure_types;
-        let find = |failure_types: &[i64], example: &Example| {
-            let digest = failure_type_digest(&FailureType::of(&example.failure));
-            failure_types.iter().position(|&known| known == digest)
-        };
-        if let Some(number) = find(failure_types, example) {
-            return number;
-        }
-        let mut example = example.clone();
-        if failure_types.len() >= SYMPTOMS_MAX {
-            example.failure.symptom = "too many ways of failing to tell apart".into();
-        }
-        if failure_types.len() >= FAILURE_TYPES_MAX && find(failure_types, &example).is_none() {
-            example.failure.property = "various".into();
-        }
-        find(failure_types, &example).unwrap_or_else(|| {
-            let (number, failure_type) = (failure_types.len(), FailureType::of(&example.failure));
-            tracing::info!(%campaign, seed = %example.seed, %failure_type, "new failure type");
-            failure_types.push(failure_type_digest(&failure_type));
-            let plan = plan.expect("updates without one are turned away");
-            let row = values![campaign, number, Json(failure_type), Json(example), Json(plan)];
-            self.sql.change("INSERT INTO failure_types VALUES ($1, $2, $3, $4, $5)", row);
-            number
-        })
-    }
-
-    pub(super) fn add_failure(
-        &mut self,
-        campaign: FarmId,
-        seed: Seed,
-        failure_type: usize,
-        features: &FailureFeatures,
-    ) {
-        let progress = self.campaigns.row(campaign);
-        let bits = progress.dictionary.encode(features);
-        self.failures.push(values![seed, campaign, progress.seeds_failed, failure_type, bits]);
-        progress.seeds_failed += 1;
-        let (mut ignored, digest) =
-            (progress.goal.ignore.iter(), progress.failure_types[failure_type]);
-        progress.seeds_ignored +=
-            u64::from(ignored.any(|it| failure_type_digest(&it.failure_type) == digest));
-    }
-
-    /// Notes that a worker could not do some work. Whose fault that is shows when others try.
-    fn note_worker_error(&mut self, campaign: FarmId, work: Work, worker: &mut Worker, why: &str) {
+        work: Work,
+        worker: &mut Worker,
+        seed: Option<Seed>,
+        why: &str,
+    ) -> Result<(), Error> {
         tracing::warn!(%campaign, worker = worker.name, why, "worker could not do its work");
         let why: String = why.chars().take(1000).collect();
         worker.trouble = format!("{campaign}: {why}");
         let why = format!("{why} (on worker {})", worker.name);
-        if let Work::Job(job) = work {
-            return self.job_failed(job, worker, &why);
-        }
         let progress = self.campaigns.row(campaign);
-        progress.worker_errors.insert(worker.id, self.now);
-        progress.trouble.get_or_insert((self.now, why));
+        match (work, seed) {
+            (Work::Job(job), _) => self.job_failed(job, worker, &why),
+            (_, Some(seed)) => {
+                // A machine at which every seed fails must not get through them at full speed.
+                if self.farm.worker_counts.workers > 1 {
+                    progress.declined.insert(worker.id, self.now);
+                }
+                self.blame_seed(campaign, work, seed, Some(worker.id), &why)?;
+            }
+            (Work::Seeds { next, until, .. }, None) => {
+                progress.owe(next.saturating_add(1).min(until));
+                progress.worker_errors.insert(worker.id, self.now);
+                progress.trouble.get_or_insert((self.now, why));
+            }
+        }
+        Ok(())
     }
+}
+
+fn is_in_order(work: Work, update: &LeaseUpdate) -> bool {
+    let left = work.seeds_left();
+    update.batch.checked.first().is_none_or(|it| it.start == left.start && it.end <= left.end)
 }

@@ -37,7 +37,9 @@ impl Transaction<'_> {
         Some(match (0..2).find_map(|tier| self.choose(tier, worker, builds))? {
             Choice::Seeds(campaign) => {
                 let (target, cores) = (self.lease_time(), self.cores().div_ceil(self.users));
-                let (seeds, time) = self.campaigns.row(campaign).issue(target, cores);
+                let progress = self.campaigns.row(campaign);
+                let offer = progress.offer(worker.id, self.farm.worker_counts.workers);
+                let (seeds, time) = progress.issue(offer.expect("it was chosen"), target, cores);
                 let std::ops::Range { start, end } = seeds.numbers();
                 let work = Work::Seeds { start, next: start, until: end };
                 self.open(worker.id, campaign, work, millis(time))
@@ -55,8 +57,12 @@ impl Transaction<'_> {
     fn choose(&mut self, tier: usize, worker: &Worker, builds: &[BuildId]) -> Option<Choice> {
         let (now, cores, shares) = (self.now, self.cores(), &self.farm.shares[tier]);
         let used = |campaign: &FarmId| shares.used(&self.campaigns[campaign].owner);
-        let has_seeds =
-            |it: &Progress| it.tier() == tier && it.available() > 0 && !it.skips(worker.id, now);
+        let has_seeds = |it: &Progress| {
+            it.tier() == tier
+                && it.available() > 0
+                && !it.skips(worker.id, now)
+                && it.offer(worker.id, self.farm.worker_counts.workers).is_some()
+        };
         let searching = || self.campaigns.iter().filter(|(_, it)| has_seeds(it)).map(|(&id, _)| id);
 
         let fresh =

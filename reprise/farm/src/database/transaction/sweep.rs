@@ -5,9 +5,10 @@
 use super::Transaction;
 use crate::api::{Canary, Ending, Key, Priority, Submission};
 use crate::database::sql::{Json, Later, values};
-use crate::database::state::{Work, WorkerCounts, millis};
+use crate::database::state::{Lease, Work, WorkerCounts, millis};
 use crate::database::{Database, Error};
 use reprise_campaign::{Goal, SeedRange};
+use reprise_plan::Seed;
 use std::time::Duration;
 
 /// How long a build that several workers cannot run waits for another, when there is no other.
@@ -50,11 +51,20 @@ impl Transaction<'_> {
     fn expire(&mut self, before: i64) -> Result<(), Error> {
         let query = "SELECT id, state FROM leases WHERE renewed < $1";
         for id in self.load_leases(query, values![before])? {
-            let lease = self.expire_lease(id);
-            tracing::warn!(lease = id.0, campaign = %lease.campaign, "lease expired");
+            // An earlier one may have ended its whole campaign.
+            if !self.leases.contains_key(&id) {
+                continue;
+            }
+            let Lease { campaign, work, .. } = self.expire_lease(id);
+            tracing::warn!(lease = id.0, %campaign, "lease expired");
             self.farm.leases_expired += 1;
-            if let Work::Job(job) = lease.work {
-                self.requeue(job, 1, "the workers that took it fell silent");
+            let why = "the workers that took it fell silent";
+            match work {
+                Work::Job(job) => self.requeue(job, 1, why),
+                Work::Seeds { next, until, .. } if next < until => {
+                    self.blame_seed(campaign, work, Seed(next), None, why)?;
+                }
+                Work::Seeds { .. } => {}
             }
         }
         Ok(())
@@ -70,7 +80,7 @@ impl Transaction<'_> {
     /// A build is to blame once all workers have failed at it, or several that can run others.
     fn judge_builds(&mut self, alive_since: i64) -> Result<(), Error> {
         let suspects =
-            self.campaigns.iter().filter(|(_, it)| it.ending.is_none() && it.seeds_leased == 0);
+            self.campaigns.iter().filter(|(_, it)| !it.has_issued_all() && it.seeds_leased == 0);
         let suspects: Vec<_> =
             suspects.filter_map(|(&id, it)| Some((id, it.trouble.clone()?))).collect();
         for (id, (since, why)) in suspects {
@@ -130,6 +140,7 @@ impl Transaction<'_> {
             catalog,
             goal: Goal { shrink: false, ..Goal::new(SeedRange::new(0, 1).expect("it has a seed")) },
             priority: Priority::Canary,
+            corpus: None,
         };
         self.farm.canary_running = Some(self.start("(canary)", &submission)?);
         Ok(())

@@ -31,6 +31,7 @@ struct Outline {
     work: Work,
     kind: Option<JobKind>,
     system: String,
+    corpus: Option<String>,
     corpus_room: usize,
 }
 
@@ -64,8 +65,9 @@ impl Transaction<'_> {
             |it: &Outline| if let Work::Job(id) = it.work { Some(id.cast_signed()) } else { None };
         let jobs: Vec<_> = outlines.values().filter_map(job).collect();
         let goals = "SELECT id, goal FROM campaigns WHERE id = ANY($1)";
-        let failure_types =
-            "SELECT campaign, failure_type FROM failure_types WHERE campaign = ANY($1)";
+        // Workers are told of these only to save them from sending plans.
+        let failure_types = "SELECT campaign, failure_type FROM failure_types
+             WHERE campaign = ANY($1) AND number < 256 AND length(failure_type) < 1000";
         let mut plans = Vec::new();
         for (&lease, outline) in &outlines {
             if let Some(JobKind::Shrink(seed)) = outline.kind {
@@ -98,8 +100,8 @@ impl Transaction<'_> {
         let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
         let corpus_room = (CORPUS_ENTRIES_UNDER_WAY / self.cores()) as usize;
         let corpus_room = corpus_room.clamp(CORPUS_ROOM_MIN, CORPUS_PART_ENTRIES_MAX);
-        let system = progress.system.clone();
-        Outline { campaign, build_id, limits, expected, work, kind, system, corpus_room }
+        let (system, corpus) = (progress.system.clone(), progress.corpus.clone());
+        Outline { campaign, build_id, limits, expected, work, kind, system, corpus, corpus_room }
     }
 }
 
@@ -130,6 +132,7 @@ impl TaskSpecs {
             work,
             ref kind,
             ref system,
+            ref corpus,
             corpus_room,
         } = self.outlines[&lease];
         let (goal, known) = &self.campaigns[&campaign];
@@ -151,10 +154,12 @@ impl TaskSpecs {
                 },
                 JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
                 JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
+                JobKind::Expand(seed, _) => Task::Expand(seed),
             },
         };
-        let corpus = matches!(task, Task::Seeds { .. }).then(|| goal.corpus_name(system));
-        let corpus = corpus.flatten().map(CorpusPart::new);
+        // A coordinator never parses a profile. One that is nested deeply would overflow its stack.
+        let corpus = if goal.profile.is_none() { goal.corpus_name(system) } else { corpus.clone() };
+        let corpus = corpus.filter(|_| matches!(task, Task::Seeds { .. })).map(CorpusPart::new);
         let (build_id, goal) = (build_id.clone(), goal.clone());
         let plan = match (self.plans.get(&lease), work, &task) {
             (Some(plan), ..) => Some(Box::new(plan.clone())),

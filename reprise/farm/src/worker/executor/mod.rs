@@ -3,6 +3,7 @@
 //! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes
 //! unnumbered updates to its standard output, each a line of JSON.
 
+mod abridge;
 mod handle;
 mod process;
 mod seeds;

@@ -1,9 +1,11 @@
 //! An executor's `main`, and its way of reporting.
 
+use super::abridge::abridge_results;
 use super::{ARGUMENT, ExecutorSpec, Instruction, UPDATE_BYTES_MAX, tasks};
 use crate::api::{Assignment, End, LeaseUpdate};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};
+use reprise_plan::Seed;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::io::{self, Write};
 use std::sync::atomic::AtomicBool;
@@ -91,12 +93,18 @@ pub fn is_draining() -> bool {
 /// The results that the worker does not have yet.
 pub struct Report {
     pub update: LeaseUpdate,
+    /// The seed that is to blame if the lease fails now.
+    pub suspect: Option<Seed>,
     since: Instant,
 }
 
 impl Report {
     fn new(assignment: &Assignment) -> Report {
-        Report { update: LeaseUpdate::new(assignment.lease, 0), since: Instant::now() }
+        Report {
+            update: LeaseUpdate::new(assignment.lease, 0),
+            suspect: None,
+            since: Instant::now(),
+        }
     }
 
     /// Counts CPU time that belongs to no seed's check.
@@ -111,6 +119,7 @@ impl Report {
     }
 
     fn finish(&mut self, end: End) -> Result<(), LeaseError> {
+        self.update.stopped_at = self.suspect.filter(|_| matches!(end, End::Failed(_)));
         self.update.end = Some(end);
         self.send()
     }
@@ -120,6 +129,7 @@ impl Report {
         let mut update = std::mem::replace(&mut self.update, next);
         update.batch.tally.totals.elapsed =
             std::mem::replace(&mut self.since, Instant::now()).elapsed();
+        abridge_results(&mut update);
         let too_much = |why| format!("the build says more than a farm keeps: {why}");
         update.check().map_err(too_much)?;
         let mut line = serde_json::to_vec(&update)?;

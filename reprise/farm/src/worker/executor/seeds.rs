@@ -4,17 +4,14 @@ use super::process::{LeaseError, Report, is_draining};
 use crate::api::{Assignment, CorpusPart, FarmId, SpotCheck};
 use reprise_campaign::guided::{Searcher, Shared};
 use reprise_campaign::{Goal, Mode, SeedRange};
-use reprise_driver::runner::Runner;
+use reprise_driver::runner::{RunError, Runner};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, Failure, Seed};
+use reprise_plan::{Catalog, Seed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// See [`Shared::new`]. It is small, since each of a farm's cores counts for itself.
 const RECORDED_PER_FAILURE_TYPE: u64 = 16;
-/// A panic's message may hold a whole data structure. A replay shows all of it.
-const EVIDENCE_LINES_MAX: usize = 100;
-const LINE_BYTES_MAX: usize = 1000;
 
 /// A core's guided search, which carries on from one lease of a campaign to the next.
 pub struct CampaignSearch {
@@ -45,6 +42,7 @@ pub fn check(
         }
     }
     for seed in seeds.numbers().map(Seed).take_while(|_| !is_draining()) {
+        report.suspect = Some(seed);
         let blame = |error: LeaseError| format!("seed {seed}: {error}");
         let cpu = match goal.mode {
             Mode::Guided => Duration::ZERO,
@@ -52,8 +50,11 @@ pub fn check(
         };
         searcher.add_credit(cpu);
         while searcher.has_credit() && !is_draining() {
-            let mut results = searcher.step(runner).map_err(|error| blame(error.into()))?;
-            results.examples.values_mut().for_each(|example| abridge(&mut example.failure));
+            let mut results = searcher.step(runner).map_err(|error| {
+                // Only a limit is held against the seed that a short run follows.
+                report.suspect.take_if(|_| !matches!(error, RunError::Ended(_)));
+                blame(error.into())
+            })?;
             if goal.mode == Mode::Guided && !searcher.has_credit() {
                 results.add_guided_seed(seed);
             }
@@ -61,6 +62,7 @@ pub fn check(
             report.send_if_due()?;
         }
     }
+    report.suspect = None;
     report.update.corpus = corpus.as_ref().map(|CorpusPart { name, .. }| {
         let (name, shares) = (name.clone(), searcher.shared().corpus.shares.clone());
         CorpusPart { name, shares, entries: searcher.take_unshared(*corpus_room) }
@@ -77,12 +79,15 @@ fn check_reference(
     known: &[FailureType],
     report: &mut Report,
 ) -> Result<Duration, LeaseError> {
-    let mut run = goal.check(runner, seed)?;
-    match &mut run.failure {
+    let run = goal.check(runner, seed).inspect_err(|error| {
+        // A profile that is refused for one seed is refused for all.
+        report.suspect.take_if(|_| matches!(error, RunError::Invalid(_)));
+    })?;
+    match &run.failure {
         Some(failure) => {
-            abridge(failure);
             if !known.contains(&FailureType::of(failure)) {
-                report.update.plans.insert(seed, goal.plan(runner, seed)?);
+                // The failure counts even without its plan, which the farm then asks for.
+                report.update.plans.extend(goal.plan(runner, seed).ok().map(|plan| (seed, plan)));
             }
         }
         None => report.update.spot_check = Some(SpotCheck { seed, trace_hash: run.trace_hash }),
@@ -91,12 +96,4 @@ fn check_reference(
     report.update.batch.add(catalog, seed, run);
     report.send_if_due()?;
     Ok(cpu)
-}
-
-/// Cuts a failure's particulars to what a farm keeps. Its failure type stays as it is.
-pub fn abridge(failure: &mut Failure) {
-    failure.evidence.truncate(EVIDENCE_LINES_MAX);
-    for line in failure.evidence.iter_mut().chain([&mut failure.summary]) {
-        line.truncate(line.floor_char_boundary(LINE_BYTES_MAX));
-    }
 }

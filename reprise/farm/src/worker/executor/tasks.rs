@@ -1,7 +1,8 @@
 //! Carries out each kind of [`Task`].
 
+use super::abridge::abridge;
 use super::process::{LeaseError, Report};
-use super::seeds::{self, CampaignSearch, abridge};
+use super::seeds::{self, CampaignSearch};
 use crate::api::{Assignment, End, Repetition, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
 use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
@@ -39,6 +40,7 @@ pub fn perform(
         }
         Task::Recheck(task) => recheck(runner, goal, task, report)?,
         Task::Diagram(finding) => return draw(runner, assignment, finding, report),
+        Task::Expand(seed) => return Ok(End::Expanded(Box::new(goal.plan(runner, *seed)?))),
     }
     Ok(End::Done)
 }

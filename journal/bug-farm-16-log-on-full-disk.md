@@ -1,0 +1,21 @@
+# FARM-16: A worker exited if its log could not be written
+
+## How it showed
+
+With its log on a full disk, a worker exited with "reprise itself has a bug".
+
+## Cause
+
+The logger reported its own failure with `eprintln!`, which panics.
+
+## Fix
+
+That option is off, for workers and coordinators.
+
+## Test
+
+`a_worker_whose_log_is_on_a_full_disk_works` in `reprise/cli/tests/farm`.
+
+## Cost
+
+None.

@@ -1,0 +1,22 @@
+# FARM-19: Failures waited in memory for up to a second
+
+## How it showed
+
+A worker was killed with its disk intact, and its latest failures were never recorded.
+
+## Cause
+
+Failures were spooled only when they were sealed for sending, once a second. A worker whose token was refused exited without spooling them.
+
+## Fix
+
+A core's thread writes the unsealed update to a file of its own as each failure comes, and also keeps a failure that it reads after its
+lease has ended. Only syncing and sending are batched. A worker spools everything before it exits.
+
+## Test
+
+`a_failure_is_spooled_before_it_is_due_to_be_sent` in `reprise/cli/tests/farm`.
+
+## Cost
+
+One unsynced file is written for each failure. A power cut can still take the last second's.

@@ -1,0 +1,23 @@
+# FARM-22: The build of a long campaign was deleted as soon as it ended
+
+## How it showed
+
+A campaign was cancelled after eight days. Its build went within seconds, and a late failure could not be replayed.
+
+## Cause
+
+A build's time of use was set only by uploads and submissions.
+
+## Fix
+
+It is also set when a campaign closes. A build is kept for up to 90 days while a worker that lost a lease of it has not been heard from.
+Such builds count towards their owner's quota, and go first when that is full. A later failure is still recorded, and `farm audit` then says
+that its build is gone.
+
+## Test
+
+`its_build_is_kept_for_a_worker_that_is_away_and_for_a_week_after_a_campaign_ends` in `reprise/farm/tests/database`.
+
+## Cost
+
+Builds are kept for longer, within the same quota.

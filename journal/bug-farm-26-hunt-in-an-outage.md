@@ -1,0 +1,21 @@
+# FARM-26: A hunt that began during a failover gave up
+
+## How it showed
+
+It exited with 2 after 30 s, although a coordinator answered that its database was away.
+
+## Cause
+
+Only a success showed that there was a farm at that address.
+
+## Fix
+
+Any answer of a coordinator does.
+
+## Test
+
+`a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any` in `reprise/cli/tests/farm`.
+
+## Cost
+
+None.

@@ -1,0 +1,22 @@
+# FARM-5: A limit kept a dead worker's seeds from being issued again
+
+## How it showed
+
+A worker found a failure and was destroyed. The hunt spent its budget on later seeds, and passed.
+
+## Cause
+
+A campaign with an ending offered no seeds at all.
+
+## Fix
+
+A campaign keeps a mark: the end of its highest checked or lost seeds. After a limit it still issues the seeds below the mark, drains only
+the leases above it, and finishes when none is left. `farm audit` reports a gap below it.
+
+## Test
+
+`the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent` in `reprise/farm/tests/database`.
+
+## Cost
+
+A hunt may go on past its limit for as long as its leases take, and waits for a worker if it has none.

@@ -1,0 +1,186 @@
+//! A worker deletes no failure that is not on record.
+//!
+//! Every seed fails here, and would again, so each campaign is cancelled before its seeds could be
+//! issued a second time.
+
+use crate::cluster::{Cluster, ENDLESS};
+use crate::workdir::{Running, list, text, wait_until};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use reprise_farm::fixtures::layout_7;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+fn submit(cluster: &Cluster) -> String {
+    cluster.workdir.profile("panic.toml", &["die_by_panic"]);
+    cluster.detach(&format!("--build CLEAN --profile panic.toml --seeds {ENDLESS} --no-shrink"))
+}
+
+fn files(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.workdir.path(folder)).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).collect()
+}
+
+/// The failing seeds in a request, or in a spool's file.
+fn failures(json: &[u8]) -> BTreeSet<String> {
+    let report: Value = serde_json::from_slice(json).unwrap_or_default();
+    let updates = report["pieces"].as_array().into_iter().flatten();
+    let failures = updates.flat_map(|update| list(&update["batch"]["failures"]));
+    failures.map(|failure| text(&failure[0]).into()).collect()
+}
+
+fn spooled(files: &[PathBuf]) -> BTreeSet<String> {
+    files.iter().flat_map(|file| failures(&fs::read(file).unwrap_or_default())).collect()
+}
+
+fn recorded(cluster: &Cluster, name: &str) -> BTreeSet<String> {
+    let client = reprise_farm::api::Client::new(&cluster.url, &cluster.token, None).unwrap();
+    client.failing_seeds(name.parse().unwrap()).unwrap().iter().map(ToString::to_string).collect()
+}
+
+/// Kills a worker at a moment when its spool's files meet a condition, and cancels its campaign.
+fn kill_when(cluster: &Cluster, condition: impl Fn(&[PathBuf]) -> bool) -> String {
+    let (name, worker) = (submit(cluster), cluster.work("east"));
+    wait_until(|| {
+        worker.signal(SIGSTOP);
+        let files = files(cluster, "east/workers/0/spool");
+        let is_time = condition(&files) && !spooled(&files).is_subset(&recorded(cluster, &name));
+        worker.signal(if is_time { SIGKILL } else { SIGCONT });
+        is_time
+    });
+    worker.finish();
+    cluster.json(0, &format!("farm cancel {name}"));
+    name
+}
+
+#[test]
+fn a_failure_is_spooled_before_it_is_due_to_be_sent() {
+    let cluster = Cluster::on_sqlite();
+    let is_unsealed = |file: &PathBuf| {
+        let name = file.file_name().unwrap().to_string_lossy();
+        name.contains('-') && name.ends_with(".json")
+    };
+    let name = kill_when(&cluster, |files| files.iter().any(is_unsealed));
+    let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
+    let _worker = cluster.work("east");
+    wait_until(|| seeds.is_subset(&recorded(&cluster, &name)));
+    wait_until(|| files(&cluster, "east/workers/0/spool").is_empty());
+    cluster.json(0, "farm audit");
+}
+
+#[test]
+fn a_worker_delivers_the_spool_of_any_folder_that_no_living_worker_has() {
+    let cluster = Cluster::on_sqlite();
+    let name = kill_when(&cluster, |_| true);
+    let seeds = spooled(&files(&cluster, "east/workers/0/spool"));
+    let _worker = cluster.work("west");
+    wait_until(|| cluster.workdir.read("west.log").contains("working"));
+    fs::rename(cluster.workdir.path("east/workers/0"), cluster.workdir.path("west/workers/3"))
+        .unwrap();
+    wait_until(|| seeds.is_subset(&recorded(&cluster, &name)));
+}
+
+#[test]
+fn a_spool_that_is_damaged_or_of_another_version_or_farm_is_kept_and_not_believed() {
+    let cluster = Cluster::on_sqlite();
+    let name = kill_when(&cluster, |_| true);
+    let files = files(&cluster, "east/workers/0/spool");
+    let file = files.iter().find(|file| !spooled(&[file.into()]).is_empty()).unwrap();
+    let whole = fs::read_to_string(file).unwrap();
+    fs::create_dir_all(cluster.workdir.path("west/workers/0/spool")).unwrap();
+    let strays = [
+        ("damaged", whole.replace(r#""panic""#, r#""manic""#)),
+        ("newer", whole.replacen(r#"{"version":2"#, r#"{"version":3"#, 1)),
+        ("foreign", String::from_utf8(layout_7("killed-spool.json")).unwrap()),
+    ];
+    let path = |stray| format!("west/workers/0/spool/{stray}.json");
+    strays.iter().for_each(|(stray, text)| cluster.workdir.write(&path(stray), text));
+
+    let before = recorded(&cluster, &name);
+    let _worker = cluster.work("west");
+    for (stray, text) in &strays {
+        let is_gone = || !cluster.workdir.path(&path(stray)).exists();
+        wait_until(|| is_gone() || cluster.workdir.read("west.log").contains(&path(stray)));
+        assert!(!is_gone() && cluster.workdir.read(&path(stray)) == *text, "{stray}");
+    }
+    assert_eq!(recorded(&cluster, &name), before);
+}
+
+#[test]
+fn a_database_and_a_spool_of_the_previous_version_are_taken_over() {
+    let cluster = Cluster::on_sqlite_file(&layout_7("killed.sqlite"));
+    cluster.start_as(&cluster.make_token("ann", "user"), "farm cancel farm-1").finish().json(0);
+    let (before, spool) = (recorded(&cluster, "farm-1"), layout_7("killed-spool.json"));
+    assert!(!before.is_empty() && !failures(&spool).is_subset(&before));
+    fs::create_dir_all(cluster.workdir.path("east/workers/0/spool")).unwrap();
+    fs::write(cluster.workdir.path("east/workers/0/spool/old.json"), &spool).unwrap();
+    let _worker = cluster.work("east");
+    wait_until(|| !cluster.workdir.path("east/workers/0/spool/old.json").exists());
+    assert_eq!(recorded(&cluster, "farm-1"), &before | &failures(&spool));
+}
+
+/// A proxy to a coordinator. `refuses` is shown each body, and may give a status to answer with.
+pub fn proxy(target: &str, refuses: impl Fn(&[u8]) -> Option<u16> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let target = target.trim_start_matches("http://").to_owned();
+    let relay = move |mut caller: TcpStream| {
+        let mut reader = BufReader::new(caller.try_clone()?);
+        let lines = reader.by_ref().lines().map_while(Result::ok);
+        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+        let size = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; size.unwrap_or(0)];
+        reader.read_exact(&mut body)?;
+        let end = "\r\nconnection: close\r\n\r\n";
+        if let Some(status) = refuses(&body) {
+            return write!(caller, r#"HTTP/1.1 {status} No{end}{{"error":"not now"}}"#);
+        }
+        let mut coordinator = TcpStream::connect(&target)?;
+        coordinator.write_all(&[head.join("\r\n").as_bytes(), end.as_bytes(), &body].concat())?;
+        std::io::copy(&mut coordinator, &mut caller).map(drop)
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(relay(it))));
+    url
+}
+
+#[test]
+fn failures_that_are_refused_are_kept_until_they_are_taken() {
+    let mut cluster = Cluster::on_sqlite();
+    let name = submit(&cluster);
+    // The failures that have been refused, and whether any more are to be.
+    let state = Arc::new(Mutex::new((BTreeSet::new(), true)));
+    let shared = Arc::clone(&state);
+    let refuses = move |body: &[u8]| {
+        let (refused, is_refusing) = &mut *shared.lock().unwrap();
+        let seeds = Some(failures(body)).filter(|seeds| *is_refusing && !seeds.is_empty())?;
+        refused.extend(seeds);
+        Some(400)
+    };
+    let through_proxy = proxy(&cluster.url, refuses);
+    let direct = std::mem::replace(&mut cluster.url, through_proxy);
+    let _worker: Running = cluster.work("east");
+    cluster.url = direct;
+    wait_until(|| cluster.workdir.read("east.log").contains("giving up"));
+    cluster.json(0, &format!("farm cancel {name}"));
+    state.lock().unwrap().1 = false;
+    let refused = state.lock().unwrap().0.clone();
+    wait_until(|| refused.is_subset(&recorded(&cluster, &name)));
+    wait_until(|| files(&cluster, "east/workers/0/spool").is_empty());
+}
+
+#[test]
+fn a_request_that_is_cut_short_is_not_called_malformed() {
+    let cluster = Cluster::on_sqlite();
+    let mut stream = TcpStream::connect(cluster.url.trim_start_matches("http://")).unwrap();
+    let token = cluster.workdir.read("worker-token");
+    let head = format!("POST /v1/exchange HTTP/1.1\r\nhost: farm\r\nauthorization: Bearer {token}");
+    write!(stream, "{head}\r\ncontent-length: 100\r\n\r\n{{").unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut answer = String::new();
+    let _ = stream.read_to_string(&mut answer);
+    assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 408"), "{answer}");
+}

@@ -1,0 +1,91 @@
+//! Bad rows, slow seeds, full disks and replaced databases cost no more than they must.
+
+use crate::cluster::Cluster;
+use crate::spool::proxy;
+use crate::workdir::{Running, list, text, wait_until};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+fn execute(cluster: &Cluster, statements: &str) {
+    let database = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    database.execute_batch(statements).unwrap();
+}
+
+#[test]
+fn a_panic_costs_one_campaign_and_not_the_coordinator() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    execute(
+        &cluster,
+        "CREATE TRIGGER spoil AFTER INSERT ON failures
+         BEGIN UPDATE failures SET failure_type = 99 WHERE campaign = 1; END",
+    );
+    cluster.workdir.profile("panic.toml", &["die_by_panic"]);
+    let hunt = "--build CLEAN --profile panic.toml --seeds 0..1 --no-shrink";
+    cluster.detach(hunt);
+    let log = || cluster.workdir.read("services.log");
+    wait_until(|| log().contains("reprise itself has a bug"));
+    wait_until(|| log().contains("cannot be grouped"));
+    wait_until(|| cluster.latest()["status"] == "stopped");
+    cluster.json(1, &format!("hunt {hunt}"));
+}
+
+#[test]
+fn a_seed_over_the_run_limit_gets_a_result_that_is_no_pass() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work_with("east", "--run-limit 1");
+    let profile = "duration = \"3600s\"\n[workload]\nclients = 200\nrate = 10000\n";
+    cluster.workdir.write("long.toml", profile);
+    let summary = cluster.json(2, "hunt --build CLEAN --profile long.toml --seeds 0..2");
+    let [finding] = list(&summary["findings"]) else { panic!("{summary}") };
+    assert_eq!((text(&finding["kind"]), &finding["seeds"]), ("unsupported", &2.into()));
+    cluster.json(0, "farm audit");
+}
+
+#[test]
+fn a_worker_whose_log_is_on_a_full_disk_works() {
+    let cluster = Cluster::on_sqlite();
+    let words = format!("farm work --farm {} --token-file worker-token --jobs 1", cluster.url);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let mut worker = Running::start(cluster.workdir.command(&words).stderr(full));
+    cluster.detach("--build CLEAN --seeds 0..10");
+    wait_until(|| {
+        assert_eq!(worker.0.as_mut().unwrap().try_wait().unwrap(), None);
+        cluster.latest()["seeds_checked"] == 10
+    });
+}
+
+/// Waits for a line on standard error that has these words.
+fn await_note(running: &mut Running, words: &str) -> String {
+    let errors = running.0.as_mut().unwrap().stderr.as_mut().unwrap();
+    BufReader::new(errors).lines().map(Result::unwrap).find(|it| it.contains(words)).unwrap()
+}
+
+#[test]
+fn a_hunt_does_not_take_the_results_of_another_campaign_that_gets_its_name() {
+    let (mut cluster, backup) = (Cluster::on_sqlite(), "backup.sqlite");
+    execute(&cluster, &format!("VACUUM INTO '{}'", cluster.workdir.path(backup).display()));
+    let mut hunt = cluster.start("hunt --build BUGGY --seeds 0..100");
+    await_note(&mut hunt, "farm-1");
+    hunt.signal(SIGSTOP);
+
+    cluster.coordinator = None;
+    for suffix in ["-wal", "-shm"] {
+        let _ = std::fs::remove_file(cluster.workdir.path(&format!("record.sqlite{suffix}")));
+    }
+    std::fs::rename(cluster.workdir.path(backup), cluster.workdir.path("record.sqlite")).unwrap();
+    cluster.serve_again();
+    let _worker = cluster.work("east");
+    cluster.json(0, "hunt --build CLEAN --seeds 0..3 --state colleague");
+    hunt.signal(SIGCONT);
+    assert!(text(&hunt.finish().json(2)["error"]).contains("is now another campaign"));
+}
+
+#[test]
+fn a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any() {
+    let mut cluster = Cluster::on_sqlite();
+    cluster.url = proxy(&cluster.url, |_| Some(503));
+    let note = await_note(&mut cluster.start("hunt --build CLEAN"), "trying again");
+    assert!(note.contains("30 minutes"), "{note}");
+}

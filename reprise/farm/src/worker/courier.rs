@@ -1,0 +1,152 @@
+//! The thread that delivers spool files which no process is keeping up: those of dead workers in
+//! any folder of the state directory, and those that this worker has set aside.
+//!
+//! A file is removed only once the farm has recorded every failure in it. One that cannot be read,
+//! or that the farm will not take, stays as it is, and is tried again less and less often.
+
+use crate::api::{Client, End, Error, Exchange, Key, LeaseUpdate};
+use crate::worker::spool::Spool;
+use reprise_campaign::Lock;
+use reprise_plan::Seed;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const BACKOFF_MAX: Duration = Duration::from_secs(600);
+
+pub struct Courier {
+    client: Client,
+    identity: Exchange,
+    spool: Arc<Spool>,
+    /// The folder that holds every worker's folder.
+    workers: PathBuf,
+    /// When each file that had to be kept was last tried, and how long it is to wait.
+    kept: BTreeMap<PathBuf, (Instant, Duration)>,
+}
+
+impl Courier {
+    pub fn new(client: Client, identity: Exchange, spool: Arc<Spool>, workers: PathBuf) -> Courier {
+        Courier { client, identity, spool, workers, kept: BTreeMap::new() }
+    }
+
+    pub fn work(&mut self) -> ! {
+        loop {
+            self.deliver_files();
+            let unwritten = self.spool.take_unwritten();
+            if !self.deliver(&self.spool.key, unwritten.clone()).is_ok_and(|it| it.is_none()) {
+                self.spool.set_aside(unwritten);
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    fn deliver_files(&mut self) {
+        let mut by_key = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for file in self.files() {
+            if self.kept.get(&file).is_some_and(|(tried, wait)| tried.elapsed() < *wait) {
+                continue;
+            }
+            match Spool::read(&file) {
+                Ok(Some(report)) => {
+                    let (files, updates) = by_key.entry(report.key.0).or_default();
+                    files.push(file);
+                    updates.extend(report.updates);
+                }
+                Ok(None) => self.remove(&file),
+                // Another worker may have delivered it meanwhile.
+                Err(_) if !file.exists() => {}
+                Err(why) => self.keep(file, &why),
+            }
+        }
+        for (key, (files, updates)) in by_key {
+            let failures: usize = updates.iter().map(|update| update.batch.failures.len()).sum();
+            match self.deliver(&Key(key), updates) {
+                Ok(None) => {
+                    files.iter().for_each(|file| self.remove(file));
+                    tracing::info!(failures, "delivered the spool of an earlier worker process");
+                }
+                Ok(Some(why)) => files.into_iter().for_each(|file| self.keep(file, &why)),
+                // The uploader tells of an outage, and of a bad token.
+                Err(_) => return,
+            }
+        }
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        let mut files = list(&self.spool.folder);
+        files.retain(|file| !self.spool.is_live(file));
+        for work_dir in list(&self.workers) {
+            // The files were listed first, so if nobody has the folder now, their writers are dead.
+            let (left, lock) = (list(&Spool::folder(&work_dir)), work_dir.join("lock"));
+            if !left.is_empty() && !Lock::is_held(&lock) {
+                files.extend(left);
+            }
+        }
+        files
+    }
+
+    /// Sends one update at a time, so that none is refused for another's sake. If a failure was not
+    /// recorded, it says why.
+    fn deliver(&self, key: &Key, updates: Vec<LeaseUpdate>) -> Result<Option<String>, Error> {
+        let mut trouble = None;
+        for update in in_order(updates) {
+            let (has_failure, holding) = (update.has_failure(), vec![update.lease]);
+            let (key, leaving) = (key.clone(), *key != self.identity.key);
+            let updates = vec![update];
+            let exchange = Exchange { key, leaving, holding, updates, ..self.identity.clone() };
+            let why = match self.client.exchange(&exchange) {
+                Ok(reply) if reply.unrecorded.is_empty() => continue,
+                Ok(_) => "the farm knows of no such lease; was its database replaced?".into(),
+                Err(error) if error.blames_request() => error.to_string(),
+                Err(error) => return Err(error),
+            };
+            trouble = trouble.or(has_failure.then_some(why));
+        }
+        Ok(trouble)
+    }
+
+    fn keep(&mut self, file: PathBuf, why: &str) {
+        let last = self.kept.get(&file).map(|&(_, wait)| wait);
+        if last.is_none() {
+            tracing::warn!(file = %file.display(), why, "cannot deliver a spool file; it is kept");
+        }
+        let wait = last.map_or(LOOK_EVERY, |last| BACKOFF_MAX.min(2 * last));
+        self.kept.insert(file, (Instant::now(), wait));
+    }
+
+    fn remove(&mut self, file: &Path) {
+        match fs::remove_file(file) {
+            Err(error) if file.exists() => self.keep(file.into(), &error.to_string()),
+            _ => drop(self.kept.remove(file)),
+        }
+    }
+}
+
+fn list(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
+
+/// Each lease's updates in order, and then one that ends it. Files may hold an update at several
+/// stages of its growth. The fullest comes first, and the others go as repeats.
+fn in_order(mut updates: Vec<LeaseUpdate>) -> Vec<LeaseUpdate> {
+    updates.sort_by_key(|it| {
+        let size = (it.has_failure(), it.batch.tally.totals.seeds_done(), it.batch.failures.len());
+        (it.lease, it.number, Reverse(size))
+    });
+    let mut ordered = Vec::new();
+    for updates in updates.chunk_by(|one, other| one.lease == other.lease) {
+        let last = updates.last().expect("a chunk has some");
+        let end = LeaseUpdate::new(last.lease, last.number.saturating_add(1));
+        let counted = updates.iter().find(|it| it.number == last.number).unwrap_or(last);
+        let stopped_at = counted.batch.checked.last().map(|seeds| Seed(seeds.end));
+        ordered.extend_from_slice(updates);
+        if counted.end.is_none() {
+            ordered.push(LeaseUpdate { end: Some(End::Done), stopped_at, ..end });
+        }
+    }
+    ordered
+}

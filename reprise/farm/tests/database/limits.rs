@@ -1,0 +1,155 @@
+//! Neither a campaign's limit nor a worker's leaves a seed without a result.
+
+use crate::farm::*;
+use reprise_campaign::{Mode, Profile};
+use reprise_farm::api::{End, Ending, FarmId, Status, Task};
+use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
+use reprise_plan::{FailureKind, Seed};
+use std::time::Duration;
+
+on_both_databases!(
+    the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent,
+    a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began,
+    a_seed_that_no_worker_can_finish_gets_a_result_and_the_others_are_checked,
+    a_seed_that_kills_its_workers_gets_a_result_which_a_real_failure_replaces,
+    one_machine_cannot_give_a_seed_up_while_another_could_run_it,
+    a_build_that_can_finish_no_seed_ends_its_campaign,
+    a_slow_guided_seed_is_not_drained_before_it_is_done,
+    a_profile_is_never_parsed,
+);
+
+fn the_seeds_of_a_dead_worker_are_checked_although_the_budget_is_spent(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..1000", |it| it.goal.budget = Some(Duration::from_secs(5)));
+    farm.talk(&mut FakeWorker::new("dead", never));
+    let mut others = fake_workers(1, |seed| (seed.0 == 0).then(|| "stale read".into()));
+    others[0].seed_time = Duration::from_secs(6);
+    (0..5).for_each(|_| farm.round(&mut others));
+    assert_eq!(farm.status(id).ending, Some(Ending::Limit));
+    farm.pass(2 * LEASE_LIFE);
+    assert_eq!((farm.finish(id, &mut others).seeds_checked, farm.failing(id)), (2, vec![0]));
+}
+
+fn a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..1000", |it| it.goal.time_limit = Some(LEASE_LIFE));
+    farm.talk(&mut FakeWorker::new("dead", never));
+    farm.pass(2 * LEASE_LIFE);
+    (0..3).for_each(|_| farm.round(&mut []));
+    assert!(!farm.status(id).finished);
+    assert_eq!(farm.finish(id, &mut fake_workers(1, sevenths)).seeds_failed, 1);
+}
+
+/// Does a worker's lease, but fails at the first seed that `is_too_slow`.
+fn work_until(worker: &mut FakeWorker, is_too_slow: impl Fn(u64) -> bool) {
+    let slow = match worker.task() {
+        Some(Task::Seeds { seeds, .. }) => seeds.numbers().enumerate().find(|it| is_too_slow(it.1)),
+        _ => None,
+    };
+    let Some((before, seed)) = slow else { return worker.work(u64::MAX) };
+    worker.work(before as u64);
+    worker.end(End::Failed("one run took over 300s".into()));
+    worker.outbox.last_mut().unwrap().stopped_at = Some(Seed(seed));
+}
+
+/// `is_too_slow` is given a worker's place and a seed.
+fn finish_with(
+    farm: &mut Farm,
+    id: FarmId,
+    workers: &mut [FakeWorker],
+    is_too_slow: impl Fn(usize, u64) -> bool,
+) -> Status {
+    for _ in 0..300 {
+        for (place, worker) in workers.iter_mut().enumerate() {
+            work_until(worker, |seed| is_too_slow(place, seed));
+        }
+        farm.talk_to_all(workers);
+        farm.pass(Duration::from_secs(70));
+        farm.grouper.step().unwrap();
+        if farm.status(id).finished {
+            return farm.finish(id, &mut []);
+        }
+    }
+    panic!("it never finished: {:?}", farm.status(id));
+}
+
+fn a_seed_that_no_worker_can_finish_gets_a_result_and_the_others_are_checked(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    for count in [1, 2, 5] {
+        let (id, mut workers) = (farm.submit("ann", "0..20"), fake_workers(count, sevenths));
+        let status = finish_with(&mut farm, id, &mut workers, |_, seed| seed == 2);
+        assert_eq!((status.ending, farm.failing(id)), (Some(Ending::Complete), vec![0, 2, 7, 14]));
+        let unfinished = farm.db.results(id).unwrap().findings.remove(1).finding;
+        assert_eq!(unfinished.failure.kind, FailureKind::Unsupported);
+        assert_eq!(unfinished.plan, fake::plan(Seed(2)));
+        assert!(unfinished.failure.summary.contains("over 300s"));
+        (0..5).for_each(|_| farm.round(&mut workers));
+        farm.pass(2 * LEASE_LIFE);
+    }
+}
+
+fn a_seed_that_kills_its_workers_gets_a_result_which_a_real_failure_replaces(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit_with("ann", "0..1", |it| it.goal.shrink = false);
+    let mut victims = fake_workers(9, sevenths);
+    for victim in &mut victims {
+        farm.talk(victim);
+        farm.pass(2 * LEASE_LIFE);
+    }
+    let kind = |farm: &mut Farm| {
+        assert_eq!(farm.finish(id, &mut fake_workers(1, never)).findings, 1);
+        farm.db.results(id).unwrap().findings[0].finding.failure.kind
+    };
+    assert_eq!(kind(&mut farm), FailureKind::Unsupported);
+    victims[0].work(1);
+    farm.talk(&mut victims[0]);
+    assert_eq!(kind(&mut farm), FailureKind::Violation);
+}
+
+fn one_machine_cannot_give_a_seed_up_while_another_could_run_it(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let mut workers = fake_workers(2, never);
+    farm.talk_to_all(&mut workers);
+    let id = farm.submit("ann", "0..3");
+    for _ in 0..20 {
+        work_until(&mut workers[0], |_| true);
+        farm.talk(&mut workers[0]);
+        farm.pass(Duration::from_secs(70));
+    }
+    let status = finish_with(&mut farm, id, &mut workers, |place, _| place == 0);
+    assert_eq!((status.ending, status.seeds_failed), (Some(Ending::Complete), 0));
+}
+
+fn a_build_that_can_finish_no_seed_ends_its_campaign(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit("ann", "0..1000000");
+    let mut workers = fake_workers(2, never);
+    let ending = finish_with(&mut farm, id, &mut workers, |_, _| true).ending;
+    assert!(matches!(&ending, Some(Ending::Broken(why)) if why.contains("over 300s")));
+}
+
+fn a_slow_guided_seed_is_not_drained_before_it_is_done(database: TestDatabase) {
+    let farm = Farm::on(database);
+    farm.submit_with("ann", "0..1", |it| it.goal.mode = Mode::Guided);
+    let mut worker = FakeWorker::new("slow", never);
+    farm.talk(&mut worker);
+    farm.pass(Duration::from_secs(600));
+    assert_eq!(farm.hear(&worker).drain, []);
+}
+
+/// Parsing this one overflows the stack.
+fn a_profile_is_never_parsed(database: TestDatabase) {
+    let farm = Farm::on(database);
+    let key = ["a"; 78].join(".");
+    let toml = format!("{}b=1{}", format!("{key}={{").repeat(78), "}".repeat(78));
+    farm.submit_with("ann", "0..1", |it| {
+        it.goal.profile = Some(Profile { name: "deep.toml".into(), toml: toml.clone() });
+        (it.goal.mode, it.corpus) = (Mode::Mixed, Some("deep".into()));
+    });
+    let assignment = farm.hear(&FakeWorker::new("worker", never)).assignments.remove(0);
+    assert_eq!(assignment.corpus.unwrap().name, "deep");
+}

@@ -1,0 +1,94 @@
+//! A database of layout 7 is taken over with every result.
+//!
+//! The files in `layout-7` were written by the database code of 3b9bb35, as their README says.
+
+use crate::farm::*;
+use reprise_farm::api::{Exchange, FarmId, Task};
+use reprise_farm::database::{Database, Error};
+use reprise_farm::fixtures::{TestDatabase, layout_7, on_both_databases};
+use reprise_plan::FailureKind::{Nondeterminism, Violation};
+use reprise_plan::Seed;
+
+on_both_databases!(
+    every_result_is_kept_and_what_the_old_bugs_left_is_mended,
+    an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
+    a_database_of_an_unknown_layout_is_refused_unharmed,
+);
+
+/// Fills a database, and gives the report that one of its workers has yet to make.
+fn restore(database: &TestDatabase) -> Exchange {
+    let name = match database {
+        TestDatabase::Sqlite(_) => {
+            std::fs::write(database.location(), layout_7("farm.sqlite")).unwrap();
+            "sqlite"
+        }
+        TestDatabase::Postgres(server) => {
+            server.restore(&layout_7("postgres.sql"));
+            "postgres"
+        }
+    };
+    serde_json::from_slice(&layout_7(&format!("{name}-late.json"))).unwrap()
+}
+
+fn assert_taken_over(database: TestDatabase, late: &Exchange) {
+    let mut farm = Farm::on(database);
+    farm.pass(2 * LEASE_LIFE);
+    farm.db.exchange(&[&Exchange { want: 0, leaving: true, ..late.clone() }]).unwrap();
+    // Seed 1 failed in the fifth campaign alone, and is yet to be shrunk there.
+    let mut workers = fake_workers(2, sevenths);
+    for _ in 0..30 {
+        for worker in &mut workers {
+            let is_that_seed = matches!(worker.task(), Some(Task::Shrink(Seed(1))));
+            worker.symptom = if is_that_seed { |_| Some("another way 1".into()) } else { sevenths };
+        }
+        farm.round(&mut workers);
+    }
+    for (id, checked, expected) in [
+        (1, 20, vec![(Violation, vec![0, 7, 14])]),
+        (2, 1, vec![(Nondeterminism, vec![0])]),
+        (3, 1, vec![(Violation, vec![0])]),
+        (4, 1, vec![(Nondeterminism, vec![1])]),
+        (5, 2, vec![(Violation, vec![1]), (Nondeterminism, vec![0])]),
+        (6, 10, vec![(Violation, vec![0, 7])]),
+    ] {
+        assert_eq!(farm.finish(FarmId(id), &mut workers).seeds_checked, checked, "farm-{id}");
+        let findings = farm.db.export(FarmId(id)).unwrap().findings.into_iter();
+        let findings = findings
+            .map(|(it, seeds)| (it.failure.kind, Vec::from_iter(seeds.iter().map(|it| it.0))));
+        assert_eq!(Vec::from_iter(findings), expected, "farm-{id}");
+    }
+    assert_eq!(farm.submit("ann", "0..1"), FarmId(7));
+}
+
+fn every_result_is_kept_and_what_the_old_bugs_left_is_mended(database: TestDatabase) {
+    let late = restore(&database);
+    assert_taken_over(database, &late);
+}
+
+fn contents(database: &TestDatabase) -> String {
+    database.text(
+        "SELECT layout || state || (SELECT count(*) FROM failures) || ' ' ||
+                (SELECT count(*) FROM expired_leases) FROM farm",
+    )
+}
+
+/// It fails near its end, which leaves what a kill at that point would.
+fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: TestDatabase) {
+    let late = restore(&database);
+    let before = contents(&database);
+    database.execute("ALTER TABLE findings RENAME TO unseen");
+    assert!(Database::open(&database.location()).is_err());
+    assert_eq!(contents(&database), before);
+    database.execute("ALTER TABLE unseen RENAME TO findings");
+    assert_taken_over(database, &late);
+}
+
+fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
+    restore(&database);
+    for layout in [6, 9] {
+        database.execute(&format!("UPDATE farm SET layout = {layout}"));
+        let before = contents(&database);
+        assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));
+        assert_eq!(contents(&database), before);
+    }
+}
