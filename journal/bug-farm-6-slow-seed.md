@@ -15,6 +15,7 @@ failure that was over the farm's bounds.
 A worker names the seed at which it stopped. That seed is issued again by itself, to another worker if there is one. After three failures,
 or nine lost workers, its result is an `unsupported` failure, which a real one replaces if it comes late. A limit waits for such seeds, as
 for those of FARM-5. A failure is cut to the bounds, with a hash in place of what a symptom loses.
+Seeds that die with a worker each time are kept apart, so that only the one that kills it is given up.
 
 ## Test
 

@@ -124,6 +124,12 @@ impl SubjectChoice {
         if let Some((_, plan)) = if can_look { cx.state()?.guided_plan(seed)? } else { None } {
             return Ok(Named::Guided(seed, Box::new(plan)));
         }
+        if can_look && let Some(campaign) = cx.state()?.campaign_of_short_run(seed)? {
+            bail!(
+                "{seed} is a failing short run of {campaign}, but this copy lacks its plan; copy \
+                 the campaign from its farm again with `report`"
+            );
+        }
         ensure!(
             !self.guided,
             "--guided: no short run with the ID {seed} has failed in {}; give its plan file instead",

@@ -1,14 +1,18 @@
 //! Coordinators as their clients see them, over real sockets, on both databases.
 
+use reprise_campaign::guided::failure_id;
+use reprise_campaign::{Batch, Mode};
 use reprise_farm::api::{Client, Ending, Error, FarmId, NewToken, Role, Status};
 use reprise_farm::coordinator::{Config, Coordinator, Database, Tls, Tokens};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases, own_address};
+use reprise_plan::Seed;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 on_both_databases!(
     a_hunt_carries_on_through_another_coordinator,
+    a_copy_has_the_plan_of_every_failing_short_run,
     each_request_needs_the_right_token,
     a_failure_found_under_a_revoked_token_is_recorded_under_the_new_one,
     a_dump_of_the_database_does_not_open_the_dashboard,
@@ -276,4 +280,30 @@ fn a_database_of_another_version_is_refused_with_advice_and_left_unchanged(datab
     let error = Coordinator::start(config(&database)).err().unwrap().to_string();
     assert!(error.contains("its layout is 4") && error.contains("--database"), "{error}");
     assert_eq!(database.text(query), before);
+}
+
+fn a_copy_has_the_plan_of_every_failing_short_run(database: TestDatabase) {
+    const RUNS: u64 = 2_100;
+    let coordinator = Coordinator::start(config(&database)).unwrap();
+    let [user, client] = [("ann", Role::User), ("workers", Role::Worker)].map(|(name, role)| {
+        Client::new(coordinator.url(), &token(&database, name, role), None).unwrap()
+    });
+    user.upload(b"build").unwrap();
+    let mut submission = fake::submission("build", "1..2");
+    (submission.goal.mode, submission.goal.shrink) = (Mode::Mixed, false);
+    let id = user.submit(&submission).unwrap().id;
+
+    let mut worker = fake_worker("finder");
+    worker.apply(client.exchange(&worker.exchange()).unwrap());
+    worker.work(1);
+    let batch = &mut worker.outbox[0].batch;
+    for plan in (0..RUNS).map(Seed).map(fake::plan) {
+        let (id, mut seen) = (failure_id(&plan), Batch::default());
+        fake::check(&mut seen, id, Duration::ZERO, Some("stale read"));
+        let Batch { failures, examples, .. } = seen;
+        batch.append(Batch { failures, examples, plans: [(id, plan)].into(), ..Batch::default() });
+    }
+    (batch.tally.totals.seeds_failed, batch.tally.totals.guided.failed) = (RUNS, RUNS);
+    work_until(&user, id, &mut [(client, worker)], |status| status.finished);
+    assert_eq!(user.export(id).unwrap().plans.len() as u64, RUNS);
 }

@@ -104,6 +104,19 @@ impl State {
         Ok(found.pop())
     }
 
+    /// The latest campaign that lists a failure with this ID, which is not one of its seeds.
+    pub fn campaign_of_short_run(&self, id: Seed) -> Result<Option<CampaignId>, Error> {
+        let query = "SELECT campaign FROM failures
+                     WHERE campaign IN (SELECT id FROM campaigns) AND seed = ? ORDER BY campaign DESC";
+        let campaigns: Vec<CampaignId> = self.rows(query, [Wide(id.0)], |row| row.get(0))?;
+        for campaign in campaigns {
+            if !self.campaign(campaign)?.goal.seeds.numbers().contains(&id.0) {
+                return Ok(Some(campaign));
+            }
+        }
+        Ok(None)
+    }
+
     /// The campaign's sums so far.
     pub fn totals(&self, campaign: CampaignId) -> Result<Totals, Error> {
         let query = "SELECT totals FROM totals WHERE campaign = ?";

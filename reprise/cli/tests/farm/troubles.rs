@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::spool::proxy;
-use crate::workdir::{Running, list, text, wait_until};
+use crate::workdir::{Running, Workdir, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -88,4 +88,23 @@ fn a_hunt_that_begins_while_the_database_is_away_waits_as_long_as_any() {
     cluster.url = proxy(&cluster.url, |_| Some(503));
     let note = await_note(&mut cluster.start("hunt --build CLEAN"), "trying again");
     assert!(note.contains("30 minutes"), "{note}");
+}
+
+#[test]
+fn a_listed_short_run_whose_plan_was_not_copied_is_not_replayed_as_a_seed() {
+    let workdir = Workdir::new();
+    workdir.profile("panic.toml", &["die_by_panic"]);
+    workdir.json(
+        1,
+        "hunt --build CLEAN --profile panic.toml --guided --seeds 0..1 --first --no-shrink",
+    );
+    let failing = workdir.json(0, "seeds")["failing"].take();
+    let is_short_run = |id: &&str| id.parse::<u64>().unwrap() >> 63 == 1;
+    let run = list(&failing).iter().map(text).find(is_short_run).unwrap();
+    workdir.json(1, &format!("replay {run} --build CLEAN"));
+
+    let state = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    state.execute_batch("DELETE FROM plans").unwrap();
+    let refusal = workdir.json(2, &format!("replay {run} --build CLEAN"));
+    assert!(text(&refusal["error"]).contains("lacks its plan"), "{refusal}");
 }

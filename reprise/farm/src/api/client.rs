@@ -7,9 +7,10 @@ use crate::api::{
 };
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
@@ -108,7 +109,18 @@ impl Client {
 
     /// A campaign as it stands, for [`State::import`](reprise_campaign::State::import).
     pub fn export(&self, campaign: FarmId) -> Result<Import, Error> {
-        self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)
+        let mut import: Import = self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)?;
+        // Runs that have failed since are left for the next copy.
+        let listed: BTreeSet<_> = import.findings.iter().flat_map(|(_, seeds)| seeds).collect();
+        let mut from = (import.tally.totals.guided.failed > 0).then_some(0);
+        while let Some(first) = from {
+            let page: BTreeMap<Seed, Plan> =
+                self.get(&format!("/campaigns/{campaign}/plans/{first}"), Load::Bulk)?;
+            let last = page.last_key_value().map(|(id, _)| id.0).filter(|&last| last >= first);
+            from = last.and_then(|last| last.checked_add(1));
+            import.plans.extend(page.into_iter().filter(|(id, _)| listed.contains(id)));
+        }
+        Ok(import)
     }
 
     /// Every seed that has failed so far, in order.

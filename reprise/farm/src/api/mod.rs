@@ -14,6 +14,7 @@
 //! | `POST /v1/campaigns/ID/cancel` | its owner's | | [`Status`] |
 //! | `GET /v1/campaigns/ID/results` | user | | [`Results`] |
 //! | `GET /v1/campaigns/ID/export` | user | | [`Import`](reprise_campaign::Import) |
+//! | `GET /v1/campaigns/ID/plans/FROM` | user | | the next plans of failing short runs, by ID |
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |

@@ -49,7 +49,7 @@ impl FromRequest<Arc<App>> for Message {
     }
 }
 
-/// The one name in a request's path.
+/// The name, or the names, in a request's path.
 pub(crate) struct Named<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Named<T> {

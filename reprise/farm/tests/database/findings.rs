@@ -216,9 +216,11 @@ fn a_rare_bug_among_many_failures_is_shrunk_and_a_failure_costs_under_200_bytes(
 
 fn a_build_cannot_invent_failure_types_without_end(database: TestDatabase) {
     let mut farm = Farm::on(database);
-    let id = farm.submit_with("ann", "0..400", |it| it.goal.shrink = false);
-    let status = farm.finish(id, &mut fake_workers(8, |seed| Some(format!("<b>\0{seed}"))));
-    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (400, 251, 251));
+    let id = farm.submit_with("ann", "0..2100", |it| it.goal.shrink = false);
+    let mut workers = fake_workers(8, |seed| Some(format!("<b>\0{seed}")));
+    workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(50));
+    let status = farm.finish(id, &mut workers);
+    assert_eq!((status.seeds_failed, status.failure_types, status.findings), (2100, 2001, 2001));
 }
 
 fn the_canary_tells_whether_failures_get_through(database: TestDatabase) {

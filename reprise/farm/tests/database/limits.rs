@@ -2,7 +2,7 @@
 
 use crate::farm::*;
 use reprise_campaign::{Mode, Profile};
-use reprise_farm::api::{End, Ending, FarmId, Status, Task};
+use reprise_farm::api::{End, Ending, Exchange, FarmId, Status, Task};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
 use std::time::Duration;
@@ -12,6 +12,7 @@ on_both_databases!(
     a_hunt_whose_time_is_up_does_not_end_on_a_seed_that_no_worker_began,
     a_seed_that_no_worker_can_finish_gets_a_result_and_the_others_are_checked,
     a_seed_that_kills_its_workers_gets_a_result_which_a_real_failure_replaces,
+    a_seed_that_kills_its_workers_takes_no_other_with_it,
     one_machine_cannot_give_a_seed_up_while_another_could_run_it,
     a_build_that_can_finish_no_seed_ends_its_campaign,
     a_slow_guided_seed_is_not_drained_before_it_is_done,
@@ -108,6 +109,17 @@ fn a_seed_that_kills_its_workers_gets_a_result_which_a_real_failure_replaces(
     victims[0].work(1);
     farm.talk(&mut victims[0]);
     assert_eq!(kind(&mut farm), FailureKind::Violation);
+}
+
+fn a_seed_that_kills_its_workers_takes_no_other_with_it(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let id = farm.submit("ann", "0..2");
+    for victim in fake_workers(9, never) {
+        farm.db.exchange(&[&Exchange { want: 2, ..victim.exchange() }]).unwrap();
+        farm.pass(2 * LEASE_LIFE);
+    }
+    farm.finish(id, &mut fake_workers(1, never));
+    assert_eq!(farm.failing(id), [0]);
 }
 
 fn one_machine_cannot_give_a_seed_up_while_another_could_run_it(database: TestDatabase) {

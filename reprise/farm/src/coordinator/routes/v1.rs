@@ -19,7 +19,8 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::response::IntoResponse;
 use reprise_campaign::Import;
 use reprise_driver::runner::BuildId;
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -98,6 +99,14 @@ pub(super) async fn export(
     Named(id): Named<FarmId>,
 ) -> Answer<Import> {
     app.ask(Queue::Bulk, move |db| db.export(id)).await.map(Json)
+}
+
+pub(super) async fn plans(
+    State(app): Shared,
+    _: User,
+    Named((id, from)): Named<(FarmId, u64)>,
+) -> Answer<BTreeMap<Seed, Plan>> {
+    app.ask(Queue::Bulk, move |db| db.plans(id, Seed(from))).await.map(Json)
 }
 
 pub(super) async fn failing(

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 /// Findings whose counts alone have changed are written no more often than this.
 const REFRESH: Duration = Duration::from_secs(2);
+/// Findings are written under the lock, so each time that there are so many more, less often.
+const FINDINGS_PER_REFRESH: usize = 250;
 const FEW: u64 = 200;
 const TIME_IN_MEMORY_MIN: Duration = Duration::from_secs(30);
 
@@ -171,7 +173,9 @@ impl CampaignGrouper {
         }
         let to_shrink = self.choose(snapshot);
         let is_final = snapshot.is_quiet && to_shrink.is_empty();
-        let is_stale = self.published.is_none_or(|at| at.elapsed() >= REFRESH);
+        let bulk = (self.failure_types.len() / FINDINGS_PER_REFRESH) as u32;
+        let is_stale = self.published.is_none_or(|at| at.elapsed() >= REFRESH * (1 + bulk));
+        let eventful = is_final || (eventful && bulk == 0);
         let mut findings = None;
         if is_final || (self.grouping.has_changed() && (eventful || is_stale)) {
             let plan_of = |seed| {

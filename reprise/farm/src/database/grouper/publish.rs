@@ -11,6 +11,8 @@ use reprise_plan::{Plan, Seed};
 
 /// A page takes some hundreds of kilobytes.
 const DIAGRAMS_MAX: usize = 32;
+/// At the end, so many of the first findings get theirs.
+const FINAL_DIAGRAMS_MAX: usize = 300;
 
 pub(super) struct Conclusion {
     /// The findings with their seeds, if they are to be replaced.
@@ -47,7 +49,9 @@ pub(super) fn publish(
     let Some(findings) = conclusion.findings else { return Ok(()) };
     replace_findings(tx, id, &findings);
     let can_draw = |it: &Finding| (it.shrunk || is_final) && !is_unfinished_run(&it.failure);
-    for (finding, _) in findings.iter().filter(|(it, _)| wants_jobs && can_draw(it)) {
+    for (finding, _) in
+        findings.iter().filter(|(it, _)| wants_jobs && can_draw(it)).take(FINAL_DIAGRAMS_MAX)
+    {
         let drawn = &mut tx.campaigns.row(id).drawn;
         if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
             tx.add_job(id, JobKind::Diagram(finding.example_seed), None, finding);

@@ -10,9 +10,8 @@ use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::BTreeMap;
 
-/// A copy of a campaign holds this many plans of failing short runs, besides its findings'
-/// examples.
-const PLANS_EXPORTED: u64 = 2_000;
+/// Even so many of the largest plans fit in one answer.
+const PLANS_PER_PAGE: u64 = 200;
 
 impl Database {
     /// How a campaign stands.
@@ -54,6 +53,7 @@ impl Database {
     }
 
     /// A campaign, as a state directory takes it. Until it finishes, its findings may lag a little.
+    /// It has the plans of its findings' examples, and [`Database::plans`] gives the rest.
     pub fn export(&self, id: FarmId) -> Result<Import, Error> {
         self.pool.read(|sql| {
             let (status, catalog, tally) = outline(sql, id)?;
@@ -73,6 +73,16 @@ impl Database {
         })
     }
 
+    /// A page of the plans of a campaign's failing short runs: those with the next IDs from `from`
+    /// on. Every such ID has its top bit set.
+    pub fn plans(&self, id: FarmId, from: Seed) -> Result<BTreeMap<Seed, Plan>, Error> {
+        let query = "SELECT seed, plan FROM plans WHERE campaign = $1 AND seed >= $2
+                     ORDER BY seed LIMIT $3";
+        let from = Seed(from.0.max(1 << 63));
+        let rows = self.pool.read(|sql| sql.rows(query, values![id, from, PLANS_PER_PAGE]))?;
+        Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
+    }
+
     /// The page that a worker drew for a finding, if there is one yet. Its text comes from a build.
     pub fn diagram(&self, id: FarmId, finding: &FindingId) -> Result<Option<String>, Error> {
         let query = "SELECT page FROM findings JOIN diagrams USING (campaign, seed)
@@ -82,16 +92,14 @@ impl Database {
     }
 }
 
-/// The plans of the short runs among `examples`, and of as many others as a copy should hold.
+/// The plans of the short runs among `examples`.
 fn guided_plans(
     sql: &mut Sql,
     id: FarmId,
     examples: Vec<i64>,
 ) -> Result<BTreeMap<Seed, Plan>, Error> {
     let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-    let mut rows = sql.rows(query, values![examples, id])?;
-    let query = "SELECT seed, plan FROM plans WHERE campaign = $1 ORDER BY seed LIMIT $2";
-    rows.extend(sql.rows(query, values![id, PLANS_EXPORTED])?);
+    let rows = sql.rows(query, values![examples, id])?;
     Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
 }
 

@@ -272,12 +272,21 @@ impl Progress {
         }
     }
 
-    /// The lowest seeds that one of the farm's `workers` may have. A suspect goes by itself.
-    pub fn offer(&self, worker: i64, workers: u64) -> Option<Range<u64>> {
+    /// The lowest seeds that one of the farm's `workers` may have. A suspect goes by itself. `held`
+    /// has the next seed of each lease that the worker has of this campaign.
+    pub fn offer(
+        &self,
+        worker: i64,
+        workers: u64,
+        mut held: impl Iterator<Item = u64>,
+    ) -> Option<Range<u64>> {
+        let is_at_risk = !self.suspects.is_empty()
+            && held.any(|seed| self.suspects.get(&seed).is_some_and(Suspect::may_kill));
         let able = workers.saturating_sub(self.worker_errors.len() as u64);
         self.wanted().find_map(|Range { mut start, end }| {
             for (&seed, suspect) in self.suspects.range(start..end) {
-                if start < seed || !suspect.avoids(worker, able) {
+                let must_wait = suspect.avoids(worker, able) || (is_at_risk && suspect.may_kill());
+                if start < seed || !must_wait {
                     return Some(start..seed.max(start + 1));
                 }
                 start += 1;

@@ -22,6 +22,12 @@ pub struct Suspect {
 }
 
 impl Suspect {
+    /// Whether it may be what kills its workers. So may any seed that dies with it each time, and so
+    /// no worker is given two of these.
+    pub fn may_kill(&self) -> bool {
+        self.failed_on.is_empty() && self.penalty >= 2
+    }
+
     /// Whether it should wait for another of the `workers` that can run its build.
     pub fn avoids(&self, worker: i64, workers: u64) -> bool {
         self.failed_on.contains(&worker) && (self.failed_on.len() as u64) < workers

@@ -18,8 +18,8 @@ use std::rc::Rc;
 /// Every transaction reads a campaign's failure types, and a build can make up any number. Beyond
 /// the first limit, new symptoms share one type for each property, so that a noisy assertion cannot
 /// bury a violation. Beyond the second, they share one for each kind.
-const SYMPTOMS_MAX: usize = 250;
-const FAILURE_TYPES_MAX: usize = 300;
+const SYMPTOMS_MAX: usize = 2_000;
+const FAILURE_TYPES_MAX: usize = 2_050;
 
 /// How one run of a seed ended.
 pub(in crate::database) struct Report {

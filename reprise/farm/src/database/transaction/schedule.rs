@@ -13,6 +13,7 @@ use super::Transaction;
 use crate::api::{FarmId, LeaseId};
 use crate::database::state::{Job, Progress, Work, Worker, millis};
 use reprise_driver::runner::BuildId;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A lease is as long as the wait for a core may be. It is shorter where there are more users than
@@ -37,10 +38,9 @@ impl Transaction<'_> {
         Some(match (0..2).find_map(|tier| self.choose(tier, worker, builds))? {
             Choice::Seeds(campaign) => {
                 let (target, cores) = (self.lease_time(), self.cores().div_ceil(self.users));
-                let progress = self.campaigns.row(campaign);
-                let offer = progress.offer(worker.id, self.farm.worker_counts.workers);
-                let (seeds, time) = progress.issue(offer.expect("it was chosen"), target, cores);
-                let std::ops::Range { start, end } = seeds.numbers();
+                let offer = self.offer(campaign, worker).expect("it was chosen");
+                let (seeds, time) = self.campaigns.row(campaign).issue(offer, target, cores);
+                let Range { start, end } = seeds.numbers();
                 let work = Work::Seeds { start, next: start, until: end };
                 self.open(worker.id, campaign, work, millis(time))
             }
@@ -57,13 +57,14 @@ impl Transaction<'_> {
     fn choose(&mut self, tier: usize, worker: &Worker, builds: &[BuildId]) -> Option<Choice> {
         let (now, cores, shares) = (self.now, self.cores(), &self.farm.shares[tier]);
         let used = |campaign: &FarmId| shares.used(&self.campaigns[campaign].owner);
-        let has_seeds = |it: &Progress| {
+        let has_seeds = |id: FarmId, it: &Progress| {
             it.tier() == tier
                 && it.available() > 0
                 && !it.skips(worker.id, now)
-                && it.offer(worker.id, self.farm.worker_counts.workers).is_some()
+                && self.offer(id, worker).is_some()
         };
-        let searching = || self.campaigns.iter().filter(|(_, it)| has_seeds(it)).map(|(&id, _)| id);
+        let searching =
+            || self.campaigns.iter().filter(|&(&id, it)| has_seeds(id, it)).map(|(&id, _)| id);
 
         let fresh =
             searching().filter(|id| self.campaigns[id].is_fresh() && used(id) < ADVANCE_MAX);
@@ -111,6 +112,13 @@ impl Transaction<'_> {
         let choice = job.map_or(Choice::Seeds(campaign), |&(&id, _)| Choice::Job(id));
         self.farm.shares[tier].rise_to(least);
         Some(choice)
+    }
+
+    fn offer(&self, campaign: FarmId, worker: &Worker) -> Option<Range<u64>> {
+        let held =
+            self.leases.values().filter(|it| (it.worker, it.campaign) == (worker.id, campaign));
+        let held = held.filter_map(|lease| lease.work.seeds_left().next());
+        self.campaigns[&campaign].offer(worker.id, self.farm.worker_counts.workers, held)
     }
 
     pub fn cores(&self) -> u64 {
