@@ -31,10 +31,20 @@ impl BuildChoice {
         self.build.is_some() || self.system.is_some() || !self.patches.is_empty()
     }
 
+    /// The same choice, but of the package that `earlier` was made from, unless it names another.
+    pub fn like(&self, earlier: Option<&Build>) -> BuildChoice {
+        let compiles = self.build.is_none() && self.system.is_none();
+        let package = self.package.clone().or_else(|| earlier.filter(|_| compiles)?.package());
+        BuildChoice { package, ..self.clone() }
+    }
+
     /// Finds or compiles the build.
     pub fn get(&self, cx: &Context) -> Result<Build> {
         match (&self.build, &self.system) {
-            (Some(id), _) => cx.builds().find(id).context("--build"),
+            (Some(path), _) if path.contains('/') => {
+                cx.confined(cx.builds().import(path.as_ref()).context("--build")?)
+            }
+            (Some(id), _) => cx.find_build(id).context("--build"),
             (None, Some(file)) => crate::system_file::make(cx, file),
             (None, None) => Ok(cx.builds().make(&self.source()?)?),
         }

@@ -3,8 +3,10 @@
 use crate::show::quoted;
 use anyhow::Context as _;
 use reprise_campaign::State;
-use reprise_driver::runner::{BuildCache, DEFAULT_STATE};
+use reprise_driver::runner::{Build, BuildCache, DEFAULT_STATE, Provenance};
+use reprise_farm::sandbox::{Sandbox, Timeouts};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Where state is kept, and how to answer.
 #[derive(Debug, clap::Args)]
@@ -19,6 +21,9 @@ pub struct Context {
     /// Exit with 125 instead of 2 or 3, so that `git bisect run` skips what cannot be judged
     #[arg(long, global = true)]
     pub bisect: bool,
+    /// Run a build that came from a farm outside the sandbox, as gdb and emulators need
+    #[arg(long, global = true)]
+    unconfined: bool,
 }
 
 impl Context {
@@ -35,6 +40,36 @@ impl Context {
     /// The builds made so far.
     pub fn builds(&self) -> BuildCache {
         BuildCache::new(&self.state)
+    }
+
+    /// The build whose ID starts with `prefix`, ready to run.
+    pub fn find_build(&self, prefix: &str) -> anyhow::Result<Build> {
+        self.confined(self.builds().find(prefix)?)
+    }
+
+    /// The same build, in the sandbox if it came from a farm.
+    pub fn confined(&self, build: Build) -> anyhow::Result<Build> {
+        let is_of_a_farm = match build.provenance() {
+            Some(provenance) => provenance == Provenance::Farm,
+            None => self.is_of_a_copied_campaign(&build).unwrap_or(true),
+        };
+        if !is_of_a_farm || self.unconfined {
+            return Ok(build.with_provenance(Provenance::Local));
+        }
+        // The user is there to interrupt a run, and a long trace may take any time.
+        let timeouts = Timeouts { to_answer: Duration::from_secs(86_400), ..Timeouts::default() };
+        let sandbox = Sandbox::new("/proc/self/exe", timeouts).with_context(|| {
+            let id = build.id().short();
+            format!("build {id} came from a farm; add --unconfined if you trust whoever made it")
+        })?;
+        Ok(sandbox.confine(&build.with_provenance(Provenance::Farm)))
+    }
+
+    /// Earlier versions kept no record of the builds that they fetched.
+    fn is_of_a_copied_campaign(&self, build: &Build) -> anyhow::Result<bool> {
+        let state = self.state()?;
+        let campaigns = state.campaigns()?;
+        Ok(campaigns.iter().any(|it| it.build_id == *build.id() && state.origin(it.id).is_some()))
     }
 
     /// The same options, with a separate state directory inside this one. The two share builds.

@@ -7,7 +7,7 @@ use crate::show::{note, quoted};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use reprise_campaign::{Profile, StoredFinding};
 use reprise_driver::runner::{Build, MACHINE_MISMATCH, Run, RunError, RunHash, Runner};
-use reprise_plan::{Failure, Plan, Seed};
+use reprise_plan::{Catalog, Failure, Plan, Seed};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -54,6 +54,17 @@ pub struct Subject {
 }
 
 impl Named {
+    /// Refuses a build of another system. It may accept the plan, and pass it for that reason alone.
+    pub fn check_system(&self, system: &str, build: &Catalog) -> Result<()> {
+        ensure!(
+            build.system == system,
+            "{self} is of the system `{system}`, but that build is of `{}`; choose the right one \
+             with --package, --system or --build",
+            build.system
+        );
+        Ok(())
+    }
+
     /// Refuses an option's output file if that is the file which the plan is kept in.
     pub fn check_output(&self, option: &str, output: Option<&Path>) -> Result<()> {
         let plan_file = match self {
@@ -80,7 +91,8 @@ impl SubjectChoice {
     pub fn resolve(&self, cx: &Context) -> Result<Subject> {
         let named = self.name(cx)?;
         let build = match &named {
-            Named::Finding(stored) => self.build_for(cx, stored)?,
+            Named::Finding(stored) => self.build_for(cx, &named, stored)?,
+            Named::Plan(_, plan) => self.build.like(build_of_plan(cx, plan).as_ref()).get(cx)?,
             _ => self.build.get(cx)?,
         };
         let mut plan = match &named {
@@ -144,12 +156,14 @@ impl SubjectChoice {
         Ok(Named::Seed(seed, self.profile.read()?))
     }
 
-    fn build_for(&self, cx: &Context, stored: &StoredFinding) -> Result<Build> {
+    fn build_for(&self, cx: &Context, named: &Named, stored: &StoredFinding) -> Result<Build> {
         if !self.tree && !self.build.is_explicit() {
             return own_build(cx, stored);
         }
-        let build = self.build.get(cx)?;
+        let build = self.build.like(own_build(cx, stored).ok().as_ref()).get(cx)?;
         if *build.id() != stored.build_id {
+            let system = cx.state()?.campaign(stored.campaign)?.catalog.system;
+            named.check_system(&system, &Runner::new(&build).catalog()?)?;
             note(format_args!(
                 "note: {} was found on build {}, and may behave differently on build {}",
                 stored.finding.id,
@@ -256,12 +270,20 @@ fn hash_in_hunt(cx: &Context, named: &Named, build: &Build) -> Option<RunHash> {
 
 /// The build on which a finding was seen, if it is still there and intact.
 pub fn own_build(cx: &Context, stored: &StoredFinding) -> Result<Build> {
-    cx.builds().find(stored.build_id.as_str()).with_context(|| {
+    cx.find_build(stored.build_id.as_str()).with_context(|| {
         format!(
             "finding {} needs its own build (ask for another with --tree, --patch or --build)",
             stored.finding.id
         )
     })
+}
+
+/// The build that a plan says it was made on, if that is at hand.
+pub fn build_of_plan(cx: &Context, plan: &Plan) -> Option<Build> {
+    // Older plans name their build only in their note.
+    let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id);
+    let id = plan.recorded.as_ref().map(|run| &*run.build_id).or(noted)?;
+    cx.find_build(id).ok()
 }
 
 /// A finding's latest occurrence, or its latest on `build` if it has one there. Among those

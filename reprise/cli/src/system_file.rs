@@ -28,7 +28,7 @@ pub fn make(cx: &Context, file: &Path) -> Result<Build> {
         let problem = String::from_utf8_lossy(&packed.stdout);
         bail!("{}: {}", file.display(), problem.trim_end());
     }
-    Ok(cx.builds().import(&build)?)
+    Ok(cx.builds().keep(&std::fs::read(&build)?)?)
 }
 
 fn runtime(cx: &Context) -> Result<PathBuf> {

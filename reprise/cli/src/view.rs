@@ -138,6 +138,12 @@ impl View {
     pub fn debug(&self, cx: &Context, from: &BuildChoice, of: &Subject, run: &Run) -> Result<()> {
         let Some(event) = self.debug_at else { return Ok(()) };
         exists("--debug-at", event, run)?;
+        ensure!(
+            !of.build.is_untrusted(),
+            "--debug-at: build {} came from a farm, and gdb would run it outside the sandbox; add \
+             --unconfined if you trust whoever made it",
+            of.build.id().short()
+        );
         let copies = tempfile::tempdir()?;
         let into_program = of.build.commands_to_enter_program(copies.path());
         let (build, then) = match &into_program {

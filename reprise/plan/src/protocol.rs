@@ -135,6 +135,8 @@ pub enum Tracing {
 
 /// Begins the last line of a panic's [`CrashReport::detail`], and is followed by its file and line.
 pub const RAISED_AT: &str = "\nraised at ";
+/// Comes just before [`RAISED_AT`], with the column. Earlier builds leave it out.
+pub const IN_COLUMN: &str = "\nin column ";
 
 /// What one run may use before it is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ macro_rules! by_name {
 
 const ALL: &[(&str, Defect)] = by_name! {
     die_by_panic die_by_abort die_by_stack_overflow die_by_exit die_by_output die_by_memory
+    die_by_any_unwrap
     die_in_a_closure die_by_spin die_by_deadlock die_by_standstill die_by_event_storm
     chatter logging
     leak_wall_clock leak_monotonic_clock leak_hash_order leak_thread leak_file leak_socket
@@ -76,6 +77,13 @@ fn die_by_panic(_: &mut dyn Host, ticket: u32) -> u64 {
 fn die_in_a_closure(_: &mut dyn Host, ticket: u32) -> u64 {
     let look_up = |index: usize| u64::from([ticket][index]);
     look_up(black_box(1))
+}
+
+fn die_by_any_unwrap(host: &mut dyn Host, _: u32) -> u64 {
+    let missing = host.random() % 3;
+    let get = |index| black_box(Some(1).filter(|_| index != missing));
+    let first = get(0).unwrap();
+    first + get(1).unwrap() + get(2).unwrap()
 }
 
 fn die_by_abort(_: &mut dyn Host, _: u32) -> u64 {

@@ -80,7 +80,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let mut options = Options { follow: args.follow, ..Options::default() };
     options.steps = args.steps.unwrap_or(options.steps);
     let mut replayer = BuildReplayer::new(&mut runner);
-    replayer.folders = source_folders();
+    if !subject.build.is_untrusted() {
+        replayer.folders = source_folders();
+    }
     let explanation = explain(&case, &options, &mut replayer)?;
     let traced = replayer.first_trace.take().expect("an explanation begins with a trace");
     super::replay::same_run(&run, &traced)?;

@@ -150,6 +150,7 @@ fn on_farm(cx: &Context, state: &State, farm: &Farm, args: &Args) -> Result<Answ
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
+    farm::check_build(build.id(), &status.build_id)?;
     if args.detach || args.background {
         return Ok(show::farm::detached(cx, &farm.url, &status));
     }
@@ -233,7 +234,7 @@ fn resume(cx: &Context, state: &State, name: Option<&str>) -> Result<(Campaign, 
     if campaign.finished {
         note(format_args!("note: {} had already finished", campaign.id));
     }
-    let build = (cx.builds().find(campaign.build_id.as_str()))
+    let build = (cx.find_build(campaign.build_id.as_str()))
         .with_context(|| format!("{} can only be resumed with its own build", campaign.id))?;
     Ok((campaign, build))
 }

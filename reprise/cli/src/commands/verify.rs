@@ -4,7 +4,7 @@ use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
 use crate::jobs::Jobs;
 use crate::show::{self, Table, counted, grouped, note, quoted};
-use crate::subject::{Named, SubjectChoice};
+use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
@@ -57,18 +57,15 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             (name, &**plan, history.into_iter().find(|it| it.finding.plan == **plan))
         }
     };
-    // Older plans name their build only in their note.
-    let noted = plan.note.rsplit_once("on build ").map(|(_, id)| id.to_owned());
-    let recorded = plan.recorded.as_ref().map(|run| run.build_id.clone());
-    let own_build = stored.as_ref().map(|seen| seen.build_id.to_string()).or(recorded).or(noted);
-    let before = match (&args.before, own_build) {
+    let before = match (&args.before, &stored) {
         (Some(id), _) => {
             let choice = BuildChoice { build: Some(id.clone()), ..BuildChoice::default() };
             Some(choice.get(cx).context("--before")?)
         }
-        (None, id) => id.and_then(|id| cx.builds().find(&id).ok()),
+        (None, Some(seen)) => own_build(cx, seen).ok(),
+        (None, None) => build_of_plan(cx, plan),
     };
-    let after = args.build.get(cx)?;
+    let after = args.build.like(before.as_ref()).get(cx)?;
     let former = stored.as_ref().map(|seen| &seen.finding.failure);
     let was_nondeterministic = former.is_some_and(is_nondeterminism)
         || before
@@ -80,11 +77,18 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     };
     let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
+    let system = match (&stored, old) {
+        (Some(seen), _) => Some(cx.state()?.campaign(seen.campaign)?.catalog.system),
+        (None, old) => old.map(|old| old.catalog().system.clone()),
+    };
+    for oracle in old.into_iter().chain([&new as &dyn Oracle]) {
+        system.iter().try_for_each(|system| named.check_system(system, oracle.catalog()))?;
+    }
 
     let spinner = show::spinner("Verifying", named.to_string());
     let progress = |done| spinner.set_message(format!("{named}: {done} runs"));
     let seeds = seed_plans(cx, &after, plan, stored.clone())?.take(args.seeds);
-    let mut seen = verify(old, &new, plan, args.variations, seeds, progress)
+    let mut seen = verify(old, &new, plan, former, args.variations, seeds, progress)
         .with_context(|| named.to_string())?;
     if seen.verdict != Verdict::NotFixed {
         // A nondeterminism may be too rare to show again, but the build that had it still has it.
@@ -246,6 +250,11 @@ fn conclusion(seen: &Verification) -> String {
                     " The plan does not report this failure, but it has become common, and may \
                      hide the bug."
                 }
+                (Verdict::Inconclusive, Source::NewFailure) => {
+                    " The old build was not seen to fail so. Either the edit caused this, or it \
+                     is rare, or the bug used to hide it."
+                }
+                (_, Source::NewFailure) => " The old build does not fail so, and this one does.",
                 (Verdict::Inconclusive, _) => {
                     " The runs do not show whether this is the same bug or another. Explain this \
                      failure, and compare it with the first."
@@ -271,6 +280,11 @@ fn conclusion(seen: &Verification) -> String {
             counted(seen.stretched as u64, "stretched variation"),
             counted(seen.seeds as u64, "seed")
         ),
+        (None, Some(_)) if !seen.is_identified => {
+            "Nothing fails, but the plan passes on the old build too, so it is not known which bug \
+             is meant. Name the build that fails it with --before."
+                .into()
+        }
         (None, Some(before)) => format!(
             "The bug does not show on this build, but it showed in only {} on the old one, so a \
              shifted schedule could hide it. Ask for more with --variations, or hunt again.",
@@ -305,9 +319,6 @@ fn describe_difference(difference: &Difference) -> String {
         Difference::Symptom => "it has another symptom".into(),
         Difference::Wording => "it is reported in other words".into(),
         Difference::Probe(name) => format!("it fails without reaching the probe {name}"),
-        Difference::Unaffected => {
-            "it runs exactly as it did before the edit, and it needs other faults or probes".into()
-        }
     }
 }
 

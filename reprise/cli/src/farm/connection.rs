@@ -3,10 +3,10 @@
 use crate::Context;
 use crate::jobs::interrupted;
 use crate::show::{note, spinner};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
 use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
-use reprise_driver::runner::Build;
+use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_farm::api::{Client, Ending, Error, Status};
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl Farm {
     }
 
     /// Gives the farm a build, unless it has it.
-    pub fn upload(&self, build: &Build) -> Result<reprise_driver::runner::BuildId> {
+    pub fn upload(&self, build: &Build) -> Result<BuildId> {
         let executable = std::fs::read(build.path()).context("cannot read the build")?;
         let _spinner = spinner("Uploading", format!("build {}", build.id().short()));
         Ok(self.ask(|client| client.upload(&executable))?)
@@ -100,13 +100,14 @@ impl Farm {
         let import = self.ask(|client| client.export(status.id))?;
         self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
+        check_build(&status.build_id, build)?;
         if import.tally.totals.seeds_failed > 0 && cx.builds().find(build.as_str()).is_err() {
             let _spinner = spinner("Fetching", format!("build {}", build.short()));
             match self.ask(|client| client.download(build)) {
                 Err(Error::Refused { status: 404, .. }) => {
                     note(format_args!("note: the farm no longer has build {}", build.short()));
                 }
-                executable => drop(cx.builds().keep(&executable?)?),
+                executable => drop(cx.builds().keep_from(&executable?, Provenance::Farm)?),
             }
         }
         let origin = Origin {
@@ -119,6 +120,16 @@ impl Farm {
         };
         Ok(state.import(import, &origin)?)
     }
+}
+
+/// Refuses an answer that is about another build than its campaign's.
+pub fn check_build(expected: &BuildId, answered: &BuildId) -> Result<()> {
+    ensure!(
+        answered == expected,
+        "the farm answered about build {answered}, but the campaign is of build {expected}; tell \
+         its operator"
+    );
+    Ok(())
 }
 
 /// The status of a farm's campaign, as it would be for a local one.

@@ -39,7 +39,11 @@ impl<'a> Follower<'a> {
     /// Shows progress until the campaign is over, and then its report.
     pub fn follow(mut self, state: &State, status: Status, detail: &Detail) -> Result<Answer> {
         let (id, cx, farm) = (status.id, self.cx, self.farm);
-        let copied = self.watch(status).and_then(|status| farm.copy(cx, state, &status));
+        let build = status.build_id.clone();
+        let copied = self.watch(status).and_then(|status| {
+            super::check_build(&build, &status.build_id)?;
+            farm.copy(cx, state, &status)
+        });
         let campaign = copied.with_context(|| {
             let follow = cx.command(format_args!("hunt --resume {id} --farm {}", farm.url));
             let cancel = cx.command(format_args!("farm cancel {id} --farm {}", farm.url));

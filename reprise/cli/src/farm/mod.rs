@@ -6,5 +6,5 @@ pub mod corpus;
 mod follower;
 
 pub use choice::FarmChoice;
-pub use connection::{Farm, campaign_status};
+pub use connection::{Farm, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};

@@ -1,6 +1,6 @@
 //! From a failing seed to a verified fix.
 
-use crate::workdir::{Workdir, list, number, text};
+use crate::workdir::{RAFT_REPLIES_EARLY, REPRISE, Running, Workdir, list, number, text};
 use serde_json::Value;
 
 fn first_finding(workdir: &Workdir) -> Value {
@@ -86,4 +86,43 @@ fn saving_a_plan_destroys_no_other() {
         workdir.json(0, "verify plan.json --build CLEAN --jobs 2 --seeds 8 --save regressions");
     assert_eq!(workdir.read("regressions/plan.json"), "another bug's");
     workdir.json(1, &format!("replay {} --build BUGGY", text(&fixed["saved"])));
+}
+
+#[test]
+fn a_finding_is_tried_on_its_own_package_and_on_no_other_system() {
+    let workdir = Workdir::new();
+    let finding = first_finding(&workdir);
+    let (id, plan) = (text(&finding["id"]), workdir.path(text(&finding["plan"])));
+    // This workspace's default package is the store's.
+    for words in [
+        &["verify", id, "--seeds=8"][..],
+        &["replay", id, "--tree"],
+        &["replay", plan.to_str().unwrap()],
+    ] {
+        let mut command = std::process::Command::new(REPRISE);
+        command.args(words).arg("--json").arg("--state").arg(workdir.path(".reprise"));
+        let answer = Running::start(command.stdout(std::process::Stdio::piped())).finish().json(0);
+        assert!(crate::workdir::CLEAN.ends_with(text(&answer["build_id"])), "{words:?}");
+    }
+    for command in ["verify", "replay"] {
+        let refused = workdir.json(2, &format!("{command} {id} --build {}", *RAFT_REPLIES_EARLY));
+        assert!(text(&refused["error"]).contains("is of the system"), "{refused}");
+    }
+}
+
+#[test]
+fn a_plan_cannot_name_a_file_to_be_run() {
+    let workdir = Workdir::new();
+    workdir.write("server.log", &format!("#!/bin/sh\n: >{}\n", workdir.path("ran").display()));
+    let recorded = serde_json::json!({
+        "build_id": "./server.log", "plan_hash": "0", "trace_hash": "0", "events": 1
+    });
+    for (field, value) in [("note", "on build ./server.log".into()), ("recorded", recorded)] {
+        let mut plan = workdir.json(0, "plan 1 --build CLEAN");
+        plan[field] = value;
+        workdir.write("bug.json", &plan.to_string());
+        let reply = workdir.run("verify bug.json --build CLEAN --variations 4 --seeds 2 --json");
+        assert!(!workdir.path("ran").exists(), "{field}");
+        reply.json(3);
+    }
 }

@@ -2,9 +2,9 @@
 
 use crate::cluster::Cluster;
 use crate::hostile;
-use crate::workdir::{CLEAN, list, text};
+use crate::workdir::{CLEAN, Running, Workdir, list, text};
 use reprise_campaign::Goal;
-use reprise_driver::runner::{BuildCache, Runner};
+use reprise_driver::runner::{BuildCache, Provenance, Runner};
 use reprise_farm::api::{Client, Key, Priority, Submission};
 
 on_both_databases! {
@@ -68,4 +68,48 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
     assert!(endless.contains("over 8 MiB"), "{endless}");
     assert!(prose.contains("not a static executable"), "{prose}");
     cluster.json(0, "hunt --build CLEAN --seeds 0..10");
+}
+
+#[test]
+fn a_build_from_a_farm_reaches_nothing_however_it_is_named() {
+    let workdir = Workdir::new();
+    workdir.write("token", "secret");
+    let hostile = std::fs::read(hostile::compile(&workdir.path(""), &[])).unwrap();
+    let build =
+        BuildCache::new(workdir.path(".reprise")).keep_from(&hostile, Provenance::Farm).unwrap();
+    let (id, path) = (build.id(), build.path().display());
+    for name in
+        [format!("{id}"), format!("{path}"), format!("{path} --state other"), "./hostile".into()]
+    {
+        let attacks = workdir.json(2, &format!("plan 1 --build {name}"))["error"].to_string();
+        assert!(attacks.contains("-read") && !attacks.contains('+'), "{name}: {attacks}");
+    }
+    assert!(Runner::new(&build).catalog().unwrap_err().to_string().contains("came from a farm"));
+}
+
+#[test]
+fn a_colleagues_finding_replays_in_the_sandbox_to_the_same_bytes() {
+    let cluster = Cluster::on_sqlite();
+    let (_worker, workdir) = (cluster.work("east"), &cluster.workdir);
+    let hunt = cluster.json(1, "hunt --build BUGGY --seeds 0..1000000 --first");
+    cluster.json(0, &format!("report {} --state colleague", text(&hunt["campaign"])));
+    let replay = format!("replay {}", text(&hunt["findings"][0]["id"]));
+    let emulated = |options: &str| {
+        let mut command = workdir.command(&format!("{replay} {options}"));
+        Running::start(command.env("REPRISE_EMULATOR", "/usr/bin/env")).finish()
+    };
+    emulated("--trace own").text(1);
+    emulated("--state colleague --unconfined").text(1);
+    for is_from_an_earlier_version in [false, true] {
+        if is_from_an_earlier_version {
+            std::fs::remove_dir_all(workdir.path("colleague/builds/.provenance")).unwrap();
+        }
+        workdir.run(&format!("{replay} --state colleague --trace theirs")).text(1);
+        assert!(workdir.read("own") == workdir.read("theirs"));
+        let debugged = workdir.run(&format!("{replay} --state colleague --debug-at 1"));
+        for refused in [emulated("--state colleague"), debugged] {
+            refused.text(2);
+            assert!(refused.errors().contains("--unconfined"), "{}", refused.errors());
+        }
+    }
 }

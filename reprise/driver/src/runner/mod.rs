@@ -17,9 +17,12 @@
 mod build;
 mod run;
 
-pub use build::{Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Source};
+pub use build::{
+    Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Provenance, Source,
+};
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
+pub(crate) use run::PANIC_SITE;
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
     SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,

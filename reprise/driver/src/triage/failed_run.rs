@@ -1,6 +1,6 @@
 //! What can be read from a failing run: its failure type, its time, and the probes that it hit.
 
-use crate::runner::Run;
+use crate::runner::{PANIC_SITE, Run};
 use reprise_plan::{Catalog, Failure, FailureKind, FaultEffect, Plan, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -25,6 +25,16 @@ impl FailureType {
             property: failure.property.clone(),
             symptom: failure.symptom.clone(),
         }
+    }
+
+    /// Whether a run's failure type is this one. A panic that an earlier version recorded has no
+    /// site, and stands for all the sites in its function.
+    pub fn covers(&self, other: &FailureType) -> bool {
+        let without_site =
+            other.symptom.rsplit_once(PANIC_SITE).filter(|_| other.kind == FailureKind::Crash);
+        (self.kind, &self.property) == (other.kind, &other.property)
+            && (self.symptom == other.symptom
+                || without_site.is_some_and(|(it, _)| it == self.symptom))
     }
 }
 

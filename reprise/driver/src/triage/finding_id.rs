@@ -2,12 +2,11 @@
 
 use crate::runner::BuildId;
 use crate::triage::FailureType;
-use serde::{Deserialize, Serialize};
 use std::fmt;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A finding's name, such as `F-3a9c21`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FindingId(pub String);
 
 impl FindingId {
@@ -31,10 +30,30 @@ impl fmt::Display for FindingId {
     }
 }
 
+/// The text is no finding's name.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a finding's ID, such as F-3a9c21")]
+pub struct ParseFindingIdError(String);
+
+/// A name may come from a farm, and becomes that of a file.
 impl std::str::FromStr for FindingId {
-    type Err = std::convert::Infallible;
+    type Err = ParseFindingIdError;
 
     fn from_str(text: &str) -> Result<FindingId, Self::Err> {
-        Ok(FindingId(text.into()))
+        let is_hash =
+            |it: &str| (1..=16).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_hexdigit());
+        match text.strip_prefix("F-").is_some_and(is_hash) {
+            true => Ok(FindingId(text.into())),
+            false => Err(ParseFindingIdError(text.chars().take(80).collect())),
+        }
     }
+}
+
+reprise_plan::serde_as_text!(FindingId);
+
+#[test]
+fn a_name_that_could_be_a_path_is_refused_when_it_is_read() {
+    let read = |text: &str| serde_json::from_value::<FindingId>(text.into()).is_ok();
+    assert!(read("F-3a9c21"));
+    assert!(!["/home/me/settings", "F-../../settings", "F-3a/9c", "F-", ""].into_iter().any(read));
 }

@@ -3,6 +3,7 @@
 //! Any edit to the system shifts a run's schedule, just as other luck does. So a hardened plan goes
 //! on catching its bug, and can be kept as a regression test.
 
+use crate::triage::difference::shows;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{reroll, vary};
 use crate::triage::{Oracle, TriageError};
@@ -45,12 +46,11 @@ pub fn try_lucks(
     runs.map(|(run, plan)| Ok(run.map_or_else(|| oracle.run(plan), Ok)?.failure)).collect()
 }
 
-/// Derives the variation of a failing plan that most often breaks the same property under other
+/// Derives the variation of a failing plan that most often shows the same bug under other
 /// luck. It has the same faults, with more room around them.
 pub fn harden(oracle: &dyn Oracle, plan: &Plan) -> Result<Hardened, TriageError> {
-    let property = oracle.run(plan)?.failure.ok_or(TriageError::Passes)?.property;
-    let same =
-        |failure: &Option<Failure>| failure.as_ref().is_some_and(|it| it.property == property);
+    let original = oracle.run(plan)?.failure.ok_or(TriageError::Passes)?;
+    let same = |failure: &Option<Failure>| shows(&original, failure);
     let score = |plan: &Plan| -> Result<Hardened, TriageError> {
         let results = try_lucks(oracle, plan, 1..Hardened::LUCKS + 1)?;
         Ok(Hardened { plan: plan.clone(), failures: results.iter().filter(|it| same(it)).count() })

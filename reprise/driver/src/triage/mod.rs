@@ -1,5 +1,6 @@
 //! Turns many failing seeds into a few findings, and decides whether a fix holds.
 //!
+//! - [`Difference::between`] says whether two failures are the same bug.
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
@@ -12,6 +13,7 @@
 //! and no result depends on how many of them it makes at once.
 
 mod analyse;
+mod difference;
 mod failed_run;
 mod failure_probability;
 mod finding_id;
@@ -28,9 +30,10 @@ mod verify;
 mod wording;
 
 pub use analyse::{ShrunkFailure, analyse};
+pub use difference::Difference;
 pub use failed_run::FailureType;
 pub use failure_probability::failure_probability;
-pub use finding_id::FindingId;
+pub use finding_id::{FindingId, ParseFindingIdError};
 pub(crate) use harden::with_luck;
 pub use harden::{Hardened, harden, try_lucks};
 pub use oracle::{BuildOracle, Oracle, TriageError};
@@ -38,7 +41,5 @@ pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
-pub use verify::{
-    Counterexample, Difference, OtherBug, Source, Tally, Verdict, Verification, verify,
-};
+pub use verify::{Counterexample, OtherBug, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

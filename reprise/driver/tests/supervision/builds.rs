@@ -46,7 +46,7 @@ fn a_damaged_build_is_refused_until_it_is_replaced() {
     fs::write(build.path(), bytes).unwrap();
     assert!(matches!(cache.find(build.id().short()), Err(BuildError::Damaged { .. })));
 
-    let as_it_is = cache.find(build.path().to_str().unwrap()).unwrap();
+    let as_it_is = cache.import(build.path()).unwrap();
     assert_ne!(as_it_is.id(), build.id());
     cache.import(TESTBED.path()).unwrap();
     assert_eq!(cache.find(build.id().short()).unwrap().id(), TESTBED.id());

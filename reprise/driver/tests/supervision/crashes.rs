@@ -51,6 +51,17 @@ fn a_panic_in_a_closure_is_placed_in_the_function_around_it() {
 }
 
 #[test]
+fn each_panic_in_a_function_has_a_symptom_of_its_own() {
+    let mut runner = runner(&TESTBED);
+    let symptom = |seed| {
+        let plan = plan_with(&mut runner, seed, "die_by_any_unwrap");
+        Some(runner.run(&Input::Plan(&plan)).unwrap().failure?.symptom)
+    };
+    let symptoms: std::collections::BTreeSet<_> = (0..30).filter_map(symptom).collect();
+    assert_eq!(symptoms.len(), 3, "{symptoms:#?}");
+}
+
+#[test]
 fn a_segfault_is_a_crash() {
     let failure = dies(&UNSAFE, "die_by_segfault", Crash, "segfault");
     assert!(failure.symptom.contains("die_by_segfault"), "{failure:#?}");

@@ -11,7 +11,8 @@ fn compare(before: Option<&Toy>, after: &Toy, plan: &Plan) -> Verification {
 }
 
 fn compare_with_seeds(old: Option<&Toy>, new: &Toy, plan: &Plan, seeds: Vec<Plan>) -> Verification {
-    verify(old.map(|toy| toy as &dyn Oracle), new, plan, 500, seeds.into_iter(), |_| ()).unwrap()
+    verify(old.map(|toy| toy as &dyn Oracle), new, plan, None, 500, seeds.into_iter(), |_| ())
+        .unwrap()
 }
 
 fn short_plan(faults: Vec<Fault>) -> Plan {

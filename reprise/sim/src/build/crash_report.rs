@@ -1,7 +1,7 @@
 //! Tells the driver why the process cannot go on, and exits.
 
 use crate::build::{channel, output, sys, watchdog};
-use reprise_plan::protocol::{Cause, CrashReport, RAISED_AT, Reply};
+use reprise_plan::protocol::{Cause, CrashReport, IN_COLUMN, RAISED_AT, Reply};
 use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
@@ -27,7 +27,8 @@ pub fn catch_panics() {
     std::panic::set_hook(Box::new(|panic| {
         let message = panic.payload_as_str().unwrap_or("a value that is not text");
         let (file, line) = panic.location().map_or(("/", 0), |it| (it.file(), it.line()));
-        die(Cause::Panic, format_args!("{message}{RAISED_AT}{file}:{line}"))
+        let column = panic.location().map_or(0, |it| it.column());
+        die(Cause::Panic, format_args!("{message}{IN_COLUMN}{column}{RAISED_AT}{file}:{line}"))
     }));
 }
 

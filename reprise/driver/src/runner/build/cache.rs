@@ -11,6 +11,16 @@ use std::path::{Path, PathBuf};
 pub const DEFAULT_STATE: &str = ".reprise";
 
 const PREFIX_DIGITS_MIN: usize = 4;
+const LOCAL: &[u8] = b"local\n";
+
+/// How a build came into the cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// The user compiled it, or named its file.
+    Local,
+    /// It was fetched from a farm, where any user may have put it.
+    Farm,
+}
 
 /// The builds kept under a state directory. Safe to use from many threads and processes.
 #[derive(Clone, Debug)]
@@ -42,17 +52,22 @@ impl BuildCache {
         self.keep(&compile::compile(source)?)
     }
 
-    /// Keeps a copy of an executable that was built elsewhere.
+    /// Keeps a copy of an executable that the user has named. That does not vouch for one which
+    /// this cache, or the cache that it lies in, got from a farm.
     pub fn import(&self, executable: &Path) -> Result<Build, BuildError> {
-        self.keep(&fs::read(executable).at(executable)?)
+        let contents = fs::read(executable).at(executable)?;
+        let (id, real) = (BuildId::of(&contents), executable.canonicalize().at(executable)?);
+        let there = BuildCache { directory: real.with_file_name("") };
+        // A damaged build no longer has the ID that it is named by.
+        let named = real.file_name().and_then(|name| name.to_str()?.parse().ok());
+        match self.provenance(&id).or(named.and_then(|id| there.provenance(&id))) {
+            None if self.directory.join(id.as_str()).exists() => self.store(id, &contents),
+            known => self.keep_from(&contents, known.unwrap_or(Provenance::Local)),
+        }
     }
 
-    /// The build whose ID starts with `prefix`, verified against that ID. Text with a slash in it
-    /// is taken as the path of an executable, which is imported.
+    /// The build whose ID starts with `prefix`, verified against that ID.
     pub fn find(&self, prefix: &str) -> Result<Build, BuildError> {
-        if prefix.contains('/') {
-            return self.import(Path::new(prefix));
-        }
         let prefix = prefix.to_ascii_lowercase();
         if prefix.len() < PREFIX_DIGITS_MIN || !prefix.bytes().all(|b| b.is_ascii_hexdigit()) {
             return Err(BuildError::Malformed(prefix));
@@ -77,13 +92,47 @@ impl BuildCache {
         if fs::metadata(&path).at(&path)?.permissions().mode() & 0o100 == 0 {
             fs::set_permissions(&path, Permissions::from_mode(0o755)).at(&path)?;
         }
-        Ok(Build::new(id, path))
+        Ok(self.build(id, path))
+    }
+
+    fn build(&self, id: BuildId, path: PathBuf) -> Build {
+        Build { provenance: self.provenance(&id), ..Build::new(id, path) }
+    }
+
+    /// A record that cannot be read counts as a farm's.
+    fn provenance(&self, id: &BuildId) -> Option<Provenance> {
+        match fs::read(self.provenance_file(id)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Ok(text) if text == LOCAL => Some(Provenance::Local),
+            _ => Some(Provenance::Farm),
+        }
+    }
+
+    fn provenance_file(&self, id: &BuildId) -> PathBuf {
+        self.directory.join(".provenance").join(id.as_str())
     }
 
     /// Keeps an executable with these contents, or repairs a damaged copy. A finding may need this
     /// build long after its source is gone, so it is synced.
     pub fn keep(&self, executable: &[u8]) -> Result<Build, BuildError> {
+        self.keep_from(executable, Provenance::Local)
+    }
+
+    /// The same, for an executable that may not be the user's own.
+    pub fn keep_from(&self, executable: &[u8], from: Provenance) -> Result<Build, BuildError> {
         let id = BuildId::of(executable);
+        // First, so that no crash leaves a farm's build unmarked. What the user has made stays theirs.
+        if ![Some(from), Some(Provenance::Local)].contains(&self.provenance(&id)) {
+            let (record, text) = (
+                self.provenance_file(&id),
+                if from == Provenance::Local { LOCAL } else { b"farm\n" },
+            );
+            crate::file::replace(&record, text).at(&record)?;
+        }
+        self.store(id, executable)
+    }
+
+    fn store(&self, id: BuildId, executable: &[u8]) -> Result<Build, BuildError> {
         self.verify(id.clone()).or_else(|_| {
             let path = self.directory.join(id.as_str());
             let write = || {
@@ -98,7 +147,7 @@ impl BuildCache {
                 fs::File::open(&self.directory)?.sync_all()
             };
             write().at(&path)?;
-            Ok(Build::new(id, path))
+            Ok(self.build(id, path))
         })
     }
 }

@@ -73,7 +73,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
         }
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
-        sources::append(&mut executable, &inputs, &names);
+        sources::append(&mut executable, &workspace.package, &inputs, &names);
         // A build script may write the same source each time, which a second attempt shows.
         let is_unsettled = |(input, edit): &(PathBuf, Edit)| {
             inputs.contains(input) && !input.is_dir() && (attempt == 1 || *edit == Edit::Changed)

@@ -8,13 +8,14 @@ mod freshness;
 mod generators;
 mod id;
 mod patched;
+mod site;
 mod slot;
 mod sources;
 mod steps;
 mod symbols;
 mod workspace;
 
-pub use cache::{BuildCache, DEFAULT_STATE};
+pub use cache::{BuildCache, DEFAULT_STATE, Provenance};
 pub use error::BuildError;
 pub use id::BuildId;
 pub(crate) use sources::is_of_tester;
@@ -78,6 +79,7 @@ impl Source {
 pub struct Build {
     id: BuildId,
     path: PathBuf,
+    provenance: Option<Provenance>,
     pub(crate) symbols: Arc<Symbols>,
     pub(crate) supervisor: Option<Arc<dyn Supervisor>>,
 }
@@ -85,12 +87,33 @@ pub struct Build {
 impl Build {
     /// The executable at this absolute path, which the caller has verified against `id`.
     pub fn new(id: BuildId, path: PathBuf) -> Build {
-        Build { id, symbols: Arc::new(Symbols::new(&path)), path, supervisor: None }
+        Build {
+            id,
+            symbols: Arc::new(Symbols::new(&path)),
+            path,
+            provenance: None,
+            supervisor: None,
+        }
     }
 
     /// The same build, all of whose processes are started and watched by `supervisor`.
     pub fn supervised_by(&self, supervisor: Arc<dyn Supervisor>) -> Build {
         Build { supervisor: Some(supervisor), ..self.clone() }
+    }
+
+    /// The same build, taken to have this provenance. A farm's runs only under a supervisor.
+    pub fn with_provenance(self, provenance: Provenance) -> Build {
+        Build { provenance: Some(provenance), ..self }
+    }
+
+    /// How it came into its cache, unless an earlier version put it there.
+    pub fn provenance(&self) -> Option<Provenance> {
+        self.provenance
+    }
+
+    /// Whether it came from a farm, and so must not reach the user's files.
+    pub fn is_untrusted(&self) -> bool {
+        self.provenance == Some(Provenance::Farm)
     }
 
     /// Its ID.
@@ -105,6 +128,15 @@ impl Build {
 
     /// The source files of the system under test, by the names that frames and sites give them.
     pub fn sources(&self) -> BTreeMap<String, String> {
+        self.appended().into_iter().filter(|(name, _)| name != sources::PACKAGE).collect()
+    }
+
+    /// The cargo package that it was made from, unless it holds executables or is too old to say.
+    pub fn package(&self) -> Option<String> {
+        self.appended().remove(sources::PACKAGE)
+    }
+
+    fn appended(&self) -> BTreeMap<String, String> {
         std::fs::read(&self.path).ok().and_then(|it| sources::read(&it)).unwrap_or_default()
     }
 

@@ -10,6 +10,9 @@ use std::path::{Path, PathBuf};
 
 const TAG: &[u8; 8] = b"rpr-src1";
 
+/// The one entry that is no file. It holds the name of the build's package.
+pub const PACKAGE: &str = "[package]";
+
 /// The tester's own crates. Their frames and sources say nothing about the system under test.
 const OWN_CRATES: [&str; 5] = ["host", "linux", "plan", "programs", "sim"];
 
@@ -33,7 +36,12 @@ pub fn inputs(executable: &Path) -> Result<Vec<PathBuf>, BuildError> {
 
 /// Appends the Rust files among `inputs`. `names` maps each folder to the name that the compiler
 /// was told to give it, the innermost last.
-pub fn append(executable: &mut Vec<u8>, inputs: &[PathBuf], names: &[(PathBuf, String)]) {
+pub fn append(
+    executable: &mut Vec<u8>,
+    package: &str,
+    inputs: &[PathBuf],
+    names: &[(PathBuf, String)],
+) {
     let read = |path: &PathBuf| {
         let (folder, name) = names.iter().rfind(|(folder, _)| path.starts_with(folder))?;
         let name = Path::new(name).join(path.strip_prefix(folder).ok()?);
@@ -41,7 +49,8 @@ pub fn append(executable: &mut Vec<u8>, inputs: &[PathBuf], names: &[(PathBuf, S
         (name.ends_with(".rs") && !is_of_tester(&name)).then_some(())?;
         Some((name, std::fs::read_to_string(path).ok()?))
     };
-    let files: BTreeMap<String, String> = inputs.iter().filter_map(read).collect();
+    let mut files: BTreeMap<String, String> = inputs.iter().filter_map(read).collect();
+    files.insert(PACKAGE.into(), package.into());
     let json = serde_json::to_vec(&files).expect("it holds only strings");
     executable.extend([&json[..], &(json.len() as u64).to_le_bytes(), TAG].concat());
 }

@@ -62,8 +62,17 @@ impl Symbols {
 
     /// The function around a line of the system's own source, with its type.
     pub fn function_at(&self, file: &str, line: u32) -> Option<String> {
+        enclosing_function(self.source(file)?, line)
+    }
+
+    /// What tells a place in that source from the others in its function.
+    pub fn site_at(&self, file: &str, line: u32, column: usize) -> Option<u32> {
+        super::site::site(self.source(file)?, line, column)
+    }
+
+    fn source(&self, file: &str) -> Option<&String> {
         let read = || sources::read(&std::fs::read(&self.executable).ok()?);
-        enclosing_function(self.sources.get_or_init(|| read().unwrap_or_default()).get(file)?, line)
+        self.sources.get_or_init(|| read().unwrap_or_default()).get(file)
     }
 
     /// The writable Rust variables of the system and its dependencies.

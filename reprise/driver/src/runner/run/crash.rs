@@ -2,7 +2,7 @@
 
 use super::recording::Recording;
 use crate::runner::build::{Frame, Symbols, is_of_tester};
-use reprise_plan::protocol::{Cause, CrashReport, Leak, RAISED_AT};
+use reprise_plan::protocol::{Cause, CrashReport, IN_COLUMN, Leak, RAISED_AT};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo};
 use std::collections::BTreeMap;
 
@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 pub const MEMORY: &str = "memory";
 /// The property of a run that used up its CPU time.
 pub const SPIN: &str = "spin";
+
+/// Comes last in a panic's symptom, before the hash that stands for its place in its function.
+pub const PANIC_SITE: &str = ", site ";
 
 /// What the paths of other crates' sources start with, in a build.
 const DEPENDENCIES: &str = "/deps/";
@@ -19,6 +22,7 @@ const SYMPTOM_CHARS_MAX: usize = 100;
 pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbols) -> Failure {
     let CrashReport { cause, detail, .. } = crash;
     let (detail, raised_at) = detail.rsplit_once(RAISED_AT).unwrap_or((detail, "/"));
+    let (detail, column) = detail.rsplit_once(IN_COLUMN).unwrap_or((detail, ""));
     let handler = recording.last();
     let frames = backtrace(symbols.frames(&crash.frames));
     let site = match cause {
@@ -29,7 +33,12 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
     };
     // The compiler merges calls that panic, and a backtrace then has no line for them.
     let own = Some(raised_at).filter(|place| !place.starts_with('/'));
+    let column = own.and(column.parse().ok()).unwrap_or(0);
     let source = own.map(String::from).or(site.map(Frame::place));
+    let panic_site = source.as_deref().filter(|_| *cause == Cause::Panic).and_then(|source| {
+        let (file, line) = source.rsplit_once(':')?;
+        symbols.site_at(file.trim_start_matches("./"), line.parse().ok()?, column)
+    });
     // The line at which a stack ran out is a matter of chance.
     let in_source =
         source.as_deref().filter(|_| *cause != Cause::StackOverflow).and_then(|source| {
@@ -47,6 +56,8 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, symbols: &Symbo
         Cause::Panic => {
             let first_line = detail.lines().next().unwrap_or_default();
             let message = without_values(first_line);
+            let place =
+                place + &panic_site.map_or(String::new(), |it| format!("{PANIC_SITE}{it:06x}"));
             match place_in_dependency(raised_at, &frames) {
                 Some(inner) => (
                     format!("{message} at {inner}, called from {place}"),

@@ -24,6 +24,7 @@ mod trace_filter;
 mod trace_text;
 mod two_machines;
 
+pub(crate) use crash::PANIC_SITE;
 pub(crate) use crash::backtrace;
 pub use recorded::{ReplayDiffers, RunHash};
 pub use runner::Runner;

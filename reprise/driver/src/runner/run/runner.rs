@@ -156,6 +156,14 @@ impl Runner {
 
     /// A new process, with the environment of this slot.
     pub(super) fn start(&self, slot: usize) -> Result<Process, RunError> {
+        if self.build.is_untrusted() && (self.build.supervisor.is_none() || self.program.len() > 1)
+        {
+            return Err(RunError::Process(format!(
+                "build {} came from a farm, and runs only in the sandbox, which has no emulator; \
+                 add --unconfined if you trust whoever made it",
+                self.build.id().short()
+            )));
+        }
         let mut command = match &self.build.supervisor {
             Some(supervisor) => supervisor.command(self.build.path()),
             None => {

@@ -7,14 +7,14 @@
 //! Some key probes are irrelevant. One is dropped if the failure recurs without it, at the same
 //! instant and on the same nodes, unless a new probe has taken its place.
 //!
-//! A failure is always rejected if its summary has other words, or if a new probe's only hit is at
+//! A failure is always rejected if it shows a [`Difference`], or if a new probe's only hit is at
 //! the very instant of the failure.
 
 use super::runaway::is_growth;
-use crate::triage::FailureType;
 use crate::triage::failed_run::{FailedRun, ProbeHit};
-use crate::triage::wording::Wording;
-use reprise_plan::{NodeId, Plan, Seed, Span};
+use crate::triage::parallel::Limits;
+use crate::triage::{Difference, FailureType};
+use reprise_plan::{Failure, Plan, Seed, Span};
 use std::collections::BTreeSet;
 
 /// A probe is a key probe if the chance of coincidence, in thousandths, is below this.
@@ -55,25 +55,21 @@ struct KeyProbe {
 
 #[derive(Clone, Debug)]
 struct FailureContext {
-    failure_type: FailureType,
+    failure: Failure,
     luck: Seed,
     at: Span,
     onset: Span,
-    nodes: Vec<NodeId>,
     probe_hits: Vec<ProbeHit>,
-    wording: Wording,
 }
 
 impl FailureContext {
     fn of(plan: &Plan, failed_run: FailedRun<'_>) -> FailureContext {
         FailureContext {
-            failure_type: failed_run.failure_type(),
+            failure: failed_run.failure.clone(),
             luck: plan.luck,
             at: failed_run.at(),
             onset: failed_run.onset(plan),
-            nodes: failed_run.failure.nodes.clone(),
             probe_hits: failed_run.probe_hits().collect(),
-            wording: Wording::of(failed_run.failure),
         }
     }
 
@@ -98,7 +94,9 @@ impl FailureContext {
 
     fn coincides_with(&self, other: &FailureContext) -> bool {
         let apart = self.at.max(other.at) - self.at.min(other.at);
-        self.luck == other.luck && self.nodes == other.nodes && apart <= SAME_INSTANT
+        self.luck == other.luck
+            && self.failure.nodes == other.failure.nodes
+            && apart <= SAME_INSTANT
     }
 }
 
@@ -117,10 +115,20 @@ impl SameBugTest {
         self.key_probes = self.latest.key_probes().collect();
     }
 
-    pub fn accepts(&self, plan: &Plan, failed_run: FailedRun<'_>, strictness: Strictness) -> bool {
+    pub fn accepts(
+        &self,
+        plan: &Plan,
+        failed_run: FailedRun<'_>,
+        strictness: Strictness,
+        limits: Limits,
+    ) -> bool {
         let context = FailureContext::of(plan, failed_run);
         let is_new = |probe| !self.at_the_instant.contains(&probe);
-        if context.wording.differs_from(&self.latest.wording)
+        let failures = [&self.latest.failure, &context.failure];
+        let both_grow = failures.iter().all(|failure| is_growth(&FailureType::of(failure)));
+        // Tight limits stop growth at another place. What they accept is proven later.
+        let is_excused = both_grow && limits == Limits::Tight;
+        if Difference::between(failures[0], failures[1]).is_some() && !is_excused
             || !context.coincides_with(&self.latest) && context.probes_at_the_instant().any(is_new)
         {
             return false;
@@ -136,9 +144,7 @@ impl SameBugTest {
         let replaced = gained.min(lost);
         let is_same_instant = replaced == 0 && context.coincides_with(&self.latest);
         let against = if is_same_instant { 0 } else { lost + replaced };
-        let failure_types = [&context.failure_type, &self.latest.failure_type];
-        (failure_types[0] == failure_types[1] || failure_types.into_iter().all(is_growth))
-            && 100 * kept >= strictness as u32 * (kept + against)
+        100 * kept >= strictness as u32 * (kept + against)
     }
 
     /// Makes an accepted plan's failure the one with which later failures are compared.

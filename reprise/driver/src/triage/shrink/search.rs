@@ -220,6 +220,8 @@ impl<'a> Search<'a> {
         let mut plans: Vec<_> = former.map(|(plan, _)| plan).collect();
         plans.push(replace(&mut self.plan, first));
         self.run = run;
+        self.same_bug
+            .follow(&self.plan, FailedRun::of(&self.run).expect("only failing runs are kept"));
         self.rejected.clear();
         for back in (0..).map(|power| 1 << power).take_while(|&back| back <= plans.len()) {
             if self
@@ -237,9 +239,10 @@ impl<'a> Search<'a> {
         plans: &[Plan],
         strictness: Strictness,
     ) -> Result<Option<(usize, Run)>, TriageError> {
-        let same_bug = self.same_bug.clone();
+        let (same_bug, limits) = (self.same_bug.clone(), self.limits);
         let alike = |index: usize, run: &Run| {
-            FailedRun::of(run).is_some_and(|it| same_bug.accepts(&plans[index], it, strictness))
+            FailedRun::of(run)
+                .is_some_and(|it| same_bug.accepts(&plans[index], it, strictness, limits))
         };
         let batch = run_until(self.oracle, plans, self.limits, alike)?;
         self.cpu += batch.cpu;

@@ -4,11 +4,12 @@
 //! fails like the original. The *features* of the original are its symptom, its wording, and the
 //! probes that it hits and a run without its faults does not.
 
-use super::{Counterexample, Difference, OtherBug, Source, Tally, Verdict, Verification};
+use super::{Counterexample, OtherBug, Source, Tally, Verdict, Verification};
 use crate::runner::Run;
+use crate::triage::difference::shows;
 use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::{FailureType, Oracle, TriageError, Wording};
+use crate::triage::{Difference, FailureType, Oracle, TriageError};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -41,7 +42,12 @@ pub(super) struct Observed {
 
 impl Observed {
     pub fn fails_like_original(&self) -> bool {
-        self.same_property && self.similarity >= SIMILARITY_MIN
+        self.reads_like_original() && self.similarity >= SIMILARITY_MIN
+    }
+
+    /// Whether it failed, and only probes could tell that from the original.
+    fn reads_like_original(&self) -> bool {
+        self.same_property && self.missing.iter().all(|it| matches!(it, Difference::Probe(_)))
     }
 
     fn failure_type(&self) -> Option<FailureType> {
@@ -69,7 +75,8 @@ pub(super) struct Comparison<'a> {
     pub after: &'a dyn Oracle,
     /// The plan in question comes first, and then its variations.
     pub trials: Vec<Trial>,
-    /// `None` if the plan passes on the old build. Every failure then counts as the same bug.
+    /// `None` if no failure is on record and the plan passes on the old build. Every failure then
+    /// counts against the fix, and none for it.
     pub original: Option<Failure>,
     original_probes: BTreeSet<String>,
     cpu: Duration,
@@ -89,6 +96,7 @@ impl<'a> Comparison<'a> {
         before: Option<&'a dyn Oracle>,
         after: &'a dyn Oracle,
         plan: &Plan,
+        known: Option<&Failure>,
     ) -> Result<Comparison<'a>, TriageError> {
         let plan = Plan { recorded: None, ..plan.clone() };
         let (old, new) = (before.map(|oracle| oracle.run(&plan)).transpose()?, after.run(&plan)?);
@@ -100,7 +108,11 @@ impl<'a> Comparison<'a> {
             original_probes =
                 &probes(oracle.catalog(), run) - &probes(oracle.catalog(), &faultless);
         }
-        let original = old.as_ref().and_then(|run| run.failure.clone());
+        let mut original = old.as_ref().and_then(|run| run.failure.clone());
+        // The old build may be another than the one that showed the bug, and fail in another way.
+        if let Some(known) = known.filter(|known| !shows(known, &original)) {
+            original = Some(known.clone());
+        }
         let mut comparison =
             Comparison { before, after, trials: Vec::new(), original, original_probes, cpu };
         comparison.add(plan, old, Some(new));
@@ -149,12 +161,7 @@ impl<'a> Comparison<'a> {
         let mut same_property = run.failure.is_some();
         if let Some((original, failure)) = self.original.as_ref().zip(run.failure.as_ref()) {
             same_property = original.property == failure.property;
-            if Wording::of(original).differs_from(&Wording::of(failure)) {
-                missing.insert(0, Difference::Wording);
-            }
-            if original.symptom != failure.symptom {
-                missing.insert(0, Difference::Symptom);
-            }
+            missing.splice(..0, Difference::all_between(original, failure));
         }
         Observed { run, missing, similarity, same_property }
     }
@@ -221,13 +228,16 @@ impl<'a> Comparison<'a> {
         let before = self.before.map(|_| self.tally(|trial| &trial.before, is_catch));
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
-        let is_proven = before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
+        let is_identified = self.original.is_some();
+        let is_proven =
+            is_identified && before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
         Verification {
             verdict: match (&against, &doubtful) {
                 (Some(_), _) => Verdict::NotFixed,
                 (None, None) if is_proven => Verdict::Fixed,
                 _ => Verdict::Inconclusive,
             },
+            is_identified,
             before,
             after: self.tally(|trial| &trial.after, is_counted),
             counterexample: against.or(doubtful),
@@ -245,10 +255,8 @@ impl<'a> Comparison<'a> {
         let new = self.new_failures().map(|(_, new)| new);
         let new: Vec<_> = new.filter(|it| it.same_property).collect();
         let Some(first) = new.first() else { return Remainder::None };
-        let plan_fails_as_before = self.trials[0].after.as_ref().is_some_and(|new| {
-            new.same_property
-                && !matches!(new.missing[..], [Difference::Symptom | Difference::Wording, ..])
-        });
+        let plan_fails_as_before =
+            self.trials[0].after.as_ref().is_some_and(Observed::reads_like_original);
         let lacked_by_all =
             |feature: &&Difference| new.iter().all(|it| it.missing.contains(feature));
         let mut remainder = Remainder::SameBug;

@@ -2,17 +2,19 @@
 //!
 //! Doubling a timeout leaves a race in place, but the race then needs a longer fault, or one of
 //! another kind. So the new build also runs stretched variations, and whole seeds. Those may reach
-//! any bug, so each failure is compared with the old build's before it is held against the fix.
+//! any bug, so a failure is set aside if it differs from the bug in question and the old build has
+//! it too. Every other failure keeps the verdict from being fixed.
 
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
-use super::{Counterexample, Difference, OtherBug, Source, Verdict, Verification};
+use super::{Counterexample, OtherBug, Source, Verdict, Verification};
 use crate::runner::Run;
+use crate::triage::difference::shows;
 use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{KeyedRng, vary};
-use crate::triage::{FailureType, TriageError, shrink, timeline};
-use reprise_plan::{Action, Catalog, Fault, NodeId, Plan, Span, Target};
+use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
+use reprise_plan::{Action, Catalog, Failure, FailureKind, Fault, NodeId, Plan, Span, Target};
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
@@ -20,7 +22,9 @@ const ROUND: usize = 32;
 const EVENTS_MAX: u64 = 20_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
-const SHRINKS_MAX: usize = 3;
+const SHRINKS_MAX: usize = 6;
+/// A failure is new if so many plans show it that the old build passes.
+const NEW_FAILURES_MIN: usize = 8;
 /// The most that is added to one fault.
 const STRETCH_MAX: Span = Span::secs(60);
 /// Keeps these variations' luck apart from that of the earlier ones.
@@ -34,6 +38,9 @@ pub(super) struct ExtendedSearch<'a> {
     required: Vec<Difference>,
     /// Whether those failures were enough for `required` to tell bugs apart.
     is_proven: bool,
+    /// One of each failure that the old build has been seen to have.
+    old_failures: Vec<Failure>,
+    shrinks_left: usize,
 }
 
 impl<'a> ExtendedSearch<'a> {
@@ -41,7 +48,11 @@ impl<'a> ExtendedSearch<'a> {
         // What told another bug from this one among the variations does so here too.
         let mut required = comparison.required_features();
         required.extend(seen.others.values().filter_map(|other| other.difference.clone()));
-        ExtendedSearch { comparison, required, is_proven: seen.verdict == Verdict::Fixed, seen }
+        let (is_proven, old_failures) = (seen.verdict == Verdict::Fixed, Vec::new());
+        let mut search =
+            ExtendedSearch { comparison, required, is_proven, seen, old_failures, shrinks_left: 0 };
+        comparison.old_failures().for_each(|old| search.note_old(&old.run));
+        search
     }
 
     pub fn run(
@@ -71,7 +82,8 @@ impl<'a> ExtendedSearch<'a> {
         mut plans: impl Iterator<Item = Plan>,
         progress: &mut dyn FnMut(usize),
     ) -> Result<usize, TriageError> {
-        let (mut tried, mut events, mut shrinks) = (0, 0, 0);
+        let (mut tried, mut events) = (0, 0);
+        self.shrinks_left = SHRINKS_MAX;
         while self.seen.verdict != Verdict::NotFixed && events < EVENTS_MAX {
             let round: Vec<_> = plans.by_ref().take(ROUND).collect();
             if round.is_empty() {
@@ -86,12 +98,12 @@ impl<'a> ExtendedSearch<'a> {
                     continue;
                 }
                 let new = self.observe(run);
-                let difference = self.lacked_feature(&new);
-                if !new.same_property || difference.is_some() || shrinks == SHRINKS_MAX {
-                    self.add_other(plan, &new, difference);
-                } else {
-                    shrinks += 1;
+                if !new.same_property || self.lacked_feature(&new).is_some() {
+                    self.judge_other(source, plan, new)?;
+                } else if self.take_shrink() {
                     self.shrink_and_judge(source, plan, new)?;
+                } else {
+                    self.hold_against(Verdict::Inconclusive, source, plan, new.run);
                 }
             }
             progress(tried);
@@ -115,31 +127,95 @@ impl<'a> ExtendedSearch<'a> {
                 if run.failure.is_some() { (shrunk.plan, self.observe(run)) } else { (plan, new) }
             }
         };
-        let mut difference = self.lacked_feature(&new);
+        if self.lacked_feature(&new).is_some() {
+            return self.judge_other(source, plan, new);
+        }
         let has_other_needs = source == Source::Seed && self.has_other_needs(&plan, &new.run)?;
-        if difference.is_none() && has_other_needs && self.is_unaffected(&plan, &new.run)? {
-            difference = Some(Difference::Unaffected);
-        }
-        if difference.is_some() {
-            self.add_other(plan, &new, difference);
-            return Ok(());
-        }
         // A seed that shares no more than the symptom, or has other needs, could be any bug.
         let is_probe = |feature: &Difference| matches!(feature, Difference::Probe(_));
         let shares_probes = self.required.iter().any(is_probe)
             && !self.required.iter().any(|feature| new.missing.contains(feature));
         let is_same_bug = source == Source::Stretched || (shares_probes && !has_other_needs);
-        if is_same_bug || self.seen.counterexample.is_none() {
-            let failure = new.run.failure.expect("only failures are judged");
-            self.seen.counterexample = Some(Counterexample { plan, failure, source });
-        }
-        self.seen.verdict = if is_same_bug { Verdict::NotFixed } else { Verdict::Inconclusive };
+        let verdict = if is_same_bug { Verdict::NotFixed } else { Verdict::Inconclusive };
+        self.hold_against(verdict, source, plan, new.run);
         Ok(())
     }
 
+    /// A failure that is not the bug in question may still be the edit's doing.
+    fn judge_other(
+        &mut self,
+        source: Source,
+        plan: Plan,
+        new: Observed,
+    ) -> Result<(), TriageError> {
+        let failure = new.run.failure.as_ref().expect("only failures are judged");
+        let mut is_new = false;
+        if !self.is_old(failure) {
+            self.run_on_old(std::slice::from_ref(&plan))?;
+        }
+        if !self.is_old(failure) && self.take_shrink() {
+            is_new = self.passes_only_on_old(&plan, failure)? >= NEW_FAILURES_MIN;
+        }
+        if self.is_old(failure) {
+            let difference = self.lacked_feature(&new);
+            let first = OtherBug { runs: 0, plan, difference };
+            self.seen.others.entry(FailureType::of(failure)).or_insert(first).runs += 1;
+        } else if is_new && failure.kind != FailureKind::Unsupported {
+            self.hold_against(Verdict::NotFixed, Source::NewFailure, plan, new.run);
+        } else {
+            let source = if new.same_property { source } else { Source::NewFailure };
+            self.hold_against(Verdict::Inconclusive, source, plan, new.run);
+        }
+        Ok(())
+    }
+
+    /// Counts the variations of a plan that show its failure on the new build, and pass on the old.
+    /// The plan alone says little, since the two builds have different luck.
+    fn passes_only_on_old(&mut self, plan: &Plan, failure: &Failure) -> Result<usize, TriageError> {
+        let after = self.comparison.after;
+        let shrunk = match analyse(after, plan) {
+            Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(0),
+            shrunk => shrunk?,
+        };
+        let mut plans = vec![shrunk.plan];
+        plans.extend(shrunk.variations.plans(after.catalog()));
+        let (old, new) = (self.run_on_old(&plans)?, run_all(after, &plans)?);
+        self.seen.cpu += new.cpu;
+        let pairs =
+            old.iter().zip(&new.runs).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()));
+        Ok(pairs.filter(|(old, new)| old.failure.is_none() && shows(failure, &new.failure)).count())
+    }
+
+    fn run_on_old(&mut self, plans: &[Plan]) -> Result<Vec<Option<Run>>, TriageError> {
+        let batch = run_all(self.comparison.before.expect("there are catches"), plans)?;
+        self.seen.cpu += batch.cpu;
+        batch.runs.iter().flatten().for_each(|run| self.note_old(run));
+        Ok(batch.runs)
+    }
+
+    fn note_old(&mut self, run: &Run) {
+        let unseen = run.failure.clone().filter(|failure| !self.is_old(failure));
+        self.old_failures.extend(unseen);
+    }
+
+    fn is_old(&self, failure: &Failure) -> bool {
+        self.old_failures.iter().any(|old| Difference::between(old, failure).is_none())
+    }
+
+    fn take_shrink(&mut self) -> bool {
+        self.shrinks_left.checked_sub(1).map(|left| self.shrinks_left = left).is_some()
+    }
+
+    fn hold_against(&mut self, verdict: Verdict, source: Source, plan: Plan, run: Run) {
+        if verdict == Verdict::NotFixed || self.seen.counterexample.is_none() {
+            let failure = run.failure.expect("only failures are judged");
+            self.seen.counterexample = Some(Counterexample { plan, failure, source });
+        }
+        self.seen.verdict = verdict;
+    }
+
     fn lacked_feature(&self, new: &Observed) -> Option<Difference> {
-        // A run that crashed has its place in the code as its symptom, and an edit may move that.
-        let can_tell = self.is_proven && new.same_property && new.run.outcome.is_some();
+        let can_tell = self.is_proven && new.same_property;
         new.missing.iter().find(|feature| can_tell && self.required.contains(feature)).cloned()
     }
 
@@ -159,27 +235,8 @@ impl<'a> ExtendedSearch<'a> {
             || !kinds(plan).is_subset(&kinds(&trials[0].plan)))
     }
 
-    /// Whether the edit has left a failing run exactly as it was.
-    fn is_unaffected(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
-        let Some(before) = self.comparison.before else { return Ok(false) };
-        let batch = run_all(before, std::slice::from_ref(plan))?;
-        self.seen.cpu += batch.cpu;
-        let ending = |run: &Run| (run.trace_hash, run.events, run.failure.is_some());
-        Ok(batch.runs[0].as_ref().is_some_and(|old| ending(old) == ending(run)))
-    }
-
     fn observe(&self, run: Run) -> Observed {
         self.comparison.observe(self.comparison.after.catalog(), run)
-    }
-
-    fn add_other(&mut self, plan: Plan, new: &Observed, difference: Option<Difference>) {
-        let failure_type =
-            FailureType::of(new.run.failure.as_ref().expect("only failures are judged"));
-        self.seen
-            .others
-            .entry(failure_type)
-            .or_insert(OtherBug { runs: 0, plan, difference })
-            .runs += 1;
     }
 }
 

@@ -15,7 +15,7 @@ mod extended;
 mod population;
 mod unreported;
 
-use crate::triage::{FailureType, Oracle, TriageError};
+use crate::triage::{Difference, FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison};
 use extended::ExtendedSearch;
 use population::Population;
@@ -38,6 +38,8 @@ const EVENTS_MAX: u64 = 150_000_000;
 pub struct Verification {
     /// The conclusion.
     pub verdict: Verdict,
+    /// Whether it is known which bug is in question. If not, none can be shown to be fixed.
+    pub is_identified: bool,
     /// The runs of the build that had the failure, if there was one to ask.
     pub before: Option<Tally>,
     /// The runs of the build in question.
@@ -101,6 +103,8 @@ pub enum Source {
     Stretched,
     /// A whole seed.
     Seed,
+    /// Either of the last two, if it fails in a way that the old build was not seen to.
+    NewFailure,
 }
 
 /// Failures with one symptom that were not held against the fix.
@@ -114,32 +118,22 @@ pub struct OtherBug {
     pub difference: Option<Difference>,
 }
 
-/// What tells another bug from the one in question, although both break the same property.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Difference {
-    /// It has another symptom.
-    Symptom,
-    /// The check reports it in other words.
-    Wording,
-    /// It does not hit this probe, which the bug in question does.
-    Probe(String),
-    /// It needs other faults or probes, and its run is exactly the same on both builds.
-    Unaffected,
-}
-
 /// Runs `plan` and at most `variations_max` variations on `after`, and on `before` if given. It
 /// stops early when the answer is plain. Unless the bug has shown, `after` then runs stretched
 /// variations, and as many plans of `seeds` as it has time for. `progress` is told the number of
 /// runs so far.
+///
+/// The bug in question is `known`, or else the plan's failure on `before`.
 pub fn verify(
     before: Option<&dyn Oracle>,
     after: &dyn Oracle,
     plan: &Plan,
+    known: Option<&Failure>,
     variations_max: usize,
     seeds: impl Iterator<Item = Plan>,
     mut progress: impl FnMut(usize),
 ) -> Result<Verification, TriageError> {
-    let mut comparison = Comparison::start(before, after, plan)?;
+    let mut comparison = Comparison::start(before, after, plan, known)?;
     let mut population = Population::new(&comparison);
     let mut seen = loop {
         let (seen, tried) = (comparison.weigh(), comparison.variations());

@@ -60,9 +60,10 @@ async fn diagram(State(app): Shared, _: Reader, name: FindingName) -> Page {
 async fn find(app: &App, name: FindingName) -> Result<FindingView, ApiError> {
     let Named((campaign, id)) = name?;
     app.ask(Queue::Read, move |db| {
-        let Ok(id) = id.parse();
+        let unknown = || Error::Unknown(format!("finding {id} in {campaign}"));
+        let id = id.parse().map_err(|_| unknown())?;
         let found = db.results(campaign)?.findings.into_iter().find(|it| it.finding.is_called(&id));
-        found.ok_or_else(|| Error::Unknown(format!("finding {id} in {campaign}")))
+        found.ok_or_else(unknown)
     })
     .await
 }

@@ -1,0 +1,21 @@
+# tester-24: one memory bug was shrunk into another
+
+## How it showed
+
+The plan of "allocated more than 1024 MiB in `load_index`" showed `grow_cache`.
+
+## Cause
+
+Any two failures of `memory` or `event_storm` counted as one bug, because tight limits stop growth at another place.
+
+## Fix
+
+That holds only under tight limits. Under the real ones, a plan must show the original failure.
+
+## Test
+
+`driver/tests/triage/same_bug.rs`: `one_memory_bug_is_not_shrunk_into_another`.
+
+## Cost
+
+A leak that meets the limit in a different function in each run shrinks less.

@@ -1,0 +1,24 @@
+# tester-4: `verify` took another bug's failures as proof
+
+## How it showed
+
+The old build had a rare bug and a common one of the same property. Only the common one was fixed, and `verify` called the rare one `fixed`.
+
+## Cause
+
+A catch needed only the same property. If the plan passed on the old build, any failure there was a catch.
+
+## Fix
+
+`Difference::between` now defines the same bug for shrinking, hardening, rechecks and `verify`: the same failure type, in much the same
+words. A catch must be the same bug as the finding on record, or else as the plan's failure on the old build. If there is neither, the
+verdict cannot be `fixed`.
+
+## Test
+
+`driver/tests/triage/same_bug.rs`: `the_failures_of_a_common_bug_do_not_prove_a_rare_one_fixed`,
+`nothing_is_proven_of_a_plan_that_the_old_build_passes` and `the_bug_in_question_is_the_one_on_record_however_the_old_build_fails`.
+
+## Cost
+
+A bug whose symptom or wording varies from run to run has fewer catches, so it needs more variations, or is `inconclusive`.

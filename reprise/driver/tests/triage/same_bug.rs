@@ -1,0 +1,145 @@
+//! Neither shrinking, hardening nor `verify` takes one bug for another.
+
+use crate::toy::{Toy, fault, plan};
+use reprise_driver::runner::Run;
+use reprise_driver::triage::{
+    Difference, Oracle, TriageError, Verdict, Verification, harden, shrink, verify,
+};
+use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Seed, Span, Violation};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A correct toy, but for the failures that a function gives it.
+struct Scripted<F>(Toy, F);
+
+fn failing(how: impl Fn(&Plan) -> Option<Failure> + Sync) -> impl Oracle {
+    Scripted(Toy::with(&[]), how)
+}
+
+impl<F: Fn(&Plan) -> Option<Failure> + Sync> Oracle for Scripted<F> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let (run, failure) = (self.0.run(plan)?, self.1(plan));
+        let is_crash = failure.as_ref().is_some_and(|it| it.kind == FailureKind::Crash);
+        Ok(Run { failure, outcome: run.outcome.filter(|_| !is_crash), ..run })
+    }
+}
+
+fn violation(symptom: &str, summary: &str) -> Failure {
+    Violation::new("fresh", symptom, summary).into()
+}
+
+fn crash(property: &str, symptom: &str) -> Failure {
+    Failure { kind: FailureKind::Crash, ..Violation::new(property, symptom, "").into() }
+}
+
+fn stale() -> Failure {
+    violation("stale", "a cached reply was sent")
+}
+
+/// Failures that differ from [`stale`] in one way each.
+fn others() -> [Failure; 2] {
+    [violation("made up", "a cached reply was sent"), violation("stale", "the index is corrupt")]
+}
+
+fn short(luck: u64, actions: &[Action]) -> Plan {
+    let faults = actions.iter().map(|action| fault(5, 1, action.clone())).collect();
+    let mut plan = Plan { faults, calm_at: Span::secs(20), ..plan(luck, []) };
+    plan.workload.bursts.clear();
+    plan
+}
+
+fn has(plan: &Plan, action: Action) -> bool {
+    plan.faults.iter().any(|fault| fault.action == action)
+}
+
+fn one_in(count: u64, plan: &Plan) -> bool {
+    xxh3_64(&plan.luck.0.to_le_bytes()).is_multiple_of(count)
+}
+
+fn compare(old: &dyn Oracle, new: &dyn Oracle, seeds: Vec<Plan>) -> Verification {
+    let plan = short(1, &[Action::Crash]);
+    verify(Some(old), new, &plan, None, 500, seeds.into_iter(), |_| ()).unwrap()
+}
+
+#[test]
+fn the_failures_of_a_common_bug_do_not_prove_a_rare_one_fixed() {
+    for rare in others() {
+        let old = failing(|plan| Some(if plan.luck == Seed(1) { rare.clone() } else { stale() }));
+        let seen = compare(&old, &failing(|_| None), Vec::new());
+        assert_eq!((seen.verdict, seen.before.unwrap().failed), (Verdict::Inconclusive, 0));
+    }
+}
+
+#[test]
+fn nothing_is_proven_of_a_plan_that_the_old_build_passes() {
+    let old = failing(|plan| (plan.luck != Seed(1)).then(stale));
+    assert_eq!(compare(&old, &failing(|_| None), Vec::new()).verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn failures_that_nothing_tells_from_the_bug_are_never_set_aside() {
+    let old = failing(|plan| (has(plan, Action::Crash) || has(plan, Action::BitRot)).then(stale));
+    let new = failing(|plan| has(plan, Action::BitRot).then(stale));
+    let seeds = (0..20).map(|luck| short(luck, &[Action::BitRot])).collect();
+    assert_eq!(compare(&old, &new, seeds).verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn a_failure_among_the_seeds_is_set_aside_only_if_the_old_build_has_it() {
+    let seeds = || (0..20).map(|luck| short(luck, &[Action::BitRot])).collect();
+    for other in others().into_iter().chain([crash("panic", "bad page")]) {
+        let rot = |plan: &Plan| has(plan, Action::BitRot).then(|| other.clone());
+        let (without, new) = (failing(|plan| has(plan, Action::Crash).then(stale)), failing(rot));
+        assert_eq!(compare(&without, &new, seeds()).verdict, Verdict::NotFixed, "{other:?}");
+
+        // With other luck, the old build passes the very seeds that the new one fails.
+        let rot = |plan: &Plan| rot(plan).filter(|_| plan.luck.0 >= 20 && one_in(2, plan));
+        let with = failing(|plan| has(plan, Action::Crash).then(stale).or(rot(plan)));
+        let seen = compare(&with, &new, seeds());
+        assert_eq!((seen.verdict, seen.others.len()), (Verdict::Fixed, 1), "{other:?}");
+    }
+}
+
+#[test]
+fn hardening_does_not_move_to_a_bug_that_fails_more_often() {
+    for other in others() {
+        let plan = short(1, &[Action::Crash]);
+        let oracle = failing(|it| match it.faults == plan.faults {
+            true => (it.luck == plan.luck).then(stale),
+            false => Some(other.clone()),
+        });
+        let hardened = harden(&oracle, &plan).unwrap();
+        assert_eq!(oracle.run(&hardened.plan).unwrap().failure, Some(stale()));
+    }
+}
+
+#[test]
+fn one_memory_bug_is_not_shrunk_into_another() {
+    let oracle = failing(|plan| {
+        Some(crash("memory", if has(plan, Action::Crash) { "in load_index" } else { "in grow" }))
+    });
+    let shrunk = shrink(&oracle, &short(1, &[Action::Crash, Action::BitRot])).unwrap();
+    assert_eq!((&*shrunk.failure.symptom, shrunk.plan.faults.len()), ("in load_index", 1));
+}
+
+#[test]
+fn the_bug_in_question_is_the_one_on_record_however_the_old_build_fails() {
+    let (old, new, plan) =
+        (failing(|_| Some(stale())), failing(|_| None), short(1, &[Action::Crash]));
+    let verdict = |known| {
+        verify(Some(&old), &new, &plan, Some(&known), 500, [].into_iter(), |_| ()).unwrap().verdict
+    };
+    assert_eq!(verdict(stale()), Verdict::Fixed);
+    assert_eq!(others().map(verdict), [Verdict::Inconclusive; 2]);
+}
+
+#[test]
+fn a_panic_that_was_recorded_without_its_site_is_any_in_its_function() {
+    let [bare, one, other] = ["", ", site 00000a", ", site 00000b"]
+        .map(|site| crash("panic", &format!("bad page in open (src/log.rs){site}")));
+    assert_eq!([&one, &other].map(|it| Difference::between(&bare, it)), [None, None]);
+    assert_eq!(Difference::between(&one, &other), Some(Difference::Symptom));
+}
