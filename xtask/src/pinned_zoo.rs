@@ -150,7 +150,8 @@ pub fn check_out(commit: &str, directory: &Path) -> Result<Driver> {
         fs::create_dir_all(&tree)?;
         run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive))?;
         run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&tree))?;
-        let compile = ["build", "--release", "--quiet", "--package", "reprise-cli"];
+        // The package has had other names.
+        let compile = ["build", "--release", "--quiet", "--manifest-path=reprise/cli/Cargo.toml"];
         run(Command::new("cargo").args(compile).current_dir(&tree))?;
         fs::copy(tree.join("target/release/reprise"), &finder)?;
     }

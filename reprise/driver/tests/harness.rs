@@ -105,3 +105,12 @@ fn a_test_that_would_prove_nothing_fails() {
         assert!(complaint.contains(expected), "{complaint}");
     }
 }
+
+#[test]
+fn only_a_failing_run_satisfies_a_test_that_expects_one() {
+    testbed_with("die_by_abort").expect_failure().check_seeds(0..4);
+    let passed = complaint(|| testbed().expect_failure().check_seeds(0..2));
+    assert!(passed.contains("every run passed"), "{passed}");
+    let outdated = testbed_with("die_by_abort").patch("Cargo.toml").expect_failure();
+    assert!(complaint(|| outdated.check_seeds(0..4)).contains("does not apply"));
+}

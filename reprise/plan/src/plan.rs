@@ -1,6 +1,6 @@
 //! A plan: everything that decides a run, apart from the build.
 
-use crate::{Fault, Reporting, Seed, Span, TraceHash, Workload};
+use crate::{Fault, FaultKind, Reporting, Seed, Span, TraceHash, Workload};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -39,6 +39,10 @@ pub struct Plan {
     /// The settings that the profile gives to every seed. The shrinker leaves these as they are.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fixed_settings: Vec<String>,
+    /// Those of [`Plan::PLAIN_FAULTS`] that the profile rules out. A correct system may fail under
+    /// them, so the shrinker and `verify` add none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forbidden_faults: Vec<FaultKind>,
     /// What clients do.
     pub workload: Workload,
     /// What goes wrong. A fault's random choices do not depend on its place in this list.
@@ -90,6 +94,16 @@ impl PlanError {
 }
 
 impl Plan {
+    /// The kinds of fault that the driver may put into a plan which has none of them.
+    pub const PLAIN_FAULTS: [FaultKind; 6] = [
+        FaultKind::Crash,
+        FaultKind::PowerLoss,
+        FaultKind::Pause,
+        FaultKind::Partition,
+        FaultKind::Loss,
+        FaultKind::ClockOffset,
+    ];
+
     /// Reads a plan. Only the build can tell whether its names and numbers make sense.
     pub fn from_json(text: &str) -> Result<Plan, PlanError> {
         let mut json = serde_json::Deserializer::from_str(text);
@@ -101,10 +115,14 @@ impl Plan {
 
     /// The plan without the fields that only the driver reads, which older builds would refuse.
     pub fn for_build(&self) -> Cow<'_, Plan> {
-        if self.fixed_settings.is_empty() && self.recorded.is_none() {
+        if self.fixed_settings.is_empty()
+            && self.forbidden_faults.is_empty()
+            && self.recorded.is_none()
+        {
             return Cow::Borrowed(self);
         }
-        Cow::Owned(Plan { fixed_settings: Vec::new(), recorded: None, ..self.clone() })
+        let (fixed_settings, forbidden_faults, recorded) = Default::default();
+        Cow::Owned(Plan { fixed_settings, forbidden_faults, recorded, ..self.clone() })
     }
 
     /// Writes the plan for people to read and edit.

@@ -126,3 +126,12 @@ fn a_plan_cannot_name_a_file_to_be_run() {
         reply.json(3);
     }
 }
+
+#[test]
+fn a_plan_says_which_faults_its_profile_forbids() {
+    let workdir = Workdir::new();
+    workdir.write("only.toml", "only_faults = ['pause', 'loss']\nfaults.crash.percent = 100");
+    let plan = workdir.json(0, "plan 1 --build CLEAN --profile only.toml");
+    let forbidden = ["crash", "power_loss", "partition", "clock_offset"];
+    assert_eq!(plan["forbidden_faults"], serde_json::json!(forbidden));
+}

@@ -10,6 +10,14 @@ pub enum Error {
     /// The system failed. This is the whole report.
     #[error("{0}")]
     Failed(String),
+    /// The simulator could not finish a run. This is the whole report.
+    #[error("{0}")]
+    Unsupported(String),
+    #[error(
+        "cargo's record of this test's features is not at hand; name those of `{0}` with \
+         `Simulation::features`"
+    )]
+    UnknownFeatures(String),
     /// Every run passed, but without doing what the test is about.
     #[error("the test proves nothing, since {0}")]
     Vacuous(String),

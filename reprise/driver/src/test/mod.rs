@@ -20,6 +20,7 @@
 
 mod batch;
 mod error;
+mod own_package;
 mod project;
 mod simulation;
 mod story;

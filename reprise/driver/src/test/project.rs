@@ -24,11 +24,12 @@ impl Project {
         if let Some((_, project)) = made.iter().find(|(known, _)| known == source) {
             return Ok(project.clone());
         }
-        let root = source.workspace_root()?;
+        let complete = super::own_package::complete(source)?;
+        let root = complete.workspace_root()?;
         let config = cargo_config2::Config::load_with_cwd(&root);
         let is_aliased = config.is_ok_and(|config| config.alias.contains_key("reprise"));
         let state = root.join(crate::runner::DEFAULT_STATE);
-        let build = BuildCache::new(&state).make(source)?;
+        let build = BuildCache::new(&state).make(&complete)?;
         let driver = if is_aliased { "cargo reprise" } else { "reprise" };
         let project = Project { build, state, driver };
         made.push((source.clone(), project.clone()));

@@ -29,6 +29,7 @@ pub struct Simulation {
     source: Source,
     profile: Option<String>,
     jobs: usize,
+    expects_failure: bool,
 }
 
 impl Default for Simulation {
@@ -38,10 +39,16 @@ impl Default for Simulation {
 }
 
 impl Simulation {
-    /// The system that `reprise` would build if it were run in the test's package.
+    /// The test's own package, with the features that the test was compiled with. If that is no
+    /// simulation, the one that `reprise` would build there.
     pub fn new() -> Simulation {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Simulation { source: Source::new("."), profile: None, jobs: cores.min(JOBS) }
+        Simulation {
+            source: Source::new("."),
+            profile: None,
+            jobs: cores.min(JOBS),
+            expects_failure: false,
+        }
     }
 
     /// Builds this package of the workspace instead.
@@ -50,8 +57,20 @@ impl Simulation {
         self
     }
 
-    /// Builds a copy of the workspace with this patch. With `#[should_panic]`, that shows that a
-    /// test can catch a planted bug.
+    /// Builds the package with exactly these features.
+    pub fn features(mut self, features: &[&str]) -> Simulation {
+        self.source.features = Some(features.iter().map(|&it| it.into()).collect());
+        self
+    }
+
+    /// Makes each check panic unless a run fails, and then return nothing. Unlike
+    /// `#[should_panic]`, an error such as a patch that no longer applies does not satisfy this.
+    pub fn expect_failure(self) -> Simulation {
+        Simulation { expects_failure: true, ..self }
+    }
+
+    /// Builds a copy of the workspace with this patch. With [`Simulation::expect_failure`], that
+    /// shows that a test can catch a planted bug.
     pub fn patch(mut self, file: impl Into<PathBuf>) -> Simulation {
         self.source.patches.push(file.into());
         self
@@ -70,7 +89,7 @@ impl Simulation {
     /// Checks each seed as a hunt would, and gives their outcomes in order.
     #[track_caller]
     pub fn check_seeds(&self, seeds: Range<u64>) -> Vec<Outcome> {
-        or_panic(self.seeds(seeds, |seed, plan| Case { name: format!("seed {seed}"), plan }))
+        self.or_panic(self.seeds(seeds, |seed, plan| Case { name: format!("seed {seed}"), plan }))
     }
 
     /// Plays a story once for each seed, which supplies the settings, the workload and the luck.
@@ -89,7 +108,7 @@ impl Simulation {
             story.check_all_happened(&catalog, &outcomes).map_err(Error::Vacuous)?;
             Ok(outcomes)
         };
-        or_panic(play())
+        self.or_panic(play())
     }
 
     /// Checks every `.json` plan in a directory, under its own luck and seven others, and returns
@@ -105,7 +124,19 @@ impl Simulation {
             })?;
             Ok(plans.len())
         };
-        or_panic(replay())
+        self.or_panic(replay())
+    }
+
+    #[track_caller]
+    fn or_panic<T: Default>(&self, result: Result<T, Error>) -> T {
+        match (result, self.expects_failure) {
+            (Ok(value), false) => value,
+            (Ok(_), true) => {
+                panic!("{}", Error::Vacuous("every run passed, and one should fail".into()))
+            }
+            (Err(Error::Failed(_)), true) => T::default(),
+            (Err(error), _) => panic!("{error}"),
+        }
     }
 
     fn seeds(
@@ -136,8 +167,13 @@ impl Simulation {
         // An error in explaining a failure must not hide the failure.
         let summary = run.failure.as_ref().map_or("", |failure| &failure.summary);
         let bare = format!("{} fails: {summary}", case.name);
+        let is_bug = run.failure.as_ref().is_some_and(|failure| failure.kind.is_bug());
+        if is_bug && self.expects_failure {
+            return Err(Error::Failed(bare));
+        }
         let report = describe_failure(&project, self.jobs, case, run);
-        Err(Error::Failed(report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"))))
+        let report = report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"));
+        Err(if is_bug { Error::Failed(report) } else { Error::Unsupported(report) })
     }
 }
 
@@ -155,14 +191,6 @@ fn read_plans(directory: &Path) -> Result<Vec<Case>, Error> {
         }
     };
     paths.iter().map(read).collect()
-}
-
-#[track_caller]
-fn or_panic<T>(result: Result<T, Error>) -> T {
-    match result {
-        Ok(value) => value,
-        Err(error) => panic!("{error}"),
-    }
 }
 
 const WIDTH: usize = 110;

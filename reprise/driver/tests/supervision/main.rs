@@ -6,6 +6,7 @@ mod edits;
 mod logging;
 mod nondeterminism;
 mod os_shim;
+mod own_package;
 mod patches;
 mod replay;
 mod tree;

@@ -143,3 +143,17 @@ fn a_panic_that_was_recorded_without_its_site_is_any_in_its_function() {
     assert_eq!([&one, &other].map(|it| Difference::between(&bare, it)), [None, None]);
     assert_eq!(Difference::between(&one, &other), Some(Difference::Symptom));
 }
+
+#[test]
+fn no_fault_that_the_profile_forbids_is_put_in() {
+    let is_fatal = |plan: &Plan| has(plan, Action::Crash) || has(plan, Action::Pause);
+    let old = failing(|plan| (is_fatal(plan) || has(plan, Action::DiskStall)).then(stale));
+    let mut plan = short(1, &[Action::DiskStall]);
+    assert!(is_fatal(&shrink(&old, &plan).unwrap().plan));
+
+    plan.forbidden_faults = Plan::PLAIN_FAULTS.into();
+    assert!(!is_fatal(&shrink(&old, &plan).unwrap().plan));
+    let new = failing(|plan| is_fatal(plan).then(stale));
+    let seen = verify(Some(&old), &new, &plan, None, 500, [].into_iter(), |_| ()).unwrap();
+    assert_eq!(seen.verdict, Verdict::Fixed);
+}

@@ -349,6 +349,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         calm_for: Span::secs(30),
         settings: [("batch", 9), ("cache", 2), ("window", 5)].map(|(k, v)| (k.into(), v)).into(),
         fixed_settings: Vec::new(),
+        forbidden_faults: Vec::new(),
         recorded: None,
         workload: Workload {
             clients: 8,

@@ -45,6 +45,7 @@ impl Expansion<'_> {
             calm_for: self.rules.calm,
             settings: self.settings(),
             fixed_settings: self.rules.fixed_settings(),
+            forbidden_faults: self.rules.forbidden_faults(),
             recorded: None,
             report: self.rules.report.clone(),
             workload,

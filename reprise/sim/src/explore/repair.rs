@@ -9,6 +9,7 @@ use reprise_plan::{Action, Catalog, Fault, Plan, PlanError};
 pub(super) fn repair(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<bool, PlanError> {
     plan.report = rules.report.clone();
     plan.fixed_settings = rules.fixed_settings();
+    plan.forbidden_faults = rules.forbidden_faults();
     let before = plan.clone();
     plan.calm_for = plan.calm_for.min(rules.calm);
     plan.faults.retain(|fault| allows(rules, fault));

@@ -172,6 +172,15 @@ impl Rules {
         let fixed = self.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100);
         fixed.map(|(name, _)| name.clone()).collect()
     }
+
+    /// The faults that the driver might add to a plan, but that no seed has.
+    pub fn forbidden_faults(&self) -> Vec<FaultKind> {
+        let is_forbidden = |kind: &FaultKind| match &self.only_faults {
+            Some(kinds) => !kinds.contains(kind),
+            None => self.faults.get(kind).is_none_or(|rule| rule.percent == 0),
+        };
+        reprise_plan::Plan::PLAIN_FAULTS.into_iter().filter(is_forbidden).collect()
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -51,7 +51,7 @@ pub fn compile(source: &Source) -> Result<Vec<u8>, BuildError> {
     let mut copy = None;
     if !source.patches.is_empty() {
         let copy = copy.insert(PatchedCopy::make(&workspace, &source.patches, &slot.directory)?);
-        workspace = workspace.copied_to(&copy.root)?;
+        workspace = workspace.copied_to(&copy.root, source)?;
     }
     let names = folder_names(&config, &workspace, &slot.directory)?;
     let output_directory = slot.directory.join("target");
@@ -123,6 +123,7 @@ fn cargo(
     };
     cargo.env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.args(["rustc", "--package", &workspace.package, "--bin", &workspace.binary]);
+    cargo.args(source.feature_options(&workspace.package));
     cargo.args(["--profile", profile, "--target", TARGET, "--target-dir"]).arg(output_directory);
     let is_left_to_us = |setting: &&&str| {
         let key = setting.split('=').next().unwrap_or_default();

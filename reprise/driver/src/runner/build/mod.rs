@@ -36,6 +36,8 @@ pub struct Source {
     /// The package. By default `$REPRISE_PACKAGE`, or else the simulation that holds `directory`,
     /// or else the one whose manifest has a `[package.metadata.reprise]` table.
     pub package: Option<String>,
+    /// Exactly the package's features to turn on, in place of its default ones.
+    pub features: Option<Vec<String>>,
     /// Patches to apply, in order, to a copy of the workspace.
     pub patches: Vec<PathBuf>,
     /// Show cargo's progress on standard error.
@@ -65,6 +67,18 @@ impl Source {
     /// The root of its workspace.
     pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
         Ok(workspace::Workspace::of(self)?.root)
+    }
+
+    /// The simulation that holds `directory`, if one does, and whether it declares any feature.
+    pub(crate) fn enclosing_simulation(&self) -> Result<Option<(String, bool)>, BuildError> {
+        workspace::enclosing_simulation(&self.directory)
+    }
+
+    /// The options that ask cargo for those features, of the package `name`.
+    fn feature_options(&self, name: &str) -> Vec<String> {
+        let Some(features) = &self.features else { return Vec::new() };
+        let options = features.iter().map(|feature| format!("--features={name}/{feature}"));
+        options.chain(["--no-default-features".into()]).collect()
     }
 
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.

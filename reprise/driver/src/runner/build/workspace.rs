@@ -31,15 +31,9 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn of(source: &Source) -> Result<Workspace, BuildError> {
-        let metadata = MetadataCommand::new()
-            .current_dir(&source.directory)
-            .other_options(["--filter-platform".into(), TARGET.into()])
-            .exec()
-            .map_err(|error| {
-                let problem = error.to_string();
-                let advice = "run this inside the cargo workspace of the system under test";
-                BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
-            })?;
+        // A feature may bring in a dependency.
+        let options = source.package.as_ref().map(|name| source.feature_options(name));
+        let metadata = metadata(&source.directory, options.unwrap_or_default())?;
         let name = source.package.clone().or_else(|| std::env::var("REPRISE_PACKAGE").ok());
         let package =
             choose(&metadata, name.as_deref(), &source.directory).map_err(BuildError::Workspace)?;
@@ -71,12 +65,38 @@ impl Workspace {
     }
 
     /// The same package in a copy of this workspace, whose manifests may differ.
-    pub fn copied_to(&self, root: &Path) -> Result<Workspace, BuildError> {
-        let source = Source { package: Some(self.package.clone()), ..Source::new(root) };
+    pub fn copied_to(&self, root: &Path, source: &Source) -> Result<Workspace, BuildError> {
+        let source = Source {
+            package: Some(self.package.clone()),
+            directory: root.into(),
+            ..source.clone()
+        };
         let (target_directory, neighbours) =
             (self.target_directory.clone(), self.neighbours.clone());
         Ok(Workspace { root: root.into(), target_directory, neighbours, ..Workspace::of(&source)? })
     }
+}
+
+fn metadata(directory: &Path, mut options: Vec<String>) -> Result<Metadata, BuildError> {
+    options.extend(["--filter-platform".into(), TARGET.into()]);
+    MetadataCommand::new().current_dir(directory).other_options(options).exec().map_err(|error| {
+        let problem = error.to_string();
+        let advice = "run this inside the cargo workspace of the system under test";
+        BuildError::Workspace(format!("{advice}\n{}", problem.trim_end()))
+    })
+}
+
+/// The name of the simulation that holds `directory`, and whether it declares any feature.
+pub fn enclosing_simulation(directory: &Path) -> Result<Option<(String, bool)>, BuildError> {
+    let metadata = metadata(directory, vec!["--no-deps".into()])?;
+    Ok(around(&metadata, directory).map(|it| (it.name.to_string(), !it.features.is_empty())))
+}
+
+fn around<'a>(metadata: &'a Metadata, directory: &Path) -> Option<&'a Package> {
+    let directory = directory.canonicalize().unwrap_or_default();
+    let around =
+        metadata.workspace_packages().into_iter().filter(|it| directory.starts_with(folder(it)));
+    around.max_by_key(|package| folder(package)).filter(|package| binary(package).is_some())
 }
 
 fn folder(package: &Package) -> PathBuf {
@@ -104,10 +124,7 @@ fn choose<'a>(
         let named = packages.into_iter().find(|package| package.name.as_str() == name);
         return named.ok_or_else(|| format!("the workspace at {root} has no package `{name}`"));
     }
-    let directory = directory.canonicalize().unwrap_or_default();
-    let around = packages.iter().filter(|package| directory.starts_with(folder(package)));
-    let innermost = around.max_by_key(|package| folder(package));
-    if let Some(package) = innermost.filter(|package| binary(package).is_some()) {
+    if let Some(package) = around(metadata, directory) {
         return Ok(package);
     }
     packages.retain(|package| package.metadata.get("reprise").is_some());

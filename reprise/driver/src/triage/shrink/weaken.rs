@@ -104,6 +104,7 @@ fn try_versions(
     Ok(search.try_each(Luck::Same, candidates)?.is_some())
 }
 
+/// A kind that is no milder form of the fault itself must be one of `Plan::PLAIN_FAULTS`.
 fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
     let partition = Action::Partition { from: None, one_way: false, clients: false };
     let actions = match &struck.fault.action {
@@ -128,7 +129,9 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         &Action::ClockBreak { micros } => vec![Action::ClockOffset { micros }],
         _ => vec![Action::Crash, partition],
     };
-    actions.into_iter().map(|action| struck.with(|fault| fault.action = action)).collect()
+    let forbidden = &struck.search.plan().forbidden_faults;
+    let allowed = actions.into_iter().filter(|action| !forbidden.contains(&action.kind()));
+    allowed.map(|action| struck.with(|fault| fault.action = action)).collect()
 }
 
 /// A trigger that matters explains the fault's timing and outlasts edits, so it goes only if the

@@ -14,7 +14,9 @@ use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{KeyedRng, vary};
 use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
-use reprise_plan::{Action, Catalog, Failure, FailureKind, Fault, NodeId, Plan, Span, Target};
+use reprise_plan::{
+    Action, Catalog, Failure, FailureKind, Fault, FaultKind, NodeId, Plan, Span, Target,
+};
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
@@ -244,7 +246,8 @@ impl<'a> ExtendedSearch<'a> {
 fn stretch(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     let mut varied = vary(plan, catalog, NUMBERS_FROM + number);
     let rng = &mut KeyedRng::new(varied.luck, number);
-    let (longer, delayed) = [(true, false), (false, true), (true, true)][rng.below(3) as usize];
+    let ways = if plan.forbidden_faults.contains(&FaultKind::Pause) { 1 } else { 3 };
+    let (longer, delayed) = [(true, false), (false, true), (true, true)][rng.below(ways) as usize];
     for index in 0..varied.faults.len() {
         if longer && !rng.one_in(4) {
             prolong(&mut varied, index, rng);

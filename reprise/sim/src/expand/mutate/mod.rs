@@ -196,6 +196,7 @@ impl<'a> Expansion<'a> {
             calm_for: self.rules.calm,
             settings: Default::default(),
             fixed_settings: self.rules.fixed_settings(),
+            forbidden_faults: self.rules.forbidden_faults(),
             recorded: None,
             report: self.rules.report.clone(),
             workload: self.light_workload(),
