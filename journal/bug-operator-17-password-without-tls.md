@@ -16,6 +16,8 @@ Only TLS proves who a peer is, and that configuration was accepted.
 
 `secured::a_password_without_tls_is_refused`. The audit's script holds.
 
+S57 in the audit's `store/check` drops `[tls]` to test a foreign directory, and would now pass for the wrong reason. The copy in `tests/audit/` drops the passwords too.
+
 ## Cost
 
 A node with such a file exits with 2. Add certificates from `chainkv init`, or remove the passwords.

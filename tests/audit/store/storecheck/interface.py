@@ -342,8 +342,10 @@ def operator(run):
     moved.kill()
     run.expect('S54', status() == 1, 'status exits with 1 as soon as a node is down')
     other, text = next(it for it in nodes if it is not moved), open(moved.file).read()
-    for what, edited in (('another cluster', text.replace('"orders"', '"other"').split('[tls]')[0]),
-                         ('another node', text.replace(f'node = {moved.number}', f'node = {other.number}').split('[tls]')[0]),
+    # A password without TLS is refused too, which would hide whether the directory is.
+    plain = ''.join(line for line in text.split('[tls]')[0].splitlines(True) if 'password_file' not in line)
+    for what, edited in (('another cluster', plain.replace('"orders"', '"other"')),
+                         ('another node', plain.replace(f'node = {moved.number}', f'node = {other.number}')),
                          ('a setting out of range', text.replace('[settings]', '[settings]\nlanes = 0')),
                          ('an open address without TLS', text.split('[tls]')[0].replace(f'listen = "{host(moved.number)}:6379', 'listen = "0.0.0.0:6379'))):
         with open(f'{moved.file}.edited', 'w') as file:
